@@ -1,0 +1,1 @@
+"""A coordinator: the round driver and its HTTP API."""

@@ -1,0 +1,29 @@
+"""Errors that the command line and the HTTP APIs report without a traceback."""
+
+
+class FedlabelError(Exception):
+    """Base class. The message is written for the user."""
+
+
+class InvalidInputError(FedlabelError):
+    """A file, setting or request is invalid (HTTP 400)."""
+
+
+class ForbiddenError(FedlabelError):
+    """The caller may not perform the operation (HTTP 403)."""
+
+
+class NotFoundError(FedlabelError):
+    """The named resource does not exist (HTTP 404)."""
+
+
+class ConflictError(FedlabelError):
+    """The request contradicts stored state (HTTP 409)."""
+
+
+class UnavailableError(FedlabelError):
+    """A dependency did not answer. The outcome is unknown and a retry is safe (HTTP 503)."""
+
+
+class FormatError(FedlabelError):
+    """Stored or received bytes are corrupt, or have an unsupported format version."""

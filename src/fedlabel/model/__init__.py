@@ -1,0 +1,1 @@
+"""Published artifacts: the feature encoder, the classifier and the scorer."""

@@ -1,0 +1,1 @@
+"""A site's unlabeled frames: segments, deduplication and scans."""

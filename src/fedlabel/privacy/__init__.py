@@ -1,0 +1,1 @@
+"""Noise, contribution bounds and privacy accounting."""

@@ -1,0 +1,1 @@
+"""The public log that the coordinator and all sites replicate."""

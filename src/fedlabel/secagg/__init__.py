@@ -1,0 +1,1 @@
+"""Pairwise masks for secure aggregation."""

@@ -1,0 +1,1 @@
+"""Pure functions that decide which units get a label, and how many."""

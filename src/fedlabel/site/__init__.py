@@ -1,0 +1,1 @@
+"""A site server: the protocol participant, the labeling queue and the HTTP API."""

@@ -1,0 +1,1 @@
+"""Linearizable key-value storage: the interface, etcd and an in-memory implementation."""

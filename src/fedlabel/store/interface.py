@@ -1,0 +1,58 @@
+"""The storage interface of site servers and coordinators."""
+
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import NamedTuple, Protocol
+
+MAX_TRANSACTION_OPERATIONS = 128
+"""etcd's default limit. It applies separately to comparisons and to operations."""
+MAX_TRANSACTION_BYTES = 1_400_000
+"""Keys and values of one transaction, with a margin below etcd's default of 1.5 MiB."""
+ABSENT = 0
+"""The revision of a key that does not exist."""
+
+
+class Item(NamedTuple):
+    key: str
+    value: bytes
+    revision: int
+    """The store-wide revision of the transaction that last wrote the key."""
+
+
+class Store(Protocol):
+    """A linearizable key-value store. Any method may raise `UnavailableError`."""
+
+    async def get(self, key: str) -> Item | None: ...
+
+    async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
+        """Read up to `MAX_TRANSACTION_OPERATIONS` keys at one revision."""
+
+    async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
+        """Return the first `limit` items under `prefix` whose full key is greater than `after`."""
+
+    async def count_keys(self, prefix: str) -> int: ...
+
+    async def commit(
+        self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> int | None:
+        """Apply `writes` atomically if every key in `expected` has that revision.
+
+        A value of `None` deletes its key. Returns the new revision, or `None` if a comparison
+        failed. An implementation may resend a request whose reply was lost, so the comparison can
+        fail against the caller's own write: after `None`, read the state again before deciding.
+        """
+
+    async def delete_range(self, start: str, end: str) -> None:
+        """Delete every key with `start <= key < end`."""
+
+
+async def iterate_items(
+    store: Store, prefix: str, *, after: str = "", page_size: int = 500
+) -> AsyncIterator[Item]:
+    """Yield all items under `prefix` in key order. Each page is a separate read."""
+    while True:
+        items = await store.list_items(prefix, after=after, limit=page_size)
+        for item in items:
+            yield item
+        if len(items) < page_size:
+            return
+        after = items[-1].key

@@ -1,0 +1,1 @@
+"""Learners: pure functions that turn opened private sums into a model."""
