@@ -1,0 +1,60 @@
+"""The entry point. A command's module is imported only when that command runs."""
+
+import importlib
+import os
+import signal
+import sys
+
+import click
+
+from fedlabel.errors import FedlabelError
+
+# Command name -> ("module under fedlabel.cli:attribute", summary).
+COMMANDS = {
+    "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
+    "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
+    "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
+    "demo": ("demo:demo", "Run a simulated day on nine local sites and write report.html."),
+    "faults": ("faults:faults", "Inject faults into a local cluster and check its history."),
+    "scenario": ("scenario:scenario", "Create a scenario for simulations."),
+    "simulate": ("simulate:simulate", "Run a scenario on a simulated clock."),
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        module_name, attribute = COMMANDS[cmd_name][0].split(":")
+        module = importlib.import_module(f"fedlabel.cli.{module_name}")
+        command: click.Command = getattr(module, attribute)
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl([(name, COMMANDS[name][1]) for name in self.list_commands(ctx)])
+
+
+@click.group(
+    cls=_LazyGroup, context_settings={"show_default": True, "help_option_names": ["-h", "--help"]}
+)
+@click.version_option(package_name="fedlabel")
+def root_command() -> None:
+    """Private cross-site active learning."""
+
+
+def main() -> None:
+    # Many nodes share a machine, and a BLAS thread pool in each would oversubscribe it.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Exit by exception, so that a terminated command stops the processes that it started.
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    try:
+        root_command(prog_name="fedlabel")
+    except FedlabelError as error:
+        sys.exit(f"Error: {error}")
+    except OSError as error:
+        detail = f"{error.filename}: {error.strerror}" if error.filename else error
+        sys.exit(f"Error: {detail}")

@@ -1,0 +1,21 @@
+"""Output conventions: progress on standard error, and the result on standard output."""
+
+import os
+
+import click
+import msgspec
+
+json_option = click.option(
+    "--json", "as_json", is_flag=True, help="Print the result as one JSON document."
+)
+
+
+def print_progress(message: str) -> None:
+    click.echo(message, err=True)
+
+
+def print_result(document: object, text: str, as_json: bool) -> None:
+    """Print `document` (builtins, structs and paths) if `as_json` is set, and else `text`."""
+    if as_json:
+        text = msgspec.json.format(msgspec.json.encode(document, enc_hook=os.fspath)).decode()
+    click.echo(text)

@@ -1,0 +1,1 @@
+"""The directory of one organization: its certificates, node configurations and processes."""

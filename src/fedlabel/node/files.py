@@ -1,0 +1,87 @@
+"""Configuration files that are replaced atomically and reloaded while a node runs."""
+
+import logging
+import os
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+import msgspec
+import tomli_w
+
+from fedlabel.errors import FedlabelError, InvalidInputError
+
+PRIVATE_MODE = 0o600
+PUBLIC_MODE = 0o644
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
+    """Atomically replace `path`. The content is never readable beyond `mode`."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
+        file.write(data)
+        file.flush()
+        os.fchmod(file.fileno(), mode)
+        os.fsync(file.fileno())
+    Path(file.name).replace(path)
+
+
+def _drop_nulls(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _drop_nulls(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_drop_nulls(item) for item in value]
+    return value
+
+
+def write_toml(path: Path, value: msgspec.Struct) -> None:
+    """Write `value`. `None` fields are omitted, and `Path` fields become relative to `path`."""
+    fields = msgspec.to_builtins(value, enc_hook=lambda item: os.path.relpath(item, path.parent))
+    write_file(path, tomli_w.dumps(_drop_nulls(fields), multiline_strings=True).encode())
+
+
+def read_toml(path: Path, value_type: type[T]) -> T:
+    """Parse and validate `path`. `Path` fields are resolved against its directory."""
+    try:
+        return msgspec.toml.decode(
+            path.read_text("utf-8-sig"),
+            type=value_type,
+            dec_hook=lambda _, item: (path.parent / item).resolve(),
+        )
+    except (msgspec.DecodeError, UnicodeDecodeError, InvalidInputError) as error:
+        raise InvalidInputError(f"{path} is invalid: {error}") from error
+
+
+def get_file_version(path: Path) -> tuple[int, int, int]:
+    """Return a value that changes whenever `path` is modified or replaced."""
+    status = path.stat()
+    return status.st_ino, status.st_mtime_ns, status.st_size
+
+
+class ReloadingFile(Generic[T]):
+    """The parsed content of a file. Only the first load raises: later errors are logged."""
+
+    def __init__(self, path: Path, load: Callable[[Path], T]) -> None:
+        self._path = path
+        self._load = load
+        self._version: object = get_file_version(path)
+        self._value = load(path)
+
+    def get(self) -> T:
+        """Return the latest valid content. Costs one `stat` call if the file is unchanged."""
+        version = None
+        try:
+            version = get_file_version(self._path)
+            if version != self._version:
+                self._value = self._load(self._path)
+                logger.info("reloaded %s", self._path)
+        except (FedlabelError, OSError) as error:
+            if version != self._version:
+                logger.error("keeping the previous content of %s: %s", self._path, error)
+        self._version = version
+        return self._value
