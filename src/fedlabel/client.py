@@ -1,0 +1,183 @@
+"""The Python client of the site and coordinator HTTP APIs."""
+
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from fedlabel.errors import UnavailableError
+from fedlabel.web.transport import Body, ReplicaTransport, create_file_body
+
+JsonObject = dict[str, Any]
+Source = str | Path | bytes
+"""The path or the content of a Parquet or CSV file."""
+
+_LONG_POLL_SECONDS = 2.0
+
+
+class Client:
+    """A synchronous, thread-safe client of one site or of the coordinator.
+
+    `urls` lists the replicas. A request that fails, times out after `request_timeout_seconds`, or
+    gets 429 or 503 is repeated on the next replica until `retry_seconds` have passed, and then
+    raises `UnavailableError`. Other error responses raise the matching `fedlabel.errors` class.
+    Results are the JSON documents described in docs/api.md.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        ca_file: str | Path | None = None,
+        *,
+        retry_seconds: float = 30.0,
+        request_timeout_seconds: float = 5.0,
+    ) -> None:
+        self._transport = ReplicaTransport(
+            [urls] if isinstance(urls, str) else urls,
+            token,
+            ca_file,
+            retry_seconds,
+            request_timeout_seconds,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def get_status(self) -> JsonObject:
+        """Return the content of the site's or the alliance's dashboard."""
+        return self._call("GET", "/v1/status")
+
+    def get_session(self) -> JsonObject:
+        """Return the caller's name and role, and the federation's classes."""
+        return self._call("GET", "/v1/session")
+
+    # Frames and labels
+
+    def upload_frames(
+        self, source: Source, on_progress: Callable[[int], None] | None = None
+    ) -> JsonObject:
+        """Stream a file into the pool. `on_progress` gets the bytes sent in the current attempt."""
+        return self._upload("/v1/frames", create_file_body(source, on_progress))
+
+    def import_labels(self, source: Source) -> JsonObject:
+        """Import rows with `frame_id` and `label`. Features are optional for frames in the pool."""
+        return self._upload("/v1/labels", create_file_body(source, None))
+
+    def claim_assignment(self) -> JsonObject | None:
+        """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
+        return self._call("POST", "/v1/claims") or None
+
+    def save_label(
+        self, assignment_id: str, label: str | None, *, replace: bool = False
+    ) -> JsonObject:
+        """Save a class name, or `None` for a frame that cannot be labeled."""
+        path = f"/v1/labels/{quote(assignment_id, safe='')}"
+        return self._call("PUT", path, {"label": label, "replace": replace})
+
+    def list_assignments(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/assignments"))
+
+    def list_labels(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/labels"))
+
+    def get_privacy(self) -> JsonObject:
+        return self._call("GET", "/v1/privacy")
+
+    # Models
+
+    def get_model(self, version: int | None = None) -> JsonObject:
+        """Return the lineage of `version` (default: the latest), or raise `NotFoundError`."""
+        return self._call("GET", f"/v1/models/{'latest' if version is None else version}")
+
+    def download_model(self, version: int) -> bytes:
+        """Return `version` as an ONNX file."""
+        return self._transport.send("GET", f"/v1/models/{version}/onnx", wait_seconds=10)
+
+    # Accounts
+
+    def add_account(self, name: str, role: str = "expert", *, replace: bool = False) -> str:
+        """Create an account and return its token. `replace` revokes an earlier token of `name`."""
+        document = {"name": name, "role": role, "replace": replace}
+        return str(self._call("POST", "/v1/accounts", document)["token"])
+
+    def remove_account(self, name: str) -> None:
+        self._call("DELETE", f"/v1/accounts/{quote(name, safe='')}")
+
+    def list_accounts(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/accounts"))
+
+    # Rounds, at the coordinator
+
+    def start_round(self, *, scheduled: bool = False) -> JsonObject:
+        """Start a round, or return the one in progress.
+
+        A `scheduled` round stands for the current tick of the schedule, and starts once per tick.
+        """
+        return self._call("POST", "/v1/rounds", {"scheduled": scheduled})
+
+    def get_round(self, round_index: int, wait_seconds: float = 0.0) -> JsonObject:
+        """Return a round as soon as it has ended, or after `wait_seconds`."""
+        path = f"/v1/rounds/{round_index}?wait_seconds={wait_seconds}"
+        return self._call("GET", path, wait_seconds=wait_seconds)
+
+    def wait_for_round(self, round_index: int, timeout_seconds: float = 600.0) -> JsonObject:
+        """Return the round once its state is `committed` or `aborted`."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            summary = self.get_round(round_index, min(_LONG_POLL_SECONDS, timeout_seconds))
+            if summary["state"] != "running":
+                return summary
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"round {round_index} is still running after {timeout_seconds:g} s; "
+                    f"it is waiting for {', '.join(summary['waiting_for']) or 'the coordinator'}"
+                )
+
+    def run_round(self, *, scheduled: bool = False, timeout_seconds: float = 600.0) -> JsonObject:
+        """Start a round and wait for its end."""
+        round_index = self.start_round(scheduled=scheduled)["round_index"]
+        return self.wait_for_round(round_index, timeout_seconds)
+
+    def list_rounds(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/rounds"))
+
+    def abort_round(self, round_index: int) -> JsonObject:
+        return self._call("POST", f"/v1/rounds/{round_index}/abort")
+
+    def set_rounds_paused(self, is_paused: bool) -> JsonObject:
+        return self._call("PUT", "/v1/schedule", {"is_paused": is_paused})
+
+    def iterate_items(self, path: str) -> Iterator[JsonObject]:
+        """Yield the items of a list endpoint, holding one page in memory at a time."""
+        page = self._call("GET", path)
+        yield from page["items"]
+        while page["next_cursor"] is not None:
+            page = self._call("GET", f"{path}?{urlencode({'cursor': page['next_cursor']})}")
+            yield from page["items"]
+
+    def _call(
+        self,
+        method: str,
+        path: str,
+        document: Mapping[str, object] | None = None,
+        wait_seconds: float = 0.0,
+    ) -> JsonObject:
+        body = None if document is None else Body.from_json(document)
+        return _parse_object(self._transport.send(method, path, body, wait_seconds))
+
+    def _upload(self, path: str, body: Body) -> JsonObject:
+        return _parse_object(self._transport.send("POST", path, body, body.processing_seconds))
+
+
+def _parse_object(data: bytes) -> JsonObject:
+    return msgspec.json.decode(data, type=JsonObject) if data else {}

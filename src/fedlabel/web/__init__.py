@@ -1,0 +1,1 @@
+"""HTTP plumbing shared by site servers, coordinators and the client."""

@@ -1,0 +1,78 @@
+"""The mapping between errors and RFC 9457 problem documents, in both directions."""
+
+from http import HTTPStatus
+
+import msgspec
+
+from fedlabel.errors import (
+    ConflictError,
+    FedlabelError,
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
+
+JSON_TYPE = "application/json"
+PROBLEM_TYPE = "application/problem+json"
+PARQUET_TYPE = "application/vnd.apache.parquet"
+CSV_TYPE = "text/csv"
+
+
+class UnauthorizedError(ForbiddenError):
+    """The token is missing, unknown or revoked (HTTP 401)."""
+
+
+class TooLargeError(InvalidInputError):
+    """The request body exceeds its size limit (HTTP 413)."""
+
+
+class UnsupportedMediaTypeError(InvalidInputError):
+    """The endpoint does not accept the request's Content-Type (HTTP 415)."""
+
+
+class RateLimitError(UnavailableError):
+    """The caller exceeded a rate or concurrency limit (HTTP 429)."""
+
+
+_ERROR_CLASSES: dict[int, type[FedlabelError]] = {
+    400: InvalidInputError,
+    401: UnauthorizedError,
+    403: ForbiddenError,
+    404: NotFoundError,
+    409: ConflictError,
+    413: TooLargeError,
+    415: UnsupportedMediaTypeError,
+    429: RateLimitError,
+    503: UnavailableError,
+}
+_STATUS_CODES: dict[type, int] = {value: key for key, value in _ERROR_CLASSES.items()}
+_GATEWAY_STATUS_CODES = (502, 504)
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """An RFC 9457 problem document."""
+
+    type: str
+    title: str
+    status: int
+    detail: str
+
+
+def create_problem(status_code: int, detail: str) -> Problem:
+    return Problem("about:blank", HTTPStatus(status_code).phrase, status_code, detail)
+
+
+def get_status_code(error: FedlabelError) -> int:
+    return next((_STATUS_CODES[base] for base in type(error).__mro__ if base in _STATUS_CODES), 500)
+
+
+def parse_error(status_code: int, body: bytes) -> FedlabelError:
+    """Return the error of a response, which may come from a proxy and hold no problem document."""
+    try:
+        detail = msgspec.json.decode(body, type=Problem).detail
+    except msgspec.DecodeError:
+        detail = f"unexpected HTTP status {status_code}"
+    if status_code in _GATEWAY_STATUS_CODES:
+        return UnavailableError(detail)
+    return _ERROR_CLASSES.get(status_code, FedlabelError)(detail)
