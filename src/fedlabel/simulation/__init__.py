@@ -1,0 +1,1 @@
+"""Scenarios, simulated experts and the two engines that run them."""

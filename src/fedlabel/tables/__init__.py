@@ -1,0 +1,1 @@
+"""The one place that reads users' Parquet and CSV files."""

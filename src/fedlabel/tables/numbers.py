@@ -1,0 +1,72 @@
+"""Numbers written as text, with a decimal point or a decimal comma."""
+
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedlabel.errors import InvalidInputError
+
+_CANONICAL_NUMBER = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf(inity)?)$"
+_GROUP_SEPARATORS = "'\u2019 \u00a0\u202f"
+_ANY_NUMBER = re.compile(
+    rf"[+\-\u2212]?([.,]?\d[\d.,{_GROUP_SEPARATORS}]*(e[+-]?\d+)?|nan|inf(inity)?)", re.IGNORECASE
+)
+_AMBIGUOUS_NUMBER = re.compile(r"[+\-\u2212]?[1-9]\d{0,2}([.,])\d{3}")
+_OTHER_MARK = {".": ",", ",": "."}
+
+
+class NumberFormat(NamedTuple):
+    decimal_mark: str = "."
+    allows_grouping: bool = False
+    """True only if the file proves its decimal mark, so that the other mark separates thousands."""
+
+
+def is_number(text: str) -> bool:
+    """Return whether `text` is a number in some locale."""
+    return _ANY_NUMBER.fullmatch(text.strip()) is not None
+
+
+def detect_number_format(cells: Iterable[tuple[int, str]], delimiter: str) -> NumberFormat:
+    """Infer the decimal mark from `(line number, text)` pairs by a majority of unambiguous ones."""
+    votes = {".": 0, ",": 0}
+    ambiguous_cell = None
+    for line, text in cells:
+        marks = re.findall("[.,]", text)
+        if not marks or not is_number(text):
+            continue
+        if not _AMBIGUOUS_NUMBER.fullmatch(text.strip()):
+            is_repeated = marks.count(marks[-1]) > 1
+            votes[_OTHER_MARK[marks[-1]] if is_repeated else marks[-1]] += 1
+        elif delimiter != "," or marks == [","]:
+            ambiguous_cell = ambiguous_cell or (line, text)
+    if any(votes.values()):
+        return NumberFormat(max(votes, key=votes.__getitem__), allows_grouping=True)
+    if ambiguous_cell:
+        raise InvalidInputError(
+            f"line {ambiguous_cell[0]}: {ambiguous_cell[1]!r} is ambiguous, because its separator "
+            "may mark decimals or thousands; save the file with commas between fields, decimal "
+            "points and no thousands separators"
+        )
+    return NumberFormat()
+
+
+def parse_numbers(texts: pa.Array, number_format: NumberFormat) -> pa.Array:
+    """Convert `texts` to float64. A value that is not a number becomes null."""
+    if number_format.decimal_mark == ".":
+        try:
+            return texts.cast(pa.float64())
+        except pa.ArrowInvalid:
+            pass
+    texts = pc.replace_substring(pc.utf8_trim_whitespace(texts), "\u2212", "-")
+    other_mark = _OTHER_MARK[number_format.decimal_mark]
+    separator = f"[{_GROUP_SEPARATORS}{other_mark if number_format.allows_grouping else ''}]"
+    grouped = rf"^[+-]?[1-9]\d{{0,2}}({separator}\d{{3}})+([{number_format.decimal_mark}]\d*)?$"
+    is_grouped = pc.match_substring_regex(texts, grouped)
+    texts = pc.if_else(is_grouped, pc.replace_substring_regex(texts, separator, ""), texts)
+    texts = pc.if_else(pc.match_substring(texts, other_mark), None, texts)
+    texts = pc.replace_substring(texts, number_format.decimal_mark, ".")
+    is_valid = pc.match_substring_regex(texts, _CANONICAL_NUMBER)
+    return pc.if_else(is_valid, texts, None).cast(pa.float64())

@@ -1,0 +1,76 @@
+"""Opening of a Parquet, CSV or gzip-compressed CSV file, recognized by its first bytes."""
+
+import codecs
+import csv
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.tables.chunk import TableChunk, select_columns
+from fedlabel.tables.csv_layout import detect_layout
+from fedlabel.tables.csv_reader import read_csv_chunks
+
+TableSource = Path | bytes
+
+_SAMPLE_BYTES = 1 << 20
+_READ_BUFFER_BYTES = 1 << 20
+_WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+
+
+def read_chunks(
+    source: TableSource, text_columns: Collection[str], chunk_row_count: int = 32_768
+) -> Iterator[TableChunk]:
+    """Yield at least one chunk, in bounded memory. `text_columns` of a CSV file stay text."""
+    try:
+        with _open_stream(source) as stream:
+            signature = stream.read(4)
+        if signature in _WORKBOOK_SIGNATURES:
+            raise InvalidInputError("the file is a workbook or an archive; save it as CSV UTF-8")
+        if signature == b"PAR1":
+            yield from _read_parquet(source, chunk_row_count)
+        else:
+            compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
+            yield from _read_csv(source, compression, text_columns)
+    except UnicodeDecodeError as error:
+        line = error.object.count(b"\n", 0, error.start) + 1
+        raise InvalidInputError(
+            f"line {line} is not UTF-8 text; save the file as CSV UTF-8 or as Parquet"
+        ) from error
+    except (pa.ArrowException, OSError, csv.Error) as error:
+        raise InvalidInputError(f"cannot read the file: {error}") from error
+
+
+def _open_stream(source: TableSource, compression: str | None = None) -> pa.NativeFile:
+    return pa.input_stream(
+        source if isinstance(source, Path) else pa.py_buffer(source), compression=compression
+    )
+
+
+def _read_csv(
+    source: TableSource, compression: str | None, text_columns: Collection[str]
+) -> Iterator[TableChunk]:
+    with _open_stream(source, compression) as stream:
+        sample = codecs.getincrementaldecoder("utf-8-sig")().decode(stream.read(_SAMPLE_BYTES))
+    layout = detect_layout(sample, text_columns)
+    with _open_stream(source, compression) as stream:
+        yield from read_csv_chunks(stream, layout)
+
+
+def _read_parquet(source: TableSource, chunk_row_count: int) -> Iterator[TableChunk]:
+    with _open_stream(source) as stream:
+        file = pq.ParquetFile(stream, buffer_size=_READ_BUFFER_BYTES, pre_buffer=False)
+        column_indices = select_columns(file.schema_arrow.names)
+        batches = (
+            file.iter_batches(chunk_row_count)
+            if file.metadata.num_rows
+            else [pa.RecordBatch.from_pylist([], file.schema_arrow)]
+        )
+        first_row = 1
+        for batch in batches:
+            columns = {name: batch.column(index) for name, index in column_indices.items()}
+            yield TableChunk(columns, np.arange(first_row, first_row + len(batch)))
+            first_row += len(batch)
