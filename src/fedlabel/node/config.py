@@ -22,6 +22,9 @@ class Role(StrEnum):
     WORKER = "worker"
 
 
+STORE_ROLES = (Role.ALLIANCE_STORE, Role.SITE_STORE)
+
+
 class _Config(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
 

@@ -1,0 +1,121 @@
+"""`fedlabel cluster`."""
+
+from pathlib import Path
+
+import click
+from click.core import ParameterSource
+
+from fedlabel.cli.options import DIRECTORY, parse_class_names
+from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.cluster.spec import (
+    DEFAULT_SITE_COUNT,
+    DEFAULT_WORKER_COUNT,
+    ClusterSpec,
+    create_site_specs,
+    get_description_file,
+)
+from fedlabel.deployment.organization import MAX_WORKER_COUNT
+from fedlabel.errors import InvalidInputError
+from fedlabel.federation import MAX_SITE_COUNT, MIN_SITE_COUNT, TimingSettings
+from fedlabel.node.config import Role
+
+_directory_option = click.option(
+    "--directory", type=DIRECTORY, required=True, help="Holds the cluster's keys, data and logs."
+)
+
+
+@click.group()
+def cluster() -> None:
+    """Start or stop a whole federation on this machine."""
+
+
+def _reject_changed_options(local_cluster: LocalCluster) -> None:
+    context = click.get_current_context()
+    federation = local_cluster.federation
+    stored_values = {
+        "classes": federation.classes,
+        "feature_count": federation.feature_count,
+        "sites": len(federation.members),
+        "workers": len(local_cluster.find_nodes(Role.WORKER, federation.site_names[0])),
+        "daily_label_budget": federation.daily_label_budget,
+        "manual_rounds": federation.timing.manual_rounds,
+    }
+    for name, stored_value in stored_values.items():
+        is_given = context.get_parameter_source(name) != ParameterSource.DEFAULT
+        if is_given and context.params[name] != stored_value:
+            raise InvalidInputError(
+                f"{local_cluster.directory} already holds a cluster with {name} = {stored_value}; "
+                "restart it with only --directory, or choose a new directory"
+            )
+
+
+@cluster.command("up")
+@_directory_option
+@click.option(
+    "--classes", type=parse_class_names, metavar="A,B,C", help="Class names. The first is normal."
+)
+@click.option("--feature-count", type=int, help="Features per frame.")
+@click.option(
+    "--sites",
+    type=click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT),
+    default=DEFAULT_SITE_COUNT,
+    help="Number of sites.",
+)
+@click.option(
+    "--workers",
+    type=click.IntRange(1, MAX_WORKER_COUNT),
+    default=DEFAULT_WORKER_COUNT,
+    help="Workers per site.",
+)
+@click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
+@click.option("--manual-rounds", is_flag=True, help="Start rounds only on request.")
+@json_option
+def start_cluster(
+    directory: Path,
+    classes: tuple[str, ...] | None,
+    feature_count: int | None,
+    sites: int,
+    workers: int,
+    daily_label_budget: int,
+    manual_rounds: bool,
+    as_json: bool,
+) -> None:
+    """Create and start a cluster, or restart the nodes that are not running."""
+    description_file = get_description_file(directory)
+    if description_file.exists():
+        local_cluster = LocalCluster(directory)
+        _reject_changed_options(local_cluster)
+    elif classes is None or feature_count is None:
+        raise InvalidInputError(
+            f"{directory} holds no cluster; pass --classes and --feature-count to create one"
+        )
+    else:
+        overrides = {
+            "daily_label_budget": daily_label_budget,
+            "timing": TimingSettings(manual_rounds=manual_rounds),
+        }
+        spec = ClusterSpec(classes, feature_count, create_site_specs(sites, workers), overrides)
+        local_cluster = LocalCluster.create(directory, spec)
+    print_progress(f"Waiting for {len(local_cluster.configs)} nodes")
+    started_names = local_cluster.start_detached()
+    description = local_cluster.description
+    lines = [
+        f"The cluster is ready. Started {len(started_names)} of {len(description.nodes)} nodes.",
+        f"  coordinator  {description.coordinator.urls[0]}",
+        *(f"  {site.name:<11}  {site.urls[0]}" for site in description.sites),
+        f"Tokens, pids and log files are listed in {description_file}.",
+    ]
+    document = {"cluster_file": description_file, "started_nodes": started_names}
+    print_result(document, "\n".join(lines), as_json)
+
+
+@cluster.command("down")
+@_directory_option
+@json_option
+def stop_cluster(directory: Path, as_json: bool) -> None:
+    """Stop the cluster's processes and keep its data."""
+    local_cluster = LocalCluster(directory)
+    names = [name for name in local_cluster.configs if local_cluster.get_pid(name) is not None]
+    local_cluster.stop()
+    print_result({"stopped_nodes": names}, f"Stopped {len(names)} nodes.", as_json)

@@ -1,0 +1,60 @@
+"""Waits until the nodes of a local cluster pass their health checks."""
+
+import contextlib
+import http.client
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from fedlabel.deployment.processes import get_log_file
+from fedlabel.errors import UnavailableError
+from fedlabel.node.config import NodeConfig
+from fedlabel.node.pid_file import find_pid
+from fedlabel.node.tls import create_internal_client_context
+
+_REQUEST_TIMEOUT_SECONDS = 2.0
+_POLL_INTERVAL_SECONDS = 0.1
+
+
+class _LogLine(msgspec.Struct):
+    message: str
+
+
+def _is_healthy(config: NodeConfig) -> bool:
+    connection = http.client.HTTPSConnection(
+        config.listen_address.host,
+        config.listen_address.port,
+        timeout=_REQUEST_TIMEOUT_SECONDS,
+        context=create_internal_client_context(config.tls),
+    )
+    with contextlib.closing(connection):
+        try:
+            connection.request("GET", "/health")
+            return connection.getresponse().status == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False
+
+
+def _describe_exit(config: NodeConfig) -> str:
+    log_file = get_log_file(config)
+    reason = log_file.read_text(errors="replace").rstrip().rpartition("\n")[2]
+    with contextlib.suppress(msgspec.DecodeError):
+        reason = msgspec.json.decode(reason, type=_LogLine).message
+    return f"node {config.name} exited during start-up: {reason} (see {log_file})"
+
+
+def wait_until_ready(configs: Sequence[NodeConfig], timeout_seconds: float) -> None:
+    """Raise `UnavailableError` as soon as a node exits, or after `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    for pending in configs:
+        while not _is_healthy(pending):
+            for config in configs:
+                if find_pid(config.config_file) is None:
+                    raise UnavailableError(_describe_exit(config))
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"node {pending.name} is not ready after {timeout_seconds:g} s "
+                    f"(see {get_log_file(pending)})"
+                )
+            time.sleep(_POLL_INTERVAL_SECONDS)
