@@ -40,13 +40,12 @@ class MemoryStore:
             item = self._items.get(key)
             if revision != (item.revision if item else ABSENT):
                 return None
-        revision = self._revision + 1
+        self._revision += 1
         for key, value in writes.items():
-            if value is not None:
-                self._items[key] = Item(key, value, revision)
-            elif self._items.pop(key, None) is None:
-                continue
-            self._revision = revision
+            if value is None:
+                self._items.pop(key, None)
+            else:
+                self._items[key] = Item(key, value, self._revision)
         return self._revision
 
     async def delete_range(self, start: str, end: str) -> None:

@@ -1,0 +1,165 @@
+"""The `Store` implementation on etcd."""
+
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from fedlabel.errors import UnavailableError
+from fedlabel.node.config import NodeConfig
+from fedlabel.store.gateway import Gateway, open_gateway
+from fedlabel.store.interface import ABSENT, Item
+from fedlabel.store.limits import check_operation_count, check_transaction
+
+RESERVED_PREFIX = b"\xff"
+"""No UTF-8 text contains this byte, so it sorts after every key of the application."""
+
+T = TypeVar("T")
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+    def to_item(self) -> Item:
+        return Item(self.key.decode(), self.value, self.mod_revision)
+
+
+class _RangeResponse(msgspec.Struct, frozen=True):
+    kvs: tuple[_KeyValue, ...] = ()
+    count: int = 0
+
+
+class _OperationResponse(msgspec.Struct):
+    response_range: _RangeResponse = _RangeResponse()
+
+
+class _Header(msgspec.Struct):
+    revision: int
+
+
+class _TransactionResponse(msgspec.Struct):
+    header: _Header
+    succeeded: bool = False
+    responses: tuple[_OperationResponse, ...] = ()
+
+
+class _Sequencer(NamedTuple):
+    """A key that one commit at a time compares and rewrites, so that it applies at most once.
+
+    Without it, a hedged copy of a commit that waits in the socket buffer of a paused member could
+    overwrite a later commit when that member resumes.
+    """
+
+    key: bytes
+    revision: int
+
+
+def _build_comparison(key: bytes, revision: int) -> dict[str, object]:
+    return {"key": key, "target": "MOD", "mod_revision": revision}
+
+
+def _build_write(key: bytes, value: bytes | None) -> dict[str, object]:
+    if value is None:
+        return {"request_delete_range": {"key": key}}
+    return {"request_put": {"key": key, "value": value}}
+
+
+def _build_range(prefix: str, after: str) -> dict[str, object]:
+    return {
+        "key": max(prefix, after + "\0").encode(),
+        "range_end": prefix.encode() + RESERVED_PREFIX,
+    }
+
+
+class EtcdStore:
+    """Every read is linearizable. A commit returns `None` only if it was not applied."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._idle_sequencers: list[_Sequencer] = []
+
+    async def _call(self, method: str, request: object, response_type: type[T]) -> T:
+        body = await self._gateway.call(f"/v3/kv/{method}", request)
+        return msgspec.json.decode(body, type=response_type, strict=False)
+
+    async def get(self, key: str) -> Item | None:
+        response = await self._call("range", {"key": key.encode()}, _RangeResponse)
+        return response.kvs[0].to_item() if response.kvs else None
+
+    async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
+        check_operation_count(keys)
+        if not keys:
+            return []
+        request = {"success": [{"request_range": {"key": key.encode()}} for key in keys]}
+        response = await self._call("txn", request, _TransactionResponse)
+        ranges = (operation.response_range.kvs for operation in response.responses)
+        return [pairs[0].to_item() if pairs else None for pairs in ranges]
+
+    async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
+        if limit == 0:  # etcd would take it as no limit.
+            return []
+        request = _build_range(prefix, after) | {"limit": limit}
+        return [pair.to_item() for pair in (await self._call("range", request, _RangeResponse)).kvs]
+
+    async def count_keys(self, prefix: str) -> int:
+        request = _build_range(prefix, "") | {"count_only": True}
+        return (await self._call("range", request, _RangeResponse)).count
+
+    async def commit(
+        self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> int | None:
+        check_transaction(expected, writes)
+        comparisons = [_build_comparison(key.encode(), value) for key, value in expected.items()]
+        operations = [_build_write(key.encode(), value) for key, value in writes.items()]
+        return await self._apply_once(comparisons, operations)
+
+    async def _apply_once(
+        self, comparisons: Sequence[object], operations: Sequence[object]
+    ) -> int | None:
+        sequencer = self._take_sequencer()
+        request = {
+            "compare": [_build_comparison(*sequencer), *comparisons],
+            "success": [_build_write(sequencer.key, b""), *operations],
+            # A failure advances the sequencer too, so that a delayed copy cannot succeed later.
+            "failure": [
+                {
+                    "request_txn": {
+                        "compare": [_build_comparison(*sequencer)],
+                        "success": [_build_write(sequencer.key, b"failed")],
+                    }
+                },
+                {"request_range": {"key": sequencer.key}},
+            ],
+        }
+        # After an exception the outcome is unknown, and the sequencer is never used again.
+        response = await self._call("txn", request, _TransactionResponse)
+        is_applied, revision = True, response.header.revision
+        if not response.succeeded:
+            outcomes = response.responses[1].response_range.kvs
+            if not outcomes or outcomes[0].mod_revision < sequencer.revision:
+                self._idle_sequencers.clear()
+                raise UnavailableError("the store was erased or rolled back since the last write")
+            is_applied, revision = not outcomes[0].value, outcomes[0].mod_revision
+        self._idle_sequencers.append(_Sequencer(sequencer.key, revision))
+        return revision if is_applied else None
+
+    def _take_sequencer(self) -> _Sequencer:
+        if self._idle_sequencers:
+            return self._idle_sequencers.pop()
+        return _Sequencer(RESERVED_PREFIX + secrets.token_bytes(12), ABSENT)
+
+    async def delete_range(self, start: str, end: str) -> None:
+        if start < end:
+            deletion = {"key": start.encode() or b"\0", "range_end": end.encode()}
+            await self._apply_once([], [{"request_delete_range": deletion}])
+
+
+@contextlib.asynccontextmanager
+async def open_store(config: NodeConfig) -> AsyncIterator[EtcdStore]:
+    """Open the store of the node's organization. No connection is made until the first request."""
+    async with open_gateway(config) as gateway:
+        yield EtcdStore(gateway)
