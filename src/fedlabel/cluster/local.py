@@ -89,7 +89,8 @@ class LocalCluster:
 
     def wait_until_ready(self, names: Iterable[str] | None = None) -> None:
         configs = self._select_configs(names)
-        wait_until_ready(configs, _BASE_TIMEOUT_SECONDS + _TIMEOUT_SECONDS_PER_NODE * len(configs))
+        timeout_seconds = _BASE_TIMEOUT_SECONDS + _TIMEOUT_SECONDS_PER_NODE * len(configs)
+        wait_until_ready(configs, timeout_seconds, require_links=len(configs) == len(self.configs))
 
     def start_detached(self) -> list[str]:
         """Like `start`, but the new nodes outlive this process. After a failure, none is left."""

@@ -9,7 +9,7 @@ import msgspec
 
 from fedlabel.deployment.processes import get_log_file
 from fedlabel.errors import UnavailableError
-from fedlabel.node.config import NodeConfig
+from fedlabel.node.config import NodeConfig, Role
 from fedlabel.node.pid_file import find_pid
 from fedlabel.node.tls import create_internal_client_context
 
@@ -21,7 +21,8 @@ class _LogLine(msgspec.Struct):
     message: str
 
 
-def _is_healthy(config: NodeConfig) -> bool:
+def _is_healthy(config: NodeConfig, require_links: bool) -> bool:
+    has_links = config.role in (Role.COORDINATOR, Role.SITE_SERVER)
     connection = http.client.HTTPSConnection(
         config.listen_address.host,
         config.listen_address.port,
@@ -30,7 +31,7 @@ def _is_healthy(config: NodeConfig) -> bool:
     )
     with contextlib.closing(connection):
         try:
-            connection.request("GET", "/health")
+            connection.request("GET", "/health/ready" if has_links and require_links else "/health")
             return connection.getresponse().status == http.HTTPStatus.OK
         except (OSError, http.client.HTTPException):
             return False
@@ -44,11 +45,16 @@ def _describe_exit(config: NodeConfig) -> str:
     return f"node {config.name} exited during start-up: {reason} (see {log_file})"
 
 
-def wait_until_ready(configs: Sequence[NodeConfig], timeout_seconds: float) -> None:
-    """Raise `UnavailableError` as soon as a node exits, or after `timeout_seconds`."""
+def wait_until_ready(
+    configs: Sequence[NodeConfig], timeout_seconds: float, *, require_links: bool
+) -> None:
+    """Raise `UnavailableError` as soon as a node exits, or after `timeout_seconds`.
+
+    `require_links` also waits until every site is connected to every coordinator.
+    """
     deadline = time.monotonic() + timeout_seconds
     for pending in configs:
-        while not _is_healthy(pending):
+        while not _is_healthy(pending, require_links):
             for config in configs:
                 if find_pid(config.config_file) is None:
                     raise UnavailableError(_describe_exit(config))
