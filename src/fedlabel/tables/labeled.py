@@ -21,6 +21,7 @@ def read_table(
     label_column: str = "label",
     feature_count: int | None = None,
     require_ids: bool = False,
+    require_features: bool = True,
 ) -> tuple[FrameBatch, pa.StringArray]:
     """Return the frames that have a label, and the labels as text."""
     label_column = normalize_name(label_column)
@@ -31,10 +32,11 @@ def read_table(
     first_chunk = next((chunk for chunk in chunks if len(chunk.row_numbers)), None)
     if first_chunk is None:
         raise InvalidInputError(f"no complete row has a value in column {label_column!r}")
-    feature_count = feature_count or count_features(first_chunk, reserved_columns)
-    if feature_count == 0:
+    found_count = count_features(first_chunk, reserved_columns)
+    if found_count == 0 and require_features:
         raise InvalidInputError("the file has neither a 'features' column nor numeric columns")
-    parser = FrameParser(feature_count, require_ids, reserved_columns)
+    expected_count = feature_count if feature_count and found_count else found_count
+    parser = FrameParser(expected_count, require_ids, reserved_columns)
     batches = [parser.parse_chunk(chunk) for chunk in chunks]
     check_no_rejections(batches)
     labels = pa.concat_arrays([chunk.columns[label_column] for chunk in chunks])
@@ -42,10 +44,17 @@ def read_table(
 
 
 def read_labeled_frames(
-    source: TableSource, feature_count: int, classes: Sequence[str], require_ids: bool = True
+    source: TableSource,
+    feature_count: int,
+    classes: Sequence[str],
+    require_ids: bool = True,
+    require_features: bool = True,
 ) -> tuple[FrameBatch, np.ndarray]:
-    """Return frames and int64 class indices. Column `label` holds class names or indices."""
-    batch, texts = read_table(source, "label", feature_count, require_ids)
+    """Return frames and int64 class indices. Column `label` holds class names or indices.
+
+    Unless `require_features` is set, a file without features gives a matrix with no columns.
+    """
+    batch, texts = read_table(source, "label", feature_count, require_ids, require_features)
     encoded = texts.dictionary_encode()
     class_indices = [_find_class(text, classes) for text in encoded.dictionary.to_pylist()]
     return batch, np.array(class_indices, np.int64)[np.asarray(encoded.indices)]

@@ -1,0 +1,124 @@
+"""`fedlabel scenario`: create the input of a simulation."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from fedlabel.cli.output import json_option, print_result
+from fedlabel.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
+from fedlabel.simulation.from_table import DEFAULT_TEST_FRACTION, load_labeled_table, split_table
+from fedlabel.simulation.scenario import Scenario
+from fedlabel.simulation.scenario_writer import AllianceSettings
+from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+
+Command = TypeVar("Command", bound=Callable[..., None])
+
+_POSITIVE = click.IntRange(1)
+_FRACTION = click.FloatRange(0, 1)
+_OPEN_FRACTION = click.FloatRange(0, 1, min_open=True, max_open=True)
+_UNIT_COUNT = click.IntRange(100, 10_000_000)
+
+# Option name -> (settings field, type, help).
+_OptionTable = dict[str, tuple[str, Any, str]]
+_ALLIANCE_OPTIONS: _OptionTable = {
+    "--sites": ("site_count", click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT), "Number of sites."),
+    "--experts": ("expert_count", click.IntRange(1, 10_000), "Simulated experts at all sites."),
+    "--rounds": ("round_count", _POSITIVE, "Number of 30-minute rounds."),
+    "--daily-label-budget": ("daily_label_budget", _POSITIVE, "Assignments a day at all sites."),
+    "--expert-capacity": ("max_labels_per_expert_per_day", _POSITIVE, "Daily labels per expert."),
+    "--label-error-rate": ("label_error_rate", _FRACTION, "Probability of a wrong label."),
+    "--time-zones": ("time_zones", bool, "Give each site one shift, at different hours."),
+    "--seed": ("seed", click.IntRange(0), "Random seed."),
+}
+_SYNTHETIC_OPTIONS: _OptionTable = {
+    "--units": ("unit_count", _UNIT_COUNT, "Number of clips at all sites."),
+    "--test-units": ("test_unit_count", _UNIT_COUNT, "Number of test frames."),
+    "--feature-count": ("feature_count", click.IntRange(1, MAX_FEATURE_COUNT), "Features a frame."),
+    "--class-count": ("class_count", click.IntRange(2, MAX_CLASS_COUNT), "Classes, with normal."),
+    "--max-defect-rate": ("max_defect_rate", _OPEN_FRACTION, "Share of the commonest defect."),
+    "--min-defect-rate": ("min_defect_rate", _OPEN_FRACTION, "Share of the rarest defect."),
+    "--clip-length": ("mean_clip_length", click.FloatRange(1, 100), "Mean frames in a clip."),
+    "--exclusive-classes": ("exclusive_class_count", click.IntRange(0), "Single-site defects."),
+    "--late-defect-round": ("late_defect_round", click.IntRange(0), "Onset of the rarest defect."),
+    "--glitch-rate": ("glitch_rate", _FRACTION, "Share of normal clips with a sensor glitch."),
+    "--drift": ("drift", click.FloatRange(0, 100), "Camera drift in standard deviations."),
+    "--nonlinear": ("nonlinear", bool, "Make the defects inseparable for a linear model."),
+    "--unscaled": ("unscaled", bool, "Give features very different scales and offsets."),
+}
+
+_output_argument = click.argument("output", type=click.Path(file_okay=False, path_type=Path))
+
+
+def _add_options(options: _OptionTable, defaults: object) -> Callable[[Command], Command]:
+    def decorate_command(command: Command) -> Command:
+        for name, (field, value_type, help_text) in reversed(options.items()):
+            command = click.option(
+                name,
+                field,
+                type=value_type,
+                is_flag=value_type is bool or None,
+                default=getattr(defaults, field),
+                help=help_text,
+            )(command)
+        return command
+
+    return decorate_command
+
+
+@click.group()
+def scenario() -> None:
+    """Create a scenario for simulations."""
+
+
+@scenario.command("generate")
+@_output_argument
+@_add_options(_ALLIANCE_OPTIONS, AllianceSettings())
+@_add_options(_SYNTHETIC_OPTIONS, SyntheticSettings())
+@json_option
+def create_synthetic(output: Path, as_json: bool, **values: Any) -> None:
+    """Write a synthetic scenario with rare defects and uneven sites to the directory OUTPUT."""
+    alliance = {field: values.pop(field) for field, _, _ in _ALLIANCE_OPTIONS.values()}
+    result = generate_scenario(output, SyntheticSettings(**values), AllianceSettings(**alliance))
+    _print_summary(output, result, as_json)
+
+
+@scenario.command("from-table")
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@_output_argument
+@click.option("--label-column", default="label", help="The column that holds the class.")
+@click.option(
+    "--test-fraction",
+    type=_OPEN_FRACTION,
+    default=DEFAULT_TEST_FRACTION,
+    help="Share of each class that is held out.",
+)
+@_add_options(_ALLIANCE_OPTIONS, AllianceSettings())
+@json_option
+def create_from_table(
+    file: Path, output: Path, label_column: str, test_fraction: float, as_json: bool, **values: Any
+) -> None:
+    """Split the labeled CSV or Parquet FILE unevenly over sites, into the directory OUTPUT.
+
+    The most frequent class becomes the normal class.
+    """
+    table = load_labeled_table(file, label_column)
+    result = split_table(output, table, AllianceSettings(**values), test_fraction)
+    _print_summary(output, result, as_json)
+
+
+def _print_summary(directory: Path, result: Scenario, as_json: bool) -> None:
+    document = {
+        "directory": directory,
+        "classes": result.classes,
+        "feature_count": result.feature_count,
+        "site_count": len(result.sites),
+        "round_count": result.round_count,
+    }
+    text = (
+        f"Wrote {directory}: {len(result.sites)} sites, {len(result.classes)} classes "
+        f"(normal: {result.classes[0]}), {result.feature_count} features, "
+        f"{result.round_count} rounds."
+    )
+    print_result(document, text, as_json)
