@@ -12,6 +12,7 @@ MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 32
 MAX_FEATURE_COUNT = 512
 MAX_CLASS_COUNT = 64
+FIXED_SETTINGS = ("classes", "feature_count", "learner", "allocation", "privacy")
 
 Allocation = Literal["global", "site-quota"]
 
@@ -137,6 +138,12 @@ class Federation(_Settings, frozen=True):
     def honest_site_count(self) -> int:
         """The number of sites whose noise must suffice. At most `sites - 2` sites collude."""
         return max(2, len(self.members) - self.privacy.max_colluder_count)
+
+    def can_replace(self, previous: "Federation | None") -> bool:
+        """Return whether this federation keeps the settings that the first round fixed."""
+        return previous is None or all(
+            getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS
+        )
 
     def get_member(self, name: str) -> Member:
         for member in self.members:

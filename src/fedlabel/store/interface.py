@@ -56,3 +56,8 @@ async def iterate_items(
         if len(items) < page_size:
             return
         after = items[-1].key
+
+
+def format_descending_key(prefix: str, number: int) -> str:
+    """Return a key that sorts larger numbers first, so that a listing starts at the newest."""
+    return f"{prefix}{10**12 - 1 - number:012d}"

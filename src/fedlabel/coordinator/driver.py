@@ -1,0 +1,271 @@
+"""Drives a round from its stored position to its end.
+
+Both coordinators may drive at once: the log accepts one entry for each index, and sites answer a
+repeated step with their stored message. A standby waits for a stall only to avoid duplicate work.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel import codec
+from fedlabel.coordinator import planner
+from fedlabel.coordinator.exchange import Exchange
+from fedlabel.coordinator.rounds import CURRENT_KEY, RoundRegistry, RoundSummary, StoredRound
+from fedlabel.errors import UnavailableError
+from fedlabel.federation import Federation
+from fedlabel.protocol.entries import Closing, Entry
+from fedlabel.protocol.messages import Reply, Request, SiteLink, StepRequest, SyncRequest
+from fedlabel.protocol.models import create_lineage_writes
+from fedlabel.protocol.state import PublicState, apply_entry
+from fedlabel.secagg.masks import open_sum
+from fedlabel.store.interface import Store
+from fedlabel.store.log import ReplicatedLog
+from fedlabel.training.interface import LabelQuery
+
+POLL_SECONDS = 0.2
+TAKEOVER_SECONDS = 1.0
+DELIVERY_WAIT_SECONDS = 3.0
+
+_logger = logging.getLogger(__name__)
+
+
+class AllianceStatus(msgspec.Struct, frozen=True):
+    """Public values only."""
+
+    current_round: RoundSummary | None
+    waiting_reasons: dict[str, str]
+    log_length: int
+    model_version: int | None
+    budget_day: int | None
+    budget_upper_bound: int
+    is_federation_pending: bool
+    """The federation file differs from the one in force."""
+
+
+class _InterruptedError(Exception):
+    """The stored round changed, so the driver must read it again."""
+
+
+def open_alliance_log(store: Store) -> ReplicatedLog[PublicState, Entry]:
+    return ReplicatedLog(store, PublicState(), Entry, apply_entry)
+
+
+class RoundDriver:
+    def __init__(
+        self, get_federation: Callable[[], Federation], store: Store, link: SiteLink
+    ) -> None:
+        self.log = open_alliance_log(store)
+        self._get_federation = get_federation
+        self._link = link
+        self._rounds = RoundRegistry(store)
+        self._waiting_for: dict[str, str] = {}
+        self._wake_event = asyncio.Event()
+        self._finish_event = asyncio.Event()
+
+    @property
+    def active_federation(self) -> Federation | None:
+        return self.log.state.federation
+
+    def wake(self) -> None:
+        """Make `serve` drive the round that this replica has just started."""
+        self._wake_event.set()
+
+    async def run_round(self) -> None:
+        """Drive the current round until every site has stored its end."""
+        while not await self._try_round():
+            pass
+
+    async def serve(self) -> None:
+        """Drive rounds when woken, and take over any round that has stalled."""
+        loop = asyncio.get_running_loop()
+        position, progress_time = None, loop.time()
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(POLL_SECONDS):
+                    await self._wake_event.wait()
+            try:
+                if self._wake_event.is_set() or loop.time() - progress_time >= TAKEOVER_SECONDS:
+                    self._wake_event.clear()
+                    await self._try_round()
+                stored, state = await self._rounds.get_current(), await self.log.refresh()
+                last_position, position = position, (stored and stored.revision, state.next_index)
+                if position != last_position or not stored or stored.current.summary.is_delivered:
+                    progress_time = loop.time()
+            except UnavailableError as error:
+                _logger.warning("cannot drive the round: %s", error)
+            except Exception:
+                _logger.exception("the round failed and will be retried")
+
+    async def get_round(self, round_index: int, wait_seconds: float = 0.0) -> RoundSummary:
+        """Return a round, waiting up to `wait_seconds` for it to end.
+
+        A client that sees "committed" expects the picks at the sites, so this also waits briefly
+        for the delivery of a commit.
+        """
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while True:
+            finish_event = self._finish_event
+            stored = await self._rounds.get_current()
+            if not stored or stored.current.summary.round_index != round_index:
+                return await self._rounds.get_round(round_index)
+            summary = stored.current.summary
+            if summary.is_delivered or summary.state == "aborted":
+                return summary
+            if summary.state == "committed":
+                wait_seconds = max(wait_seconds, DELIVERY_WAIT_SECONDS)
+            remaining_seconds = start_time + wait_seconds - loop.time()
+            if remaining_seconds <= 0:
+                return replace(summary, waiting_for=tuple(self._waiting_for))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(remaining_seconds, POLL_SECONDS)):
+                    await finish_event.wait()
+
+    async def get_status(self) -> AllianceStatus:
+        stored, state = await self._rounds.get_current(), await self.log.refresh()
+        waiting_for = tuple(self._waiting_for)
+        return AllianceStatus(
+            current_round=replace(stored.current.summary, waiting_for=waiting_for)
+            if stored
+            else None,
+            waiting_reasons=dict(self._waiting_for),
+            log_length=state.next_index,
+            model_version=state.lineage.version or None,
+            budget_day=state.budget.day or None,
+            budget_upper_bound=state.budget.upper_bound,
+            is_federation_pending=state.federation not in (None, self._get_federation()),
+        )
+
+    async def _try_round(self) -> bool:
+        """Return `False` if another replica or an operator changed the round meanwhile."""
+        # The summary is read first: an abort request then proves that no opening is in flight.
+        stored = await self._rounds.get_current()
+        if not stored or stored.current.summary.is_delivered:
+            return True
+        state = await self.log.refresh()
+        entry = None
+        try:
+            while stored.current.summary.state == "running":
+                if state.round is None and stored.current.summary.is_abort_requested:
+                    summary = replace(stored.current.summary, state="aborted", is_delivered=True)
+                    return await self._rounds.update_summary(stored, summary)
+                entry = await self._plan_next_entry(stored, state, entry)
+                stored, state = await self._append_entry(stored, state, entry)
+            await self._deliver_closing(stored, state, entry)
+        except _InterruptedError:
+            return False
+        finally:
+            self._waiting_for = {}
+            self._finish_event.set()
+            self._finish_event = asyncio.Event()
+        await self.log.compact()
+        return True
+
+    async def _plan_next_entry(
+        self, stored: StoredRound, state: PublicState, last_entry: Entry | None
+    ) -> Entry:
+        summary = stored.current.summary
+        request: Request
+        if state.round is None:
+            opening = planner.plan_opening(
+                state, self._get_federation(), summary.round_index, summary.is_scheduled
+            )
+            federation = opening.federation or state.get_federation()
+            request = SyncRequest(state.head_digest, [], codec.compute_digest(federation))
+        else:
+            opening, federation = None, state.get_federation()
+            request = StepRequest(last_entry or await self.log.read_record(state.next_index - 1))
+        replies = None
+        if not self._should_abort(summary, state):
+            replies = await self._run_exchange(stored, state, federation.site_names, request)
+        if replies is None:
+            return planner.plan_abort(state)
+        total = planner.NO_TOTAL if opening else open_sum([reply.vector for reply in replies])
+        time = planner.compute_majority_time([reply.time for reply in replies])
+        return planner.plan_entry(state, time, total, opening)
+
+    def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
+        """A sum over labels is abandoned only for a site that can never answer it."""
+        if state.round is None:
+            return False
+        evicted_sites = self._get_federation().evicted_sites
+        return any(
+            status == "restored" or name in evicted_sites
+            for name, status in self._waiting_for.items()
+        ) or (summary.is_abort_requested and not isinstance(state.pending_query, LabelQuery))
+
+    async def _run_exchange(
+        self, stored: StoredRound, state: PublicState, site_names: Sequence[str], request: Request
+    ) -> list[Reply] | None:
+        """Return the replies of all `site_names`, or `None` if the round must be aborted."""
+        exchange = Exchange(self._link, self.log, state, site_names, request)
+        self._waiting_for, federation = exchange.waiting_for, self._get_federation()
+        task = asyncio.create_task(exchange.collect_replies())
+        monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
+        try:
+            await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
+            return monitor.result() if monitor.done() else task.result()
+        finally:
+            task.cancel()
+            monitor.cancel()
+
+    async def _monitor_round(
+        self, stored: StoredRound, state: PublicState, federation: Federation
+    ) -> None:
+        """Return when the round must be aborted, and raise when its stored state changes."""
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            if self._should_abort(stored.current.summary, state):
+                return
+            with contextlib.suppress(UnavailableError):
+                if (
+                    await self._rounds.get_current() != stored
+                    or await self.log.refresh() is not state
+                    or self._get_federation() != federation
+                ):
+                    raise _InterruptedError
+
+    async def _append_entry(
+        self, stored: StoredRound, state: PublicState, entry: Entry
+    ) -> tuple[StoredRound, PublicState]:
+        """Append `entry`. A closing entry publishes its version and summary in the same write."""
+        writes: dict[str, bytes] = {}
+        if isinstance(entry.action, Closing):
+            closed = apply_entry(state, entry)
+            is_published = closed.lineage.version > state.lineage.version
+            summary = replace(
+                stored.current.summary,
+                state=entry.action.state,
+                finished_at=entry.time,
+                model_version=closed.lineage.version if is_published else None,
+                releases_picks=entry.action.releases_picks,
+                budget_day=closed.budget.day or None,
+                budget_upper_bound=closed.budget.upper_bound,
+            )
+            writes = stored.current.create_writes(summary)
+            if is_published:
+                writes |= create_lineage_writes(closed.lineage)
+        next_state = await self.log.append(state, entry, {CURRENT_KEY: stored.revision}, writes)
+        if next_state is None:
+            raise _InterruptedError
+        if writes:
+            stored = StoredRound(replace(stored.current, summary=summary), self.log.revision)
+        return stored, next_state
+
+    async def _deliver_closing(
+        self, stored: StoredRound, state: PublicState, entry: Entry | None
+    ) -> None:
+        evicted_sites = self._get_federation().evicted_sites
+        site_names = [
+            name for name in state.get_federation().site_names if name not in evicted_sites
+        ]
+        request = SyncRequest(state.head_digest, [entry] if entry else [])
+        await self._run_exchange(stored, state, site_names, request)
+        summary = replace(stored.current.summary, is_delivered=True)
+        if not await self._rounds.update_summary(stored, summary):
+            raise _InterruptedError

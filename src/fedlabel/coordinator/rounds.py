@@ -1,0 +1,113 @@
+"""Round summaries in the alliance store: which round is running, and how earlier ones ended."""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel import codec
+from fedlabel.errors import ConflictError, NotFoundError
+from fedlabel.store.interface import ABSENT, Store, format_descending_key
+
+CURRENT_KEY = "rounds/current"
+_HISTORY_PREFIX = "rounds/history/"
+_PAUSED_KEY = "rounds/paused"
+# Only recent ticks are remembered, so a clock that was wrong by a day cannot block later ticks.
+_RECENT_TICK_COUNT = 4
+
+
+class RoundSummary(msgspec.Struct, frozen=True):
+    round_index: int
+    state: Literal["running", "committed", "aborted"]
+    is_scheduled: bool
+    is_abort_requested: bool = False
+    is_delivered: bool = False
+    """Every site has stored the round's picks and model."""
+    finished_at: int | None = None
+    model_version: int | None = None
+    """The version that this round published, if any."""
+    releases_picks: bool = False
+    budget_day: int | None = None
+    budget_upper_bound: int | None = None
+    waiting_for: tuple[str, ...] = ()
+    """Not stored: the coordinator that answers fills it in."""
+
+
+class CurrentRound(msgspec.Struct, frozen=True):
+    summary: RoundSummary
+    recent_ticks: tuple[int, ...]
+
+    def create_writes(self, summary: RoundSummary) -> dict[str, bytes]:
+        """Return the writes that replace the summary. They need a comparison on `CURRENT_KEY`."""
+        return {
+            CURRENT_KEY: codec.encode(replace(self, summary=summary)),
+            format_descending_key(_HISTORY_PREFIX, summary.round_index): codec.encode(summary),
+        }
+
+
+class StoredRound(NamedTuple):
+    current: CurrentRound
+    revision: int
+
+
+class RoundRegistry:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def get_current(self) -> StoredRound | None:
+        item = await self._store.get(CURRENT_KEY)
+        return StoredRound(codec.decode(item.value, CurrentRound), item.revision) if item else None
+
+    async def start_round(self, tick: int | None = None) -> RoundSummary:
+        """Start a round, unless one is running or `tick` has had one. `None` is a manual round."""
+        while True:
+            stored = await self.get_current()
+            round_index, ticks = 0, stored.current.recent_ticks if stored else ()
+            if stored:
+                previous = stored.current.summary
+                if previous.state == "running" or tick in ticks:
+                    return previous
+                round_index = previous.round_index + 1
+            if tick is not None:
+                ticks = (*ticks, tick)[-_RECENT_TICK_COUNT:]
+            summary = RoundSummary(round_index, "running", is_scheduled=tick is not None)
+            new = StoredRound(CurrentRound(summary, ticks), stored.revision if stored else ABSENT)
+            if await self.update_summary(new, summary):
+                return summary
+
+    async def update_summary(self, stored: StoredRound, summary: RoundSummary) -> bool:
+        writes = stored.current.create_writes(summary)
+        return await self._store.commit({CURRENT_KEY: stored.revision}, writes) is not None
+
+    async def get_round(self, round_index: int) -> RoundSummary:
+        item = await self._store.get(format_descending_key(_HISTORY_PREFIX, round_index))
+        if item is None:
+            raise NotFoundError(f"round {round_index} does not exist")
+        return codec.decode(item.value, RoundSummary)
+
+    async def list_rounds(
+        self, cursor: str | None = None, limit: int = 100
+    ) -> tuple[list[RoundSummary], str | None]:
+        """Return a page of rounds, newest first, and the cursor of the next page."""
+        after = _HISTORY_PREFIX + cursor if cursor else ""
+        items = await self._store.list_items(_HISTORY_PREFIX, after=after, limit=limit)
+        next_cursor = items[-1].key.removeprefix(_HISTORY_PREFIX) if len(items) == limit else None
+        return [codec.decode(item.value, RoundSummary) for item in items], next_cursor
+
+    async def request_abort(self, round_index: int) -> RoundSummary:
+        """Ask the driver to abort. A training sum that has started is completed first."""
+        while True:
+            stored = await self.get_current()
+            summary = await self.get_round(round_index)
+            if summary.state == "committed":
+                raise ConflictError(f"round {round_index} is already committed")
+            if summary.state == "aborted" or summary.is_abort_requested:
+                return summary
+            if stored and stored.current.summary == summary:
+                await self.update_summary(stored, replace(summary, is_abort_requested=True))
+
+    async def set_paused(self, is_paused: bool) -> None:
+        await self._store.commit({}, {_PAUSED_KEY: codec.encode(True) if is_paused else None})
+
+    async def is_paused(self) -> bool:
+        return await self._store.get(_PAUSED_KEY) is not None

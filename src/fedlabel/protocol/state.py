@@ -1,0 +1,195 @@
+"""The public state: a pure function of the log, equal at the coordinator and at every site."""
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel import codec
+from fedlabel.clock import SECONDS_PER_DAY
+from fedlabel.errors import ConflictError
+from fedlabel.federation import Federation
+from fedlabel.privacy.accounting import Purpose, compute_budgets, rho_to_charge
+from fedlabel.protocol.cohorts import Cohorts
+from fedlabel.protocol.entries import Closing, Entry, Opening, Query, Step
+from fedlabel.protocol.lineage import Lineage
+from fedlabel.protocol.shifts import compute_training_interval
+from fedlabel.selection.pacing import BudgetState
+from fedlabel.selection.threshold import HistogramQuery, SearchState, compute_round_allowances
+from fedlabel.training.interface import (
+    CountQuery,
+    LabelQuery,
+    LearnerQuery,
+    LearnerState,
+    PoolQuery,
+    RoundContext,
+)
+
+
+class Round(msgspec.Struct, frozen=True):
+    """The round that is open."""
+
+    context: RoundContext
+    time: int
+    is_scheduled: bool
+    leaving_sites: tuple[str, ...]
+    first_candidate_round: int
+    """Older cohorts cannot pay for this round's broad histograms."""
+    broad_charge: int = 0
+    narrow_charge: int = 0
+    has_label_step: bool = False
+    has_selection_step: bool = False
+
+
+class PublicState(msgspec.Struct, frozen=True):
+    next_index: int = 0
+    head_digest: bytes = b""
+    time: int = 0
+    federation: Federation | None = None
+    round: Round | None = None
+    pending_query: Query | None = None
+    """The query whose sum the next entry opens."""
+    learner: LearnerState = {}
+    search: SearchState = msgspec.field(default_factory=SearchState)
+    budget: BudgetState = msgspec.field(default_factory=lambda: BudgetState(day=0))
+    earlier_days_estimate: float = 0.0
+    earlier_rosters_bound: int = 0
+    """An upper bound on what earlier rosters assigned on the current budget day."""
+    cohorts: Cohorts = Cohorts()
+    lineage: Lineage = Lineage()
+    """Covers all committed rounds. Its version is that of the latest published model."""
+    last_training_time: int = 0
+    last_training_round: int = -1
+    last_label_step_index: int = -1
+    departed_sites: tuple[str, ...] = ()
+    """Leaving sites whose final training round has been committed."""
+
+    def compute_day_total(self, reservation_sum: np.ndarray) -> int:
+        """Return an upper bound on the day's assignments, those of earlier rosters included."""
+        return int(reservation_sum[0]) + self.earlier_rosters_bound
+
+    def get_federation(self) -> Federation:
+        if self.federation is None:
+            raise ConflictError("no round has been opened yet")
+        return self.federation
+
+    def get_round(self) -> Round:
+        if self.round is None:
+            raise ConflictError("no round is open")
+        return self.round
+
+
+def apply_entry(state: PublicState, entry: Entry) -> PublicState:
+    state = apply_results(state, entry)
+    if isinstance(entry.action, Step):
+        state = _apply_query(state, entry.action.query)
+    else:
+        state = _close_round(state, entry.action)
+    return replace(state, next_index=entry.index + 1, head_digest=codec.compute_digest(entry))
+
+
+def apply_results(state: PublicState, entry: Entry) -> PublicState:
+    """Apply everything in `entry` that precedes its action."""
+    if isinstance(state.pending_query, LearnerQuery):
+        context = state.get_round().context
+        context = context._replace(query_index=context.query_index + 1)
+        state = replace(state, round=replace(state.get_round(), context=context))
+    budget = entry.budget or state.budget
+    if budget.day != state.budget.day:
+        estimate = state.earlier_days_estimate + state.budget.estimate
+        state = replace(state, earlier_days_estimate=estimate, earlier_rosters_bound=0)
+    state = replace(
+        state,
+        time=entry.time,
+        pending_query=None,
+        learner=state.learner | entry.learner_changes,
+        search=entry.search or state.search,
+        budget=budget,
+    )
+    return _open_round(state, entry.opening) if entry.opening else state
+
+
+def changes_roster(state: PublicState, opening: Opening) -> bool:
+    old, new = state.federation, opening.federation
+    return old is not None and new is not None and old.site_names != new.site_names
+
+
+def find_first_statistics_round(state: PublicState, query: CountQuery | PoolQuery) -> int:
+    """Return the oldest cohort that contributes to `query`, which `state` has not charged yet."""
+    budget = compute_budgets(state.get_federation().privacy)[Purpose.STATISTICS]
+    max_spent_charge = budget - rho_to_charge(query.rho)
+    first_round = state.cohorts.find_first_round(Purpose.STATISTICS, max_spent_charge)
+    return max(first_round, query.first_round_index)
+
+
+def _open_round(state: PublicState, opening: Opening) -> PublicState:
+    federation = opening.federation or state.get_federation()
+    lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
+    cohorts = state.cohorts.add_round(opening.round_index, state.time, lifetime_seconds)
+    broad_allowance, _ = compute_round_allowances(federation)
+    max_spent_charge = compute_budgets(federation.privacy)[Purpose.BROAD_SEARCH] - broad_allowance
+    next_training_time = state.last_training_time + compute_training_interval(federation)
+    context = RoundContext(
+        round_index=opening.round_index,
+        query_index=0,
+        is_training_round=state.lineage.version == 0 or state.time >= next_training_time,
+        rounds_since_training=opening.round_index - state.last_training_round,
+        assigned_estimate=state.earlier_days_estimate + state.budget.estimate,
+    )
+    new_round = Round(
+        context=context,
+        time=state.time,
+        is_scheduled=opening.is_scheduled,
+        leaving_sites=opening.leaving_sites,
+        first_candidate_round=cohorts.find_first_round(Purpose.BROAD_SEARCH, max_spent_charge),
+    )
+    if changes_roster(state, opening):
+        # A site that leaves stops reporting its assignments, so all sites count again from zero.
+        state = replace(state, earlier_rosters_bound=state.budget.upper_bound)
+    departed_sites = state.departed_sites if opening.leaving_sites else ()
+    return replace(
+        state,
+        federation=federation,
+        round=new_round,
+        cohorts=cohorts,
+        departed_sites=departed_sites,
+    )
+
+
+def _apply_query(state: PublicState, query: Query) -> PublicState:
+    current, cohorts = state.get_round(), state.cohorts
+    if isinstance(query, CountQuery | PoolQuery):
+        first_round = find_first_statistics_round(state, query)
+        cohorts = cohorts.add_charge(Purpose.STATISTICS, first_round, rho_to_charge(query.rho))
+    elif isinstance(query, LabelQuery):
+        current = replace(current, has_label_step=True)
+        state = replace(state, last_label_step_index=state.next_index)
+    else:
+        current = replace(current, has_selection_step=True)
+    if isinstance(query, HistogramQuery):
+        charge = query.weight**2
+        if query.is_broad:
+            first_round = current.first_candidate_round
+            cohorts = cohorts.add_charge(Purpose.BROAD_SEARCH, first_round, charge)
+            current = replace(current, broad_charge=current.broad_charge + charge)
+        else:
+            current = replace(current, narrow_charge=current.narrow_charge + charge)
+    return replace(state, round=current, cohorts=cohorts, pending_query=query)
+
+
+def _close_round(state: PublicState, closing: Closing) -> PublicState:
+    current, federation = state.get_round(), state.get_federation()
+    state = replace(state, round=None)
+    if closing.state == "aborted":
+        return state
+    lineage = state.lineage.add_round(current.context.round_index, federation.site_names)
+    if not current.context.is_training_round:
+        return replace(state, lineage=lineage)
+    # The first training window includes the first round, so that it ends within 24 hours.
+    offset_seconds = federation.timing.round_seconds if lineage.version == 0 else 0
+    return replace(
+        state,
+        lineage=replace(lineage, version=lineage.version + 1, published_at=state.time),
+        last_training_time=current.time - offset_seconds,
+        last_training_round=current.context.round_index,
+        departed_sites=tuple(sorted({*state.departed_sites, *current.leaving_sites})),
+    )

@@ -1,0 +1,159 @@
+"""Claims and labels. They need only the site store, so they continue during a partition."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import msgspec
+import xxhash
+from msgspec.structs import replace as replace_fields
+
+from fedlabel import codec
+from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
+from fedlabel.pool.interface import Frame
+from fedlabel.site.assignments import (
+    ASSIGNMENT_PREFIX,
+    CLAIM_PREFIX,
+    CUTOFF_KEY,
+    DISCARDED_PREFIX,
+    QUEUE_PREFIX,
+    UNPUBLISHED_PREFIX,
+    Assignment,
+    AssignmentState,
+    create_assignments,
+    create_writes,
+    format_assignment_id,
+)
+from fedlabel.store.interface import ABSENT, Item, Store, iterate_items
+
+# Experts spread over the oldest entries of the queue, so that concurrent claims rarely collide.
+_CLAIM_WINDOW_SIZE = 32
+
+AssignmentPage = tuple[list[Assignment], str | None]
+
+
+class LabelingCounts(msgspec.Struct, frozen=True):
+    assignment_count: int
+    queued_count: int
+    claimed_count: int
+    labeled_count: int
+    unpublished_count: int
+    """Labels that no model version includes yet."""
+    discarded_count: int
+    """Assignments that could not be labeled, or that a restore cancelled."""
+
+
+class LabelingQueue:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def claim(self, expert: str) -> Assignment | None:
+        """Return the expert's open assignment, or else bind a queued one to the expert."""
+        claim_key = CLAIM_PREFIX + expert
+        while True:
+            claim, queued = await asyncio.gather(
+                self._store.get(claim_key),
+                self._store.list_items(QUEUE_PREFIX, limit=_CLAIM_WINDOW_SIZE),
+            )
+            if not claim and not queued:
+                return None
+            index_item = claim or min(
+                queued, key=lambda item: xxhash.xxh3_64_intdigest(item.value + expert.encode())
+            )
+            assignment_id = codec.decode(index_item.value, str)
+            item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
+            old = codec.decode(item.value, Assignment)
+            if old.state == "claimed" and old.expert == expert:
+                return old
+            if old.state == "queued":
+                new = replace_fields(old, state="claimed", expert=expert)
+                expected = {claim_key: ABSENT, item.key: item.revision}
+                if await self._store.commit(expected, create_writes(old, new)):
+                    return new
+
+    async def save_label(
+        self, assignment_id: str, expert: str, label: int | None, replace: bool = False
+    ) -> Assignment:
+        """Durably store `label`, where `None` means that the frame cannot be labeled."""
+        while True:
+            found, cutoff = await self._store.get_many(
+                [ASSIGNMENT_PREFIX + assignment_id, CUTOFF_KEY]
+            )
+            item = _require_item(found)
+            old = codec.decode(item.value, Assignment)
+            expected = {item.key: item.revision}
+            if old.expert != expert:
+                raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
+            if old.state == "cancelled":
+                raise ConflictError(f"assignment {assignment_id} was cancelled by a site restore")
+            if old.state != "claimed":
+                if old.label == label:
+                    return old
+                expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
+                _check_replacement(old, replace, item.revision < expected[CUTOFF_KEY])
+            state: AssignmentState = "unlabelable" if label is None else "labeled"
+            new = replace_fields(old, state=state, label=label)
+            if await self._store.commit(expected, create_writes(old, new)):
+                return new
+
+    async def import_labels(self, labeled_frames: Sequence[tuple[Frame, int]]) -> int:
+        """Store existing labels, and return how many were for a unit with no assignment yet."""
+        assignments = [
+            Assignment(format_assignment_id(frame.unit), frame, "labeled", label=label)
+            for frame, label in labeled_frames
+        ]
+        return await create_assignments(self._store, assignments)
+
+    async def get_assignment(self, assignment_id: str) -> Assignment:
+        item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
+        return codec.decode(item.value, Assignment)
+
+    async def list_assignments(
+        self, cursor: str | None = None, limit: int = 1000
+    ) -> AssignmentPage:
+        """List the frames that rounds have picked. Imported labels are not among them."""
+        return await self._list_page(cursor, limit, lambda record: record.round_index is not None)
+
+    async def list_labels(self, cursor: str | None = None, limit: int = 1000) -> AssignmentPage:
+        return await self._list_page(cursor, limit, lambda record: record.state == "labeled")
+
+    async def get_counts(self) -> LabelingCounts:
+        prefixes = (
+            ASSIGNMENT_PREFIX,
+            QUEUE_PREFIX,
+            CLAIM_PREFIX,
+            UNPUBLISHED_PREFIX,
+            DISCARDED_PREFIX,
+        )
+        total, queued, claimed, unpublished, discarded = await asyncio.gather(
+            *map(self._store.count_keys, prefixes)
+        )
+        labeled = max(0, total - queued - claimed - discarded)
+        return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded)
+
+    async def _list_page(
+        self, cursor: str | None, limit: int, is_included: Callable[[Assignment], bool]
+    ) -> AssignmentPage:
+        page = []
+        after = ASSIGNMENT_PREFIX + cursor if cursor else ""
+        async for item in iterate_items(self._store, ASSIGNMENT_PREFIX, after=after):
+            assignment = codec.decode(item.value, Assignment)
+            if is_included(assignment):
+                page.append(assignment)
+                if len(page) == limit:
+                    return page, assignment.assignment_id
+        return page, None
+
+
+def _require_item(item: Item | None) -> Item:
+    if item is None:
+        raise NotFoundError("the assignment does not exist at this site")
+    return item
+
+
+def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:
+    if old.state == "labeled" and (is_before_cutoff or old.first_model_version is not None):
+        raise ConflictError(f"a round has already used the label of assignment {old.assignment_id}")
+    if not replace:
+        raise ConflictError(
+            f'assignment {old.assignment_id} has another label; send "replace": true to change it'
+        )

@@ -1,0 +1,58 @@
+"""What a committed round writes at a site: its picks and its model version.
+
+The writes are idempotent and precede the log record of the commit, so a replica that fails
+halfway leaves them for the next attempt to repeat.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.protocol.entries import Closing, Entry
+from fedlabel.protocol.models import ModelRegistry
+from fedlabel.protocol.plugins import export_classifier
+from fedlabel.protocol.state import apply_entry
+from fedlabel.site.assignments import (
+    Assignment,
+    create_assignments,
+    format_assignment_id,
+    update_assignments,
+)
+from fedlabel.site.state import SiteState
+from fedlabel.store.interface import Store
+
+
+async def write_round_outputs(
+    store: Store, models: ModelRegistry, state: SiteState, entry: Entry
+) -> None:
+    """Apply the closing `entry`, which follows `state`, to the queue and the model registry."""
+    public = apply_entry(state.public, entry)
+
+    async def release_picks() -> None:
+        if entry.action == Closing("committed", releases_picks=True):
+            round_index, day = state.public.get_round().context.round_index, state.budget_day.day
+            assignments = [
+                Assignment(format_assignment_id(frame.unit), frame, "queued", round_index, day)
+                for frame in state.picks
+            ]
+            await create_assignments(store, assignments)
+
+    async def publish_version() -> None:
+        if public.lineage.version > state.public.lineage.version:
+            await models.save_version(public.lineage, export_classifier(public))
+            assignment_ids = list(map(format_assignment_id, state.unpublished_units.tolist()))
+            await mark_labels_published(store, assignment_ids, public.lineage.version)
+
+    await asyncio.gather(release_picks(), publish_version())
+
+
+async def mark_labels_published(store: Store, assignment_ids: Sequence[str], version: int) -> None:
+    def set_version(_: str, old: Assignment | None) -> Assignment | None:
+        if old is None or old.first_model_version is not None:
+            return None
+        frame = replace(old.frame, features=np.zeros(0, np.float32))
+        return replace(old, frame=frame, first_model_version=version)
+
+    await update_assignments(store, assignment_ids, set_version)
