@@ -15,7 +15,7 @@ from fedlabel.cluster.spec import (
     create_site_specs,
     get_description_file,
 )
-from fedlabel.deployment.organization import MAX_WORKER_COUNT
+from fedlabel.deployment.topology import MAX_WORKER_COUNT
 from fedlabel.errors import InvalidInputError
 from fedlabel.federation import MAX_SITE_COUNT, MIN_SITE_COUNT, TimingSettings
 from fedlabel.node.config import Role

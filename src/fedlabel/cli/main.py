@@ -13,11 +13,22 @@ from fedlabel.errors import FedlabelError
 COMMANDS = {
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
+    "certificates": ("organization:certificates", "Renew an organization's certificates."),
     "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
+    "coordinator": ("organization:coordinator", "Set up the coordinating organization."),
     "demo": ("demo:demo", "Run a simulated day on nine local sites and write report.html."),
+    "evaluate": ("model:evaluate", "Measure a model on a labeled file."),
     "faults": ("faults:faults", "Inject faults into a local cluster and check its history."),
+    "federation": ("federation:federation", "Create, edit, review or install the federation file."),
+    "ingest": ("ingest:ingest", "Upload frame files to a site."),
+    "labels": ("labels:labels", "Import or export a site's labels."),
+    "model": ("model:model", "Export a published model."),
+    "predict": ("model:predict", "Classify the frames of a file."),
     "scenario": ("scenario:scenario", "Create a scenario for simulations."),
+    "serve": ("organization:serve", "Run an organization's nodes on this host."),
     "simulate": ("simulate:simulate", "Run a scenario on a simulated clock."),
+    "site": ("organization:site", "Set up a site."),
+    "worker": ("worker:worker", "Add or remove a worker of a site."),
 }
 
 

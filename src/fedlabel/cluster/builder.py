@@ -15,15 +15,14 @@ from fedlabel.cluster.spec import (
     write_description,
 )
 from fedlabel.deployment.organization import (
-    LOOPBACK_HOST,
     Organization,
-    Topology,
     create_masking_key,
     describe_coordinator,
     get_server_urls,
 )
+from fedlabel.deployment.topology import COORDINATOR_PREFIX, LOOPBACK_HOST, Topology
 from fedlabel.federation import Federation, Member
-from fedlabel.node.config import InitialToken, NodeConfig, Role, generate_token, hash_token
+from fedlabel.node.config import NodeConfig, Role, generate_token
 from fedlabel.node.federation_file import write_federation
 from fedlabel.node.files import write_file
 
@@ -70,13 +69,11 @@ class ClusterBuilder:
     def _create_organization(
         self, topology: Topology, operator_token: str, expert_tokens: Sequence[str] = ()
     ) -> list[NodeConfig]:
-        tokens = [InitialToken("operator", "operator", hash_token(operator_token))]
-        tokens += [
-            InitialToken(f"expert_{index}", "expert", hash_token(token))
-            for index, token in enumerate(expert_tokens)
-        ]
         organization = Organization(self._directory / topology.node_prefix)
-        configs = list(map(self._add_local_settings, organization.plan_nodes(topology, tokens)))
+        configs = [
+            self._add_local_settings(config)
+            for config in organization.plan_nodes(topology, operator_token, expert_tokens)
+        ]
         organization.create_authority(topology.node_prefix)
         organization.create_nodes(configs)
         return configs
@@ -96,7 +93,7 @@ class ClusterBuilder:
 
     def write_files(self) -> None:
         operator_token = generate_token()
-        topology = Topology("alliance", None, [LOOPBACK_HOST], self._ports)
+        topology = Topology(COORDINATOR_PREFIX, None, [LOOPBACK_HOST], self._ports)
         configs = self._create_organization(topology, operator_token)
         coordinator = describe_coordinator(configs)
         sites = [self._create_site(index, site) for index, site in enumerate(self._spec.sites)]

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 
 import platformdirs
 
-from fedlabel.deployment.organization import LOOPBACK_HOST
+from fedlabel.deployment.topology import LOOPBACK_HOST
 from fedlabel.errors import UnavailableError
 
 FIRST_PORT = 10_240

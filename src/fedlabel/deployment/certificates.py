@@ -1,6 +1,7 @@
 """The certificate authority of one organization."""
 
 import ipaddress
+import re
 import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -23,10 +24,17 @@ CLOCK_SKEW_MARGIN = timedelta(days=2)
 
 
 def parse_host(host: str) -> x509.IPAddress | x509.DNSName:
+    """Return the certificate entry for a host that other machines can connect to."""
     try:
-        return x509.IPAddress(ipaddress.ip_address(host))
+        address = ipaddress.ip_address(host)
+        if not address.is_unspecified:
+            return x509.IPAddress(address)
     except ValueError:
-        return x509.DNSName(host)
+        if re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}", host):
+            return x509.DNSName(host)
+    raise InvalidInputError(
+        f"host {host!r} must be a reachable DNS name or IP address, without a scheme or port"
+    )
 
 
 def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
@@ -111,3 +119,7 @@ class CertificateAuthority:
             .sign(self.key, hashes.SHA256())
         )
         return _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def read_expiry_time(identity_file: Path) -> datetime:
+    return x509.load_pem_x509_certificate(identity_file.read_bytes()).not_valid_after_utc

@@ -2,19 +2,18 @@
 
 ca.pem             the organization's certificate authority (public)
 federation.toml    the federation file that the organization has accepted (public)
-private/           the authority's key and the first operator token; no node reads it
+client.json        the first operator token, for commands; no node reads it
+private/           the authority's key; no node reads it
 nodes/NAME/        node.toml, identity.pem, data/ and, for a site server, masking.key
 """
 
-import re
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from pathlib import Path
 
-from cryptography import x509
 from msgspec.structs import replace
 
-from fedlabel.deployment.certificates import CertificateAuthority, parse_host
+from fedlabel.deployment.certificates import CertificateAuthority
+from fedlabel.deployment.topology import LOOPBACK_HOST, SERVER_COUNT, Topology, get_listen_address
 from fedlabel.errors import InvalidInputError
 from fedlabel.federation import CoordinatorSettings
 from fedlabel.node.config import (
@@ -25,74 +24,11 @@ from fedlabel.node.config import (
     Role,
     StoreMember,
     TlsFiles,
+    hash_token,
     read_node_config,
     write_node_config,
 )
 from fedlabel.node.files import PRIVATE_MODE, write_file
-
-LOOPBACK_HOST = "127.0.0.1"
-SERVER_COUNT = 2
-STORE_MEMBER_COUNT = 3
-MAX_WORKER_COUNT = 512
-
-
-def get_listen_address(address: Address, listen_host: str | None = None) -> Address:
-    """Return the address to bind for a node that others reach at `address`.
-
-    A node with a host name binds all interfaces: etcd binds only IP addresses, and many systems
-    resolve their own name to loopback.
-    """
-    if address.host in (LOOPBACK_HOST, "localhost"):
-        default_host = LOOPBACK_HOST
-    else:
-        is_name = isinstance(parse_host(address.host), x509.DNSName)
-        default_host = "0.0.0.0" if is_name else address.host
-    return replace(address, host=listen_host or default_host)
-
-
-def get_advertised_address(config: NodeConfig) -> Address:
-    """Return the address at which the rest of the organization reaches the node."""
-    addresses = {peer.name: peer.address for peer in config.servers + config.workers}
-    addresses |= {member.name: member.client_address for member in config.store_members}
-    return addresses[config.name]
-
-
-@dataclass(frozen=True)
-class Topology:
-    """The nodes of a new organization. Replicas are distributed over `hosts` round-robin."""
-
-    node_prefix: str
-    site: str | None
-    hosts: Sequence[str]
-    ports: Iterator[int]
-    worker_count: int = 0
-    server_listen_host: str | None = None
-    """The interface that servers bind, if a NAT or load balancer owns the address in `hosts`."""
-
-    def __post_init__(self) -> None:
-        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_-]{0,39}", self.node_prefix):
-            raise InvalidInputError(
-                f"name {self.node_prefix!r} must be 1 to 40 ASCII letters, digits, '_' or '-'"
-            )
-        if self.site is not None and not 1 <= self.worker_count <= MAX_WORKER_COUNT:
-            raise InvalidInputError(
-                f"a site needs 1 to {MAX_WORKER_COUNT} workers, not {self.worker_count}"
-            )
-
-    def allocate_peers(self, kind: str, count: int) -> tuple[Peer, ...]:
-        # On a single host, only the servers need to be reachable from outside.
-        hosts = self.hosts if kind == "server" or len(self.hosts) > 1 else [LOOPBACK_HOST]
-        return tuple(
-            Peer(
-                f"{self.node_prefix}-{kind}-{index}",
-                Address(hosts[index % len(hosts)], next(self.ports)),
-            )
-            for index in range(count)
-        )
-
-    def allocate_address(self, peer: Peer) -> Address:
-        """Return an additional port on the host of `peer`."""
-        return Address(peer.address.host, next(self.ports))
 
 
 class Organization:
@@ -112,12 +48,17 @@ class Organization:
             )
         return [read_node_config(path) for path in paths]
 
+    def list_hosts(self) -> list[str]:
+        hosts = {config.host for config in self.read_configs()}
+        return sorted(hosts - {LOOPBACK_HOST} or hosts)
+
     def plan_node(self, peer: Peer, role: Role) -> NodeConfig:
         """Return the fields of a node's configuration that do not depend on the other nodes."""
         node_directory = self.directory / "nodes" / peer.name
         return NodeConfig(
             name=peer.name,
             role=role,
+            host=peer.address.host,
             config_file=node_directory / "node.toml",
             data_directory=node_directory / "data",
             tls=TlsFiles(self.ca_file, node_directory / "identity.pem"),
@@ -144,27 +85,27 @@ class Organization:
             control_listen_address=get_listen_address(member.control_address),
         )
 
-    def plan_nodes(self, topology: Topology, tokens: Sequence[InitialToken]) -> list[NodeConfig]:
-        """Return the configurations of a new organization without writing anything."""
-        allocate = topology.allocate_address
+    def plan_nodes(
+        self, topology: Topology, operator_token: str, expert_tokens: Sequence[str] = ()
+    ) -> list[NodeConfig]:
+        """Return the configurations of a new organization, servers first, and write nothing."""
+        tokens = [InitialToken("operator", "operator", hash_token(operator_token))]
+        tokens += [
+            InitialToken(f"expert_{index}", "expert", hash_token(token))
+            for index, token in enumerate(expert_tokens)
+        ]
         servers = topology.allocate_peers("server", SERVER_COUNT)
-        configs = [
-            replace(self._plan_server(peer, topology), initial_tokens=tuple(tokens))
-            for peer in servers
-        ]
-        members = tuple(
-            StoreMember(peer.name, peer.address, allocate(peer), allocate(peer))
-            for peer in topology.allocate_peers("store", STORE_MEMBER_COUNT)
-        )
-        configs += [self._plan_store_member(member, topology) for member in members]
+        server_configs = [self._plan_server(peer, topology) for peer in servers]
+        members = topology.allocate_store_members()
         workers = topology.allocate_peers("worker", topology.worker_count)
-        configs += [self.plan_node(peer, Role.WORKER) for peer in workers]
-        return [
-            replace(
-                config, site=topology.site, servers=servers, store_members=members, workers=workers
-            )
-            for config in configs
+        configs = [
+            replace(config, initial_tokens=tuple(tokens), workers=workers)
+            for config in server_configs
         ]
+        configs += [self._plan_store_member(member, topology) for member in members]
+        configs = [replace(config, servers=servers, store_members=members) for config in configs]
+        configs += [self.plan_node(peer, Role.WORKER) for peer in workers]
+        return [replace(config, site=topology.site) for config in configs]
 
     def create_authority(self, organization_name: str) -> None:
         if self.ca_file.exists():
@@ -180,9 +121,8 @@ class Organization:
         """Give each node a new key and certificate. A running node uses them without a restart."""
         authority = CertificateAuthority.load(self.ca_file, self._ca_key_file)
         for config in configs:
-            host = get_advertised_address(config).host
-            is_local = host in (LOOPBACK_HOST, "localhost")
-            hosts = [LOOPBACK_HOST, "localhost"] if is_local else [host]
+            is_local = config.host in (LOOPBACK_HOST, "localhost")
+            hosts = [LOOPBACK_HOST, "localhost"] if is_local else [config.host]
             identity = authority.issue_identity(config.name, config.role, hosts)
             write_file(config.tls.identity_file, identity, PRIVATE_MODE)
 
@@ -211,7 +151,7 @@ def get_server_urls(configs: Sequence[NodeConfig]) -> list[str]:
 def describe_coordinator(configs: Sequence[NodeConfig]) -> CoordinatorSettings:
     """Return the coordinating organization's section of the federation file."""
     urls = tuple(
-        Address(get_advertised_address(config).host, config.peer_listen_address.port).url
+        Address(config.host, config.peer_listen_address.port).url
         for config in configs
         if config.role == Role.COORDINATOR and config.peer_listen_address is not None
     )

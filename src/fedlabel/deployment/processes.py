@@ -18,6 +18,7 @@ from fedlabel.deployment.runner import START_ORDER
 from fedlabel.errors import UnavailableError
 from fedlabel.node.config import STORE_ROLES, NodeConfig
 from fedlabel.node.pid_file import find_pid
+from fedlabel.store.install import find_etcd
 
 _TERMINATE_TIMEOUT_SECONDS = 5.0
 _KILL_TIMEOUT_SECONDS = 60.0
@@ -57,9 +58,7 @@ class NodeLauncher:
             stopped = [config for config in configs if find_pid(config.config_file) is None]
             stopped.sort(key=lambda config: START_ORDER.index(config.role))
             if any(config.role in STORE_ROLES for config in stopped):
-                from fedlabel.store.install import find_etcd
-
-                find_etcd()
+                find_etcd()  # Installs it once, where the user sees progress and errors.
             nodes = [
                 NodeRequest(
                     config.role,

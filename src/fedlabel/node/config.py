@@ -9,6 +9,7 @@ from typing import Literal
 
 import msgspec
 
+from fedlabel.errors import InvalidInputError
 from fedlabel.node.files import ReloadingFile, read_toml, write_toml
 
 TokenRole = Literal["operator", "expert"]
@@ -32,6 +33,10 @@ class _Config(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Address(_Config, frozen=True):
     host: str
     port: int
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.port <= 65_535:
+            raise InvalidInputError(f"port must be between 0 and 65535, not {self.port}")
 
     @property
     def url(self) -> str:
@@ -75,6 +80,8 @@ class NodeConfig(_Config, frozen=True):
 
     name: str
     role: Role
+    host: str
+    """The name or IP address in the node's certificate."""
     config_file: Path
     data_directory: Path
     """Holds only the node's own state. Erasing it simulates a replaced disk."""
@@ -92,7 +99,7 @@ class NodeConfig(_Config, frozen=True):
     servers: tuple[Peer, ...] = ()
     """The organization's site servers or coordinators, including this node."""
     workers: tuple[Peer, ...] = ()
-    """The workers at start-up. `watch_workers` follows later changes."""
+    """A site server's workers at start-up. `watch_workers` follows later changes."""
     coordinator_urls: tuple[str, ...] = ()
     """If set, a site server uses these instead of the URLs in the federation file."""
     masking_key_file: Path | None = None

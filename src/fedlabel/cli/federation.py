@@ -1,0 +1,138 @@
+"""`fedlabel federation`."""
+
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option, parse_class_names
+from fedlabel.cli.output import json_option, print_result
+from fedlabel.deployment.membership import (
+    DEPLOYMENT_TIMING,
+    add_member,
+    compute_fingerprint,
+    install_federation,
+    remove_member,
+)
+from fedlabel.deployment.organization import Organization
+from fedlabel.errors import InvalidInputError
+from fedlabel.federation import CoordinatorSettings, Federation, Member, PrivacySettings
+from fedlabel.node.federation_file import read_federation, write_federation
+from fedlabel.node.files import read_toml
+
+_file_argument = click.argument("file", type=INPUT_FILE)
+
+
+def _print_summary(settings: Federation, as_json: bool, changes: list[str] | None = None) -> None:
+    privacy, timing = settings.privacy, settings.timing
+    fingerprint = compute_fingerprint(settings)
+    schedule = "on request" if timing.manual_rounds else f"every {timing.round_seconds} s"
+    lines = [
+        f"Fingerprint:  {fingerprint}",
+        f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
+        f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
+        f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
+        f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
+        f"Defences:     shift defence {'on' if privacy.shift_defence else 'OFF'}, "
+        f"reply delays {timing.pool_reply_seconds:g} s and {timing.step_reply_seconds:g} s",
+        f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
+        + " ".join(settings.coordinator.urls),
+        *(f"Site:         {compute_fingerprint(site)}  {site.name}" for site in settings.members),
+        *(f"Evicted:      {name}" for name in settings.evicted_sites),
+        *(f"Change:       {change}" for change in changes or []),
+    ]
+    document = {"fingerprint": fingerprint, "federation": settings, "changes": changes or []}
+    print_result(document, "\n".join(lines), as_json)
+
+
+@click.group()
+def federation() -> None:
+    """Create, edit, review or install the federation file. It holds only public data."""
+
+
+@federation.command("create")
+@click.argument("file", type=OUTPUT_FILE)
+@click.argument("member_files", type=INPUT_FILE, nargs=-1, required=True)
+@click.option("--coordinator", type=INPUT_FILE, required=True, help="The coordinator.toml file.")
+@click.option(
+    "--classes",
+    type=parse_class_names,
+    metavar="A,B,C",
+    required=True,
+    help="Class names. The first is normal.",
+)
+@click.option("--feature-count", type=int, required=True, help="Features per frame.")
+@click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
+@click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
+@click.option("--round-seconds", default=DEPLOYMENT_TIMING.round_seconds, help="The round period.")
+@json_option
+def create_file(
+    file: Path,
+    member_files: tuple[Path, ...],
+    coordinator: Path,
+    classes: tuple[str, ...],
+    feature_count: int,
+    daily_label_budget: int,
+    epsilon: float,
+    round_seconds: int,
+    as_json: bool,
+) -> None:
+    """Write FILE from the public files of the coordinator and of at least three sites."""
+    if file.exists():
+        raise InvalidInputError(f"{file} already exists; the first argument must be a new file")
+    settings = Federation(
+        classes=classes,
+        feature_count=feature_count,
+        members=tuple(read_toml(path, Member) for path in member_files),
+        daily_label_budget=daily_label_budget,
+        privacy=PrivacySettings(epsilon=epsilon),
+        timing=replace(DEPLOYMENT_TIMING, round_seconds=round_seconds),
+        coordinator=read_toml(coordinator, CoordinatorSettings),
+    )
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
+
+
+@federation.command("show")
+@_file_argument
+@json_option
+def show_file(file: Path, as_json: bool) -> None:
+    """Validate FILE, and print its settings and fingerprints."""
+    _print_summary(read_federation(file), as_json)
+
+
+@federation.command("add-site")
+@_file_argument
+@click.argument("member_file", type=INPUT_FILE)
+@json_option
+def add_site(file: Path, member_file: Path, as_json: bool) -> None:
+    """Add a site to FILE. It joins once every organization has installed FILE."""
+    settings = add_member(read_federation(file), read_toml(member_file, Member))
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
+
+
+@federation.command("remove-site")
+@_file_argument
+@click.argument("name")
+@click.option(
+    "--evict",
+    is_flag=True,
+    help="Skip the site's last training round. Only for a site that will never reconnect.",
+)
+@json_option
+def remove_site(file: Path, name: str, evict: bool, as_json: bool) -> None:
+    """Remove a site from FILE. It leaves after one last round that trains on its labels."""
+    settings = remove_member(read_federation(file), name, is_evicted=evict)
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
+
+
+@federation.command("install")
+@_file_argument
+@organization_option
+@json_option
+def install_file(file: Path, directory: Path, as_json: bool) -> None:
+    """Accept FILE for this organization. Running nodes apply it without a restart."""
+    changes = install_federation(Organization(directory), file)
+    _print_summary(read_federation(file), as_json, changes)

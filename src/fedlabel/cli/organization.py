@@ -1,0 +1,161 @@
+"""`fedlabel site`, `coordinator`, `serve` and `certificates`."""
+
+import itertools
+from pathlib import Path
+
+import click
+
+from fedlabel.cli.options import organization_option
+from fedlabel.cli.output import json_option, print_result
+from fedlabel.deployment.certificates import read_expiry_time
+from fedlabel.deployment.membership import compute_fingerprint
+from fedlabel.deployment.organization import Organization
+from fedlabel.deployment.setup import create_coordinator, create_site
+from fedlabel.deployment.supervision import supervise_nodes
+from fedlabel.deployment.topology import COORDINATOR_PREFIX, Topology
+from fedlabel.federation import CoordinatorSettings, Member, Shift
+from fedlabel.node.files import read_toml
+from fedlabel.node.logs import configure_logging
+
+_hosts_option = click.option(
+    "--host",
+    "hosts",
+    multiple=True,
+    required=True,
+    help="The name or IP address that clients use. Give three to survive the loss of a machine.",
+)
+_port_option = click.option(
+    "--port",
+    type=click.IntRange(1, 65_535),
+    default=8440,
+    help="The first of the consecutive ports that the nodes use.",
+)
+_listen_option = click.option(
+    "--listen", metavar="IP", help="The address that servers bind, if --host is behind a NAT."
+)
+
+
+def _parse_shift(text: str) -> Shift:
+    try:
+        start_hour, duration_hours, expert_count = text.split(",")
+        return Shift(float(start_hour), float(duration_hours), int(expert_count))
+    except ValueError as error:
+        raise click.BadParameter(f"{text!r} is not START,HOURS,EXPERTS, such as 6,8,12") from error
+
+
+def _print_created(public_file: Path, fingerprint: str, as_json: bool) -> None:
+    units = sorted(public_file.parent.glob("*.service"))
+    lines = [
+        f"Public file:   {public_file}",
+        f"Fingerprint:   {fingerprint}",
+        *(f"systemd unit:  {unit}" for unit in units),
+        "Next: have the public file added to the federation file, and accept that with "
+        "`fedlabel federation install`.",
+    ]
+    document = {"public_file": public_file, "fingerprint": fingerprint, "systemd_units": units}
+    print_result(document, "\n".join(lines), as_json)
+
+
+@click.group()
+def site() -> None:
+    """Set up a site."""
+
+
+@site.command("init")
+@organization_option
+@click.option("--name", required=True, help="The site's name in the federation.")
+@_hosts_option
+@_port_option
+@_listen_option
+@click.option("--experts", type=int, required=True, help="The number of experts (public).")
+@click.option(
+    "--daily-label-capacity",
+    type=int,
+    show_default="no limit",
+    help="The labels that all experts together can give in a day (public).",
+)
+@click.option(
+    "--shift",
+    "shifts",
+    type=_parse_shift,
+    multiple=True,
+    metavar="START,HOURS,EXPERTS",
+    show_default="all day",
+    help="A daily labeling period, from the UTC hour START (public). Repeat it for more.",
+)
+@click.option("--workers", default=2, help="The number of workers.")
+@click.option(
+    "--image-directory",
+    type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
+    help="The only directory from which the labeling page shows images.",
+)
+@json_option
+def initialize_site(
+    directory: Path,
+    name: str,
+    hosts: tuple[str, ...],
+    port: int,
+    listen: str | None,
+    experts: int,
+    daily_label_capacity: int | None,
+    shifts: tuple[Shift, ...],
+    workers: int,
+    image_directory: Path | None,
+    as_json: bool,
+) -> None:
+    """Generate a site's keys, node configurations and systemd units."""
+    topology = Topology(name, name, hosts, itertools.count(port), workers, listen)
+    member = Member(
+        name, "", expert_count=experts, daily_label_capacity=daily_label_capacity, shifts=shifts
+    )
+    path = create_site(Organization(directory), topology, member, image_directory)
+    _print_created(path, compute_fingerprint(read_toml(path, Member)), as_json)
+
+
+@click.group()
+def coordinator() -> None:
+    """Set up the coordinating organization."""
+
+
+@coordinator.command("init")
+@organization_option
+@_hosts_option
+@_port_option
+@_listen_option
+@json_option
+def initialize_coordinator(
+    directory: Path, hosts: tuple[str, ...], port: int, listen: str | None, as_json: bool
+) -> None:
+    """Generate the coordinator's keys, node configurations and systemd units."""
+    ports = itertools.count(port)
+    topology = Topology(COORDINATOR_PREFIX, None, hosts, ports, server_listen_host=listen)
+    path = create_coordinator(Organization(directory), topology)
+    _print_created(path, compute_fingerprint(read_toml(path, CoordinatorSettings)), as_json)
+
+
+@click.command()
+@organization_option
+@click.option("--host", help="This machine, if the organization has several.")
+def serve(directory: Path, host: str | None) -> None:
+    """Run the nodes of this host in the foreground, and restart any that exits."""
+    configure_logging("serve")
+    supervise_nodes(Organization(directory), host)
+
+
+@click.group()
+def certificates() -> None:
+    """Renew an organization's certificates."""
+
+
+@certificates.command("renew")
+@organization_option
+@json_option
+def renew_certificates(directory: Path, as_json: bool) -> None:
+    """Give every node a new key and certificate. No node restarts."""
+    organization = Organization(directory)
+    configs = organization.read_configs()
+    organization.issue_identities(configs)
+    expiry_time = read_expiry_time(configs[0].tls.identity_file)
+    document = {"nodes": [config.name for config in configs], "expires_at": expiry_time}
+    text = f"Renewed {len(configs)} certificates. They expire on {expiry_time:%Y-%m-%d}."
+    print_result(document, text, as_json)

@@ -1,0 +1,58 @@
+"""Row counts and rejections on the terminal, and result rows in CSV or Parquet files."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.parquet
+
+from fedlabel.cli.output import print_progress
+from fedlabel.errors import InvalidInputError
+from fedlabel.tables.frames import IngestResult
+
+_PRINTED_REJECTION_COUNT = 10
+_WRITERS = {".csv": pyarrow.csv.CSVWriter, ".parquet": pyarrow.parquet.ParquetWriter}
+
+
+def format_counts(result: IngestResult) -> str:
+    return (
+        f"{result.accepted_count:,} accepted, {result.duplicate_count:,} duplicate, "
+        f"{result.rejected_count:,} rejected"
+    )
+
+
+def print_rejections(result: IngestResult) -> None:
+    rejections = result.rejections[:_PRINTED_REJECTION_COUNT]
+    for rejection in rejections:
+        print_progress(f"  row {rejection.row}: {rejection.reason}")
+    if result.rejected_count > len(rejections):
+        print_progress(f"  and {result.rejected_count - len(rejections):,} more rejected rows")
+
+
+def _escape_formulas(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate. Integers are harmless."""
+    if not pa.types.is_string(column.type):
+        return column
+    escaped = pc.replace_substring_regex(column, r"^(\s*[=+\-@]|[\t\r\n])", r"'\1")
+    return pc.if_else(pc.match_substring_regex(column, r"^-\d+$"), column, escaped)
+
+
+def write_rows(path: Path, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
+    """Stream `tables` in the format of the suffix of `path`, which is replaced only on success."""
+    suffix = path.suffix.lower()
+    if suffix not in _WRITERS:
+        raise InvalidInputError(f"the output file {path} must end in {' or '.join(_WRITERS)}")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    temporary_path = path.with_name(f".{path.name}.partial")
+    try:
+        with _WRITERS[suffix](temporary_path, schema) as writer:
+            for table in tables:
+                columns = (
+                    map(_escape_formulas, table.columns) if suffix == ".csv" else table.columns
+                )
+                writer.write_table(pa.table(list(columns), schema=schema))
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)

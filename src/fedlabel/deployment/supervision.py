@@ -1,0 +1,47 @@
+"""Keeps the nodes of one host running."""
+
+import logging
+import time
+from typing import NoReturn
+
+from fedlabel.deployment.organization import Organization
+from fedlabel.deployment.processes import NodeLauncher, stop_nodes
+from fedlabel.errors import InvalidInputError
+from fedlabel.node.config import NodeConfig
+from fedlabel.node.federation_file import read_federation
+
+_RESTART_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+def _read_host_configs(organization: Organization, host: str | None) -> list[NodeConfig]:
+    configs = organization.read_configs()
+    hosts = organization.list_hosts()
+    if len(hosts) == 1 and host in (None, *hosts):
+        return configs
+    if host not in hosts:
+        raise InvalidInputError(f"--host must name this machine: one of {', '.join(hosts)}")
+    return [config for config in configs if config.host == host]
+
+
+def supervise_nodes(organization: Organization, host: str | None) -> NoReturn:
+    """Start the nodes of `host`, restart those that exit, and start those that are added."""
+    configs = _read_host_configs(organization, host)
+    if not organization.federation_file.exists():
+        raise InvalidInputError(
+            f"{organization.federation_file} is missing; run `fedlabel federation install` first"
+        )
+    read_federation(organization.federation_file)
+    launcher = NodeLauncher(use_log_files=False)
+    try:
+        while True:
+            launcher.start_nodes(configs)
+            time.sleep(_RESTART_INTERVAL_SECONDS)
+            try:
+                configs = _read_host_configs(organization, host)
+            except (InvalidInputError, OSError) as error:
+                logger.error("keeping the previous list of nodes: %s", error)
+    finally:
+        stop_nodes(configs)
+        launcher.close()
