@@ -38,8 +38,6 @@ class EncodedCache:
         self._directory = directory
         self._lock = threading.Lock()
         self._slots: dict[str, _Slot] = collections.defaultdict(_Slot)
-        if directory is not None:
-            directory.mkdir(parents=True, exist_ok=True)
 
     def get(self, segment: Segment, encoder: Encoder) -> QuantizedFrames:
         encoding = codec.compute_digest((QUANTIZATION_VERSION, encoder))
@@ -78,6 +76,7 @@ class EncodedCache:
         # Truncating a file that a concurrent scan still maps would raise SIGBUS.
         path.unlink(missing_ok=True)
         try:
+            self._directory.mkdir(parents=True, exist_ok=True)
             with path.open("xb") as file:
                 file.write(buffer)
             return map_file(path)

@@ -108,13 +108,13 @@ def probability_to_threshold(probability: float) -> np.uint64:
 def sample_units(units: np.ndarray, domain: Domain, salt: int, probability: float) -> np.ndarray:
     """Return a mask that holds each unit with `probability`, independently of the other units."""
     hashes = hash_with_salt(units, domain, salt)
-    return hashes >> np.uint64(1) < probability_to_threshold(probability)
+    return np.asarray(hashes >> np.uint64(1) < probability_to_threshold(probability))
 
 
 def get_shards(hashes: np.ndarray, shard_count: int) -> np.ndarray:
     """Return the shard of each uint64 hash. Shards are contiguous ranges of equal size."""
     shift = np.uint64(32)
-    return ((hashes >> shift) * np.uint64(shard_count) >> shift).astype(np.int64)
+    return np.asarray((hashes >> shift) * np.uint64(shard_count) >> shift, np.int64)
 
 
 def match_sorted(sorted_hashes: np.ndarray, queries: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedlabel.pool.hashing import get_shards
 from fedlabel.pool.rows import concatenate_rows
 from fedlabel.pool.segment import ExpiredUnits, Segment, build_segment
 
@@ -34,18 +35,29 @@ def select_merge(byte_counts: Sequence[int]) -> list[int]:
     return sorted(order[:selected_count])
 
 
-def merge_segments(segments: Sequence[Segment], min_sequence: int) -> Segment:
+def merge_segments(
+    segments: Sequence[Segment], min_sequence: int, shard: tuple[int, int] | None = None
+) -> Segment:
     """Combine segments of one shard, and drop the rows of units below `min_sequence`.
 
-    The output does not depend on the order of `segments`, so every replica gets the same bytes.
+    With `shard`, an index and a shard count, only the content of that shard is kept. The output
+    does not depend on the order of `segments`, so every replica gets the same bytes.
     """
+    shard_index, shard_count = shard or (0, 1)
+
+    def mask_shard(hashes: np.ndarray) -> np.ndarray:
+        return np.asarray(get_shards(hashes, shard_count) == shard_index)
+
     rows = concatenate_rows([segment.get_rows() for segment in segments])
     is_expired = rows.unit_sequences < min_sequence
     parts = [segment.expired for segment in segments]
     parts.append(ExpiredUnits(rows.units[is_expired], rows.unit_sequences[is_expired]))
     units, indices = np.unique(np.concatenate([part.units for part in parts]), return_index=True)
-    expired = ExpiredUnits(units, np.concatenate([part.sequences for part in parts])[indices])
+    sequences = np.concatenate([part.sequences for part in parts])[indices]
+    expired = ExpiredUnits(units[mask_shard(units)], sequences[mask_shard(units)])
+
     order = np.lexsort((rows.sequences, rows.units))
-    rows = rows.take_rows(order[~is_expired[order]])
+    is_kept = ~is_expired & mask_shard(rows.units)
+    rows = rows.take_rows(order[is_kept[order]])
     fingerprints = np.sort(np.concatenate([segment.fingerprints for segment in segments]))
-    return build_segment(rows, fingerprints, expired)
+    return build_segment(rows, fingerprints[mask_shard(fingerprints)], expired)

@@ -11,7 +11,7 @@ from fedlabel.pool.cache import EncodedCache
 from fedlabel.pool.candidates import merge_candidates
 from fedlabel.pool.hashing import Domain, hash_with_salt, match_sorted, sample_units
 from fedlabel.pool.interface import Candidates, Frame, ScanRequest
-from fedlabel.pool.quantization import CHUNK_ROWS, QuantizedFrames
+from fedlabel.pool.quantization import CHUNK_ROWS, QuantizedFrames, pad_chunk
 from fedlabel.pool.segment import Segment
 from fedlabel.pool.text import expand_ranges
 
@@ -83,7 +83,8 @@ def _score_rows(scorer: Scorer, frames: QuantizedFrames, start: int, stop: int) 
     scores = np.empty(len(codes), np.float32)
     for offset in range(0, len(codes), CHUNK_ROWS):
         rows = slice(offset, offset + CHUNK_ROWS)
-        scores[rows] = score_encoded(scorer, codes[rows] * scales[rows, None])
+        encoded = pad_chunk(codes[rows] * scales[rows, None])
+        scores[rows] = score_encoded(scorer, encoded)[: len(codes) - offset]
     return scores
 
 
