@@ -7,7 +7,7 @@ from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation
 from fedlabel.privacy.accounting import NOISE_STD
 from fedlabel.protocol.entries import Closing, Entry, Opening, ReservationQuery, Step
-from fedlabel.protocol.plugins import compute_learner_changes, create_scorer, get_learner
+from fedlabel.protocol.plugins import compute_learner_changes, get_learner
 from fedlabel.protocol.state import PublicState, apply_results
 from fedlabel.selection import pacing, threshold
 
@@ -69,14 +69,13 @@ def _plan_selection(previous: PublicState, current: PublicState, entry: Entry) -
             counts = entry.total / answered.weight
             search = threshold.apply_histogram(current.search, answered, counts, federation)
         else:
-            search = threshold.start_search(
-                current.search, create_scorer(current).series, target_count
-            )
+            search = threshold.start_search(target_count)
         entry = replace(entry, search=search)
         if histogram := threshold.plan_histogram(search, federation):
             return replace(entry, action=Step(histogram, NOISE_STD))
-        min_key = threshold.get_threshold(search, target_count)
-    pad_level = pacing.plan_pad_level(budget, federation, target_count, entry.time, is_scheduled)
+        min_key = threshold.get_threshold(search)
+        target_count = threshold.estimate_pick_count(search)
+    pad_level = pacing.plan_pad_level(budget, federation, target_count)
     if min_key is None or pad_level is None:
         return entry
     step = Step(ReservationQuery(day, min_key, pad_level, target_count), NOISE_STD)
@@ -88,7 +87,8 @@ def _plan_selection(previous: PublicState, current: PublicState, entry: Entry) -
 def _plan_release(state: PublicState, query: ReservationQuery, entry: Entry) -> Entry:
     if entry.time // SECONDS_PER_DAY != query.budget_day:
         return entry
+    padded_total = state.compute_day_total(entry.total)
     budget, is_accepted = pacing.apply_reservation(
-        state.budget, query.pad_level, state.compute_day_total(entry.total), state.get_federation()
+        state.budget, query.pad_level, padded_total, state.get_federation(), query.target_count
     )
     return replace(entry, action=Closing("committed", releases_picks=is_accepted), budget=budget)

@@ -13,7 +13,7 @@ from fedlabel.privacy.accounting import (
     charge_to_rho,
     compute_budgets,
 )
-from fedlabel.privacy.pads import MAX_DAILY_RESERVATIONS, MAX_PAD_LEVEL, compute_pad_charge
+from fedlabel.privacy.pads import MAX_PAD_LEVEL, compute_pad_charge
 from fedlabel.protocol.entries import (
     Closing,
     Entry,
@@ -161,8 +161,7 @@ def _validate_reservation(
     day = get_budget_day(state, query.budget_day)
     charge = compute_pad_charge(query.pad_level, federation.honest_site_count, federation.privacy)
     _require(
-        day.pad_charge + charge <= compute_budgets(federation.privacy)[Purpose.BUDGET]
-        and day.reservation_count < MAX_DAILY_RESERVATIONS,
+        day.pad_charge + charge <= compute_budgets(federation.privacy)[Purpose.BUDGET],
         f"pad level {query.pad_level} leaves too little noise for the day's allowance",
     )
 

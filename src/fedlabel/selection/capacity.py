@@ -1,0 +1,44 @@
+"""Limiting a site's assignments to what its experts can label.
+
+A hard cutoff would make one unit's selection depend on other units. Instead, each unit takes part
+in a round with a probability that the site derives from a charged, noisy count of its backlog.
+"""
+
+import math
+
+import msgspec
+
+from fedlabel.clock import SECONDS_PER_DAY
+from fedlabel.federation import Federation
+from fedlabel.privacy.accounting import NOISE_STD, Purpose, compute_budgets
+
+
+class CapacityState(msgspec.Struct, frozen=True):
+    """A site's private controller state."""
+
+    keep_probability: float = 1.0
+    backlog_estimate: float = 0.0
+
+
+def compute_backlog_weight(federation: Federation) -> int:
+    """Return what an unlabeled assignment adds to the count. It can pay for one day of rounds."""
+    count_limit = max(48, SECONDS_PER_DAY // federation.timing.round_seconds)
+    return math.isqrt(compute_budgets(federation.privacy)[Purpose.CAPACITY] // count_limit)
+
+
+def update_capacity(
+    state: CapacityState,
+    noisy_backlog: float,
+    daily_label_capacity: int | None,
+    federation: Federation,
+) -> CapacityState:
+    """Return the state after a count of `noisy_backlog` unlabeled assignments."""
+    if daily_label_capacity is None:
+        return CapacityState()
+    if daily_label_capacity == 0:
+        return CapacityState(keep_probability=0.0)
+    noise_std = NOISE_STD / compute_backlog_weight(federation)
+    gain = min(1.0, max(0.25, 0.1 * daily_label_capacity / noise_std))
+    estimate = state.backlog_estimate + gain * (noisy_backlog - state.backlog_estimate)
+    headroom = min(1.0, max(0.0, (0.9 - estimate / daily_label_capacity) / 0.3))
+    return CapacityState(headroom**3, estimate)
