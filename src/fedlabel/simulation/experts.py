@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -46,8 +47,8 @@ class ExpertTeam:
         self._label_counts = np.zeros(site.expert_count, int)
         self._day = -1
 
-    def start_period(self, start_time: float, duration_seconds: float) -> list[int]:
-        """Return how many labels each expert can give in the period, up to the end of its day."""
+    def iterate_turns(self, start_time: float, duration_seconds: float) -> Iterator[int]:
+        """Yield an expert index for each label that can be given in the period, in rotation."""
         day, seconds = divmod(start_time, SECONDS_PER_DAY)
         if day != self._day:
             self._day = int(day)
@@ -57,7 +58,9 @@ class ExpertTeam:
         daily_minutes = np.maximum(self._is_working.sum(axis=1), 1)
         accrued = np.ceil(self._daily_limit * worked_minutes / daily_minutes)
         is_present = self._is_working[:, start_minute:end_minute].any(axis=1)
-        return [int(count) for count in is_present * (accrued - self._label_counts)]
+        allowances = is_present * (accrued - self._label_counts)
+        for turn in range(int(allowances.max(initial=0))):
+            yield from np.flatnonzero(turn < allowances).tolist()
 
-    def record_labels(self, expert_index: int, label_count: int) -> None:
-        self._label_counts[expert_index] += label_count
+    def record_label(self, expert_index: int) -> None:
+        self._label_counts[expert_index] += 1

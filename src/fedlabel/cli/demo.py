@@ -1,0 +1,43 @@
+"""`fedlabel demo`: one simulated day on a nine-site cluster."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from fedlabel.cli.output import json_option, print_progress
+from fedlabel.cli.simulate import print_summary, run_simulation
+from fedlabel.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
+from fedlabel.simulation.engine import SimulationOptions
+from fedlabel.simulation.report import REPORT_FILE_NAME
+from fedlabel.simulation.scenario_writer import AllianceSettings
+from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+
+
+@click.command()
+@click.option(
+    "--rounds",
+    type=click.IntRange(1),
+    default=AllianceSettings.round_count,
+    help="Number of 30-minute rounds.",
+)
+@click.option(
+    "--sites",
+    type=click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT),
+    default=AllianceSettings.site_count,
+    help="Number of sites. Each runs seven nodes.",
+)
+@json_option
+def demo(rounds: int, sites: int, as_json: bool) -> None:
+    """Run a local cluster on synthetic frames with simulated experts, and write ./report.html."""
+    report_path = Path(REPORT_FILE_NAME).resolve()
+    with tempfile.TemporaryDirectory(prefix="fedlabel-demo-") as directory:
+        print_progress("Generating synthetic frames")
+        scenario_directory = Path(directory, "scenario")
+        alliance = AllianceSettings(site_count=sites, round_count=rounds)
+        generate_scenario(scenario_directory, SyntheticSettings(), alliance)
+        summary = run_simulation(scenario_directory, Path(directory, "output"), SimulationOptions())
+        shutil.copyfile(summary.report, report_path)
+    print_summary(replace(summary, report=report_path), as_json)

@@ -1,0 +1,112 @@
+"""`fedlabel simulate`: run a scenario and write its outputs."""
+
+import sys
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import get_args
+
+import click
+from tqdm import tqdm
+
+from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.federation import Allocation, PrivacySettings
+from fedlabel.protocol.plugins import compute_learner_settings
+from fedlabel.selection.strategies import create_strategy
+from fedlabel.simulation.cluster_engine import open_cluster_engine
+from fedlabel.simulation.driver import Simulation
+from fedlabel.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
+from fedlabel.simulation.in_process_engine import create_federation, open_in_process_engine
+from fedlabel.simulation.report import Summary, write_report
+from fedlabel.simulation.scenario import Scenario, load_test_set
+
+_EngineOpener = Callable[[Scenario, SimulationOptions, Path], AbstractContextManager[Engine]]
+_ENGINES: dict[str, _EngineOpener] = {
+    "cluster": open_cluster_engine,
+    "in-process": open_in_process_engine,
+}
+_LOGGED_ROUND_INTERVAL = 4
+
+
+@click.command()
+@click.argument("scenario", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option(
+    "--output",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Directory for the report, models, assignments, labels and transcript.",
+)
+@click.option(
+    "--engine",
+    type=click.Choice(list(_ENGINES)),
+    default="cluster",
+    help="Real processes, sockets and disks, or the same protocol code in one process.",
+)
+@click.option("--rounds", type=click.IntRange(1), help="Number of rounds, if not the scenario's.")
+@click.option("--seed", default=0, help="Seed of the experts' errors and of in-process noise.")
+@click.option("--strategy", default="default", help="default, margin, random or a plugin's name.")
+@click.option(
+    "--allocation",
+    type=click.Choice(get_args(Allocation)),
+    default="global",
+    help="One threshold for all sites, or a quota for each site by its expert count.",
+)
+@click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Privacy cap of each unit.")
+@json_option
+def simulate(
+    scenario: Path,
+    output: Path,
+    engine: str,
+    rounds: int | None,
+    seed: int,
+    strategy: str,
+    allocation: Allocation,
+    epsilon: float,
+    as_json: bool,
+) -> None:
+    """Run the scenario in the directory SCENARIO with simulated experts on a simulated clock."""
+    privacy = PrivacySettings(epsilon=epsilon)
+    options = SimulationOptions(engine, rounds, seed, strategy, allocation, privacy)
+    print_summary(run_simulation(scenario, output, options), as_json)
+
+
+def run_simulation(
+    scenario_directory: Path, output_directory: Path, options: SimulationOptions
+) -> Summary:
+    """Validate all inputs before the engine starts, and then run it with progress output."""
+    simulation = Simulation(scenario_directory, options)
+    scenario = simulation.scenario
+    federation = create_federation(scenario, options)
+    create_strategy(options.strategy, compute_learner_settings(federation))
+    test_set = load_test_set(scenario_directory, scenario)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    print_progress(f"Starting {len(scenario.sites)} sites on the {options.engine} engine")
+    transcript_path = output_directory / "transcript.jsonl"
+    with _ENGINES[options.engine](scenario, options, transcript_path) as engine:
+        with tqdm(total=simulation.round_count, unit="round", disable=None) as progress_bar:
+
+            def report_round(round_index: int) -> None:
+                labels = f"{simulation.label_count:,} labels"
+                progress_bar.set_postfix_str(labels, refresh=False)
+                progress_bar.update()
+                if not sys.stderr.isatty() and (round_index + 1) % _LOGGED_ROUND_INTERVAL == 0:
+                    print_progress(f"Round {round_index + 1}/{simulation.round_count}: {labels}")
+
+            simulation.run_rounds(engine, report_round)
+        result = simulation.save_result(engine, output_directory)
+    print_progress("Writing the report")
+    return write_report(result, test_set)
+
+
+def print_summary(summary: Summary, as_json: bool) -> None:
+    lines = [
+        f"{summary.round_count:,} rounds over {summary.frame_count:,} frames: "
+        f"{summary.assignment_count:,} assigned, {summary.label_count:,} labeled, "
+        f"model version {summary.model_version}, epsilon spent {summary.epsilon_spent:.2f}"
+    ]
+    if summary.macro_average_precision is not None:
+        lines.append(
+            f"Average precision: {summary.macro_average_precision:.3f} macro, "
+            f"{summary.worst_average_precision:.3f} for the worst class"
+        )
+    print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]), as_json)
