@@ -58,7 +58,7 @@ _OPTIONS = [
         type=click.Path(exists=True, file_okay=False, path_type=Path),
         envvar="FEDLABEL_DIRECTORY",
         show_envvar=True,
-        help="A local cluster's or an organization's directory, instead of the three options below.",
+        help="A local cluster's or an organization's directory, instead of the next 3 options.",
     ),
     click.option(
         "--url",

@@ -1,0 +1,53 @@
+"""Published model versions."""
+
+import asyncio
+import contextlib
+
+from fedlabel.errors import NotFoundError, UnavailableError
+from fedlabel.model.classifier import Classifier
+from fedlabel.site.api.services import SiteServices
+from fedlabel.web.documents import ModelVersion, describe_model
+from fedlabel.web.endpoints import EXPERT, OPERATOR, Download, Index, endpoint
+
+_ONNX_TYPE = "application/octet-stream"
+_DELIVERY_POLL_COUNT = 40
+_DELIVERY_POLL_SECONDS = 0.05
+
+
+def _export_classifier(classifier: Classifier) -> bytes:
+    # Imported on first use, because most site servers never need the onnx library.
+    from fedlabel.model.onnx_export import export_onnx
+
+    return export_onnx(classifier)
+
+
+class ModelApi:
+    def __init__(self, services: SiteServices) -> None:
+        self._models = services.models
+        self._uplink = services.uplink
+
+    @endpoint("GET", "/v1/models/latest", OPERATOR + EXPERT)
+    async def get_latest_model(self) -> ModelVersion:
+        """Return the alliance's latest version, never one older than any site has returned.
+
+        Gives 404 before the first version, and 503 while the site is cut off from the alliance.
+        """
+        version = await self._uplink.confirm_latest_version()
+        if version is None:
+            raise NotFoundError("no round has published a model version yet")
+        for _ in range(_DELIVERY_POLL_COUNT):
+            with contextlib.suppress(NotFoundError):
+                return await self.get_model(version)
+            await asyncio.sleep(_DELIVERY_POLL_SECONDS)
+        raise UnavailableError(f"model version {version} has not reached this site yet")
+
+    @endpoint("GET", "/v1/models/{version}", OPERATOR + EXPERT)
+    async def get_model(self, version: Index) -> ModelVersion:
+        """Return the rounds and sites that a version includes."""
+        return describe_model(await self._models.get_lineage(version))
+
+    @endpoint("GET", "/v1/models/{version}/onnx", OPERATOR + EXPERT, download_type=_ONNX_TYPE)
+    async def download_model(self, version: Index) -> Download:
+        """Return a version as ONNX: raw float32 features in, class probabilities out."""
+        classifier = await self._models.get_classifier(version)
+        return Download(await asyncio.to_thread(_export_classifier, classifier), _ONNX_TYPE)

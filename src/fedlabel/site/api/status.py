@@ -1,0 +1,126 @@
+"""The site's view of itself. These documents hold per-site counts, so each needs a site token."""
+
+import asyncio
+from typing import Literal
+
+import msgspec
+from prometheus_client.core import Metric
+
+from fedlabel.node.config import Role
+from fedlabel.site.api.services import SiteServices
+from fedlabel.site.labeling import LabelingCounts
+from fedlabel.site.reports import ParticipantStatus, PrivacyReport
+from fedlabel.web.concurrency import CoalescedRead
+from fedlabel.web.documents import Schedule, describe_schedule
+from fedlabel.web.endpoints import ANY_ACCOUNT, OBSERVER, Download, endpoint
+from fedlabel.web.metrics import METRICS_TYPE, create_gauge, create_labeled_gauge, render_metrics
+from fedlabel.web.node_health import NodeHealth, create_health_gauge, probe_nodes
+from fedlabel.worker.status import PoolStatus
+
+EmptyReason = Literal["no_frames", "nothing_selected", "all_claimed"]
+
+
+class QueueStatus(msgspec.Struct, frozen=True):
+    """`empty_reason` is null while frames are queued."""
+
+    queued_count: int
+    empty_reason: EmptyReason | None
+    is_connected: bool
+    schedule: Schedule
+
+
+class SiteStatus(msgspec.Struct, frozen=True):
+    """`coordinator_links` tells, for each coordinator URL, whether this replica is connected."""
+
+    site: str
+    schedule: Schedule
+    labeling: LabelingCounts
+    pool: PoolStatus
+    protocol: ParticipantStatus
+    privacy: PrivacyReport
+    nodes: list[NodeHealth]
+    coordinator_links: dict[str, bool]
+
+
+class StatusApi:
+    def __init__(self, services: SiteServices) -> None:
+        self._services = services
+        self._counts = CoalescedRead(services.queue.get_counts)
+
+    @endpoint("GET", "/v1/queue", ANY_ACCOUNT)
+    async def get_queue(self) -> QueueStatus:
+        """Tell how many frames are queued, or why none is and when more are due."""
+        counts = await self._counts.read()
+        reason: EmptyReason | None = None
+        if not counts.assignment_count:
+            reason = "nothing_selected" if await self._services.pool.get_sequence() else "no_frames"
+        elif not counts.queued_count:
+            reason = "all_claimed"
+        is_connected = any(self._services.uplink.get_link_states().values())
+        return QueueStatus(counts.queued_count, reason, is_connected, self._get_schedule())
+
+    @endpoint("GET", "/v1/privacy", OBSERVER)
+    async def get_privacy(self) -> PrivacyReport:
+        """Return the site's privacy spend: a bound over all of its units."""
+        return await self._services.participant.get_privacy_report()
+
+    @endpoint("GET", "/v1/status", OBSERVER)
+    async def get_status(self) -> SiteStatus:
+        """Return everything that the site dashboard shows."""
+        services = self._services
+        counts, pool, protocol, privacy, nodes = await asyncio.gather(
+            self._counts.read(),
+            services.pool.get_status(),
+            services.participant.get_status(),
+            self.get_privacy(),
+            probe_nodes(services.config),
+        )
+        nodes += [
+            NodeHealth(worker.name, Role.WORKER, worker.is_reachable and worker.is_writable)
+            for worker in pool.workers
+        ]
+        name, links = services.participant.name, services.uplink.get_link_states()
+        return SiteStatus(name, self._get_schedule(), counts, pool, protocol, privacy, nodes, links)
+
+    @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
+    async def get_metrics(self) -> Download:
+        """Return the status and this replica's request durations for Prometheus."""
+        return render_metrics(_create_gauges(await self.get_status()))
+
+    def _get_schedule(self) -> Schedule:
+        services = self._services
+        timing = services.get_federation().timing
+        return describe_schedule(timing, services.uplink.are_rounds_paused, services.clock())
+
+
+def _create_gauges(status: SiteStatus) -> list[Metric]:
+    counts, pool, privacy, protocol = status.labeling, status.pool, status.privacy, status.protocol
+    states = {
+        "queued": counts.queued_count,
+        "claimed": counts.claimed_count,
+        "labeled": counts.labeled_count,
+        "discarded": counts.discarded_count,
+    }
+    shards = {
+        "replicated": pool.shard_count - pool.under_replicated_shard_count,
+        "under_replicated": pool.under_replicated_shard_count - pool.unavailable_shard_count,
+        "unavailable": pool.unavailable_shard_count,
+    }
+    spends = {purpose: spend.rho_spent for purpose, spend in privacy.spend_by_purpose.items()}
+    links = status.coordinator_links
+    return [
+        create_labeled_gauge("assignments", "Assignments and imported labels.", "state", states),
+        create_gauge("unpublished_labels", "Labels in no version yet.", counts.unpublished_count),
+        create_gauge("pool_frames", "Frames in the pool.", pool.frame_count),
+        create_gauge("pool_bytes", "Size of one replica of the pool.", pool.byte_count),
+        create_labeled_gauge("shards", "Shards of the pool.", "state", shards),
+        create_gauge("coverage_ratio", "Share of the shards in the last scan.", protocol.coverage),
+        create_gauge("round_index", "The open or the last round.", protocol.round_index),
+        create_gauge("model_version", "The latest version at this site.", protocol.model_version),
+        create_gauge("epsilon_spent", "Bound on any unit's spend.", privacy.epsilon_spent),
+        create_gauge("epsilon_cap", "Lifetime cap of each unit.", privacy.epsilon_cap),
+        create_labeled_gauge("rho_spent", "Largest zCDP spend of a unit.", "purpose", spends),
+        create_gauge("exhausted_units", "Units out of budget.", privacy.exhausted_unit_count),
+        create_labeled_gauge("coordinator_connected", "1 if the link is up.", "url", links),
+        create_health_gauge(status.nodes),
+    ]

@@ -1,0 +1,92 @@
+"""Uploads of frames and of existing labels."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.pool.hashing import hash_unit
+from fedlabel.pool.interface import Frame
+from fedlabel.site.api.services import SiteServices
+from fedlabel.tables.frames import FrameBatch, IngestResult, read_frame_batches
+from fedlabel.tables.labeled import read_labeled_frames
+from fedlabel.web.endpoints import OPERATOR, endpoint
+from fedlabel.web.problems import TooLargeError
+
+MAX_FRAME_FILE_BYTES = 16 * 1024**3
+MAX_LABEL_FILE_BYTES = 256 * 1024**2
+MAX_LABEL_FILE_ROW_COUNT = 50_000
+
+
+class LabelImportResult(msgspec.Struct, frozen=True):
+    """`duplicate_count` counts the rows whose unit already has a label or an assignment."""
+
+    imported_count: int
+    duplicate_count: int
+
+
+class UploadApi:
+    def __init__(self, services: SiteServices) -> None:
+        self._services = services
+
+    @endpoint("POST", "/v1/frames", OPERATOR)
+    async def upload_frames(self, upload: Annotated[Path, MAX_FRAME_FILE_BYTES]) -> IngestResult:
+        """Add a Parquet or CSV file of frames to the pool, and respond once they are durable."""
+        feature_count = self._services.get_federation().feature_count
+        return await self._services.pool.ingest(read_frame_batches(upload, feature_count))
+
+    @endpoint("POST", "/v1/labels", OPERATOR)
+    async def import_labels(
+        self, upload: Annotated[Path, MAX_LABEL_FILE_BYTES]
+    ) -> LabelImportResult:
+        """Import existing labels from a Parquet or CSV file with `frame_id` and `label`.
+
+        A frame that is in the pool keeps the pool's features and group. Any other frame needs its
+        features in the file. A file with an invalid row imports nothing.
+        """
+        federation = self._services.get_federation()
+        batch, labels = await asyncio.to_thread(
+            read_labeled_frames,
+            upload,
+            federation.feature_count,
+            federation.classes,
+            require_features=False,
+        )
+        if len(batch) > MAX_LABEL_FILE_ROW_COUNT:
+            raise TooLargeError(
+                f"the file has {len(batch):,} labels; split it into files of at most "
+                f"{MAX_LABEL_FILE_ROW_COUNT:,}"
+            )
+        pool_frames = await self._services.pool.find_frames(batch.frame_ids.to_pylist())
+        labeled_frames = await asyncio.to_thread(_match_frames, batch, labels.tolist(), pool_frames)
+        imported_count = await self._services.queue.import_labels(labeled_frames)
+        return LabelImportResult(imported_count, len(batch) - imported_count)
+
+
+def _convert_row(batch: FrameBatch, row_index: int) -> Frame:
+    frame_id = batch.frame_ids[row_index].as_py()
+    if batch.features.shape[1] == 0:
+        raise InvalidInputError(
+            f"frame_id {frame_id!r} is not in the pool; upload the frame first, "
+            "or add the features to the label file"
+        )
+    group_id = None if batch.group_ids is None else batch.group_ids[row_index].as_py()
+    return Frame(hash_unit(frame_id, group_id), frame_id, batch.features[row_index], group_id)
+
+
+def _match_frames(
+    batch: FrameBatch, labels: list[int], pool_frames: list[Frame]
+) -> list[tuple[Frame, int]]:
+    """Return the first labeled frame of each unit in `batch`."""
+    frames_by_id = {frame.frame_id: frame for frame in pool_frames}
+    labels_by_id: dict[str, int] = {}
+    rows_by_unit: dict[int, tuple[Frame, int]] = {}
+    for row_index, frame_id in enumerate(batch.frame_ids.to_pylist()):
+        label = labels[row_index]
+        if labels_by_id.setdefault(frame_id, label) != label:
+            raise InvalidInputError(f"frame_id {frame_id!r} has two different labels; keep one")
+        frame = frames_by_id.get(frame_id) or _convert_row(batch, row_index)
+        rows_by_unit.setdefault(frame.unit, (frame, label))
+    return list(rows_by_unit.values())

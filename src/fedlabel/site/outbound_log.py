@@ -1,0 +1,52 @@
+"""A site server's record of every reply that it sends to a coordinator, as JSON lines."""
+
+import hashlib
+import logging
+import time
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedlabel import codec
+from fedlabel.protocol.messages import Reply, Status
+
+OUTBOUND_LOG_NAME = "outbound.jsonl"
+_MAX_FILE_BYTES = 64 * 1024**2
+_ROTATED_FILE_COUNT = 15
+
+
+class OutboundRecord(msgspec.Struct, frozen=True):
+    time: float
+    kind: Literal["vector", "acknowledgement"]
+    status: Status
+    next_index: int
+    """A vector answers log entry `next_index - 1`."""
+    byte_count: int
+    vector_digest: str
+    """SHA-256 of the masked vector's bytes. A retry repeats it."""
+    format_version: Literal[1] = 1
+
+
+class OutboundLog:
+    """A write error is reported on standard error and stops no round: the store has each vector."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._handler = RotatingFileHandler(
+            data_directory / OUTBOUND_LOG_NAME,
+            maxBytes=_MAX_FILE_BYTES,
+            backupCount=_ROTATED_FILE_COUNT,
+            delay=True,
+        )
+
+    def append_reply(self, reply: Reply) -> None:
+        record = OutboundRecord(
+            time=round(time.time(), 3),
+            kind="vector" if reply.vector.size else "acknowledgement",
+            status=reply.status,
+            next_index=reply.next_index,
+            byte_count=len(codec.encode(reply)),
+            vector_digest=hashlib.sha256(reply.vector.tobytes()).hexdigest(),
+        )
+        self._handler.handle(logging.makeLogRecord({"msg": msgspec.json.encode(record).decode()}))

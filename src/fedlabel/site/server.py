@@ -1,0 +1,67 @@
+"""The site server process. It holds no state that its store and its workers do not."""
+
+import asyncio
+from pathlib import Path
+
+from fedlabel.clock import create_clock
+from fedlabel.errors import InvalidInputError
+from fedlabel.node.config import NodeConfig
+from fedlabel.node.federation_file import watch_federation
+from fedlabel.node.tls import create_api_server_context
+from fedlabel.privacy.noise import ExactNoise
+from fedlabel.protocol.models import ModelRegistry
+from fedlabel.secagg.masks import MaskingKey
+from fedlabel.site.api.labels import LabelApi
+from fedlabel.site.api.models import ModelApi
+from fedlabel.site.api.services import SiteServices
+from fedlabel.site.api.status import StatusApi
+from fedlabel.site.api.uploads import UploadApi
+from fedlabel.site.labeling import LabelingQueue
+from fedlabel.site.participant import Participant
+from fedlabel.site.uplink import Uplink
+from fedlabel.store.etcd import open_store
+from fedlabel.store.interface import Store
+from fedlabel.web.application import create_application, serve_application
+from fedlabel.web.common_api import CommonApi
+from fedlabel.web.concurrency import run_periodically
+from fedlabel.worker.pool_client import open_worker_pool
+
+_PAGE_DIRECTORY = Path(__file__).parent / "pages"
+_FOLLOW_LOG_SECONDS = 1.0
+
+
+async def run_site_server(config: NodeConfig) -> None:
+    """Serve the site's clients and answer the coordinators, until cancelled."""
+    if config.site is None or config.masking_key_file is None:
+        raise InvalidInputError(f"{config.config_file} must set site and masking_key_file")
+    get_federation, clock = watch_federation(config), create_clock(config.clock_file)
+    masking_key = MaskingKey.from_bytes(config.masking_key_file.read_bytes())
+    async with (
+        open_store(config) as store,
+        open_worker_pool(config, store, get_federation().feature_count) as pool,
+    ):
+        participant = Participant(
+            config.site, get_federation, store, pool, masking_key, ExactNoise(), clock
+        )
+        uplink = Uplink(config, get_federation, participant.handle)
+        queue, models = LabelingQueue(store), ModelRegistry(store)
+        await _serve_site(
+            SiteServices(config, get_federation, clock, pool, participant, queue, models, uplink),
+            store,
+        )
+
+
+async def _serve_site(services: SiteServices, store: Store) -> None:
+    config = services.config
+    common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
+    apis = [api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)]
+    application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
+    tls_context = create_api_server_context(config.tls)
+    async with (
+        serve_application(application, config.listen_address, tls_context),
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(services.uplink.maintain_links())
+        tasks.create_task(services.pool.run_maintenance())
+        follow_log = services.participant.follow_log
+        await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

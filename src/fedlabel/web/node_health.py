@@ -1,0 +1,43 @@
+"""Probes the servers and store members of this node's own organization."""
+
+import asyncio
+
+import aiohttp
+import msgspec
+from prometheus_client.core import Metric
+
+from fedlabel.node.config import Address, NodeConfig, Role
+from fedlabel.node.tls import create_internal_client_context
+from fedlabel.web.metrics import create_labeled_gauge
+
+_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+
+
+class NodeHealth(msgspec.Struct, frozen=True):
+    name: str
+    role: Role
+    is_healthy: bool
+
+
+async def _probe_node(
+    session: aiohttp.ClientSession, name: str, role: Role, address: Address
+) -> NodeHealth:
+    try:
+        async with session.get(f"{address.url}/health") as response:
+            return NodeHealth(name, role, response.ok)
+    except (aiohttp.ClientError, OSError):
+        return NodeHealth(name, role, is_healthy=False)
+
+
+async def probe_nodes(config: NodeConfig) -> list[NodeHealth]:
+    store_role = Role.ALLIANCE_STORE if config.site is None else Role.SITE_STORE
+    targets = [(server.name, config.role, server.address) for server in config.servers]
+    targets += [(member.name, store_role, member.client_address) for member in config.store_members]
+    connector = aiohttp.TCPConnector(ssl=create_internal_client_context(config.tls))
+    async with aiohttp.ClientSession(connector=connector, timeout=_PROBE_TIMEOUT) as session:
+        return await asyncio.gather(*(_probe_node(session, *target) for target in targets))
+
+
+def create_health_gauge(nodes: list[NodeHealth]) -> Metric:
+    values = {node.name: node.is_healthy for node in nodes}
+    return create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", values)
