@@ -7,11 +7,11 @@ from fedlabel.model.encoder import Encoder, encode_features
 
 
 class Classifier(msgspec.Struct, frozen=True):
-    """Softmax regression over encoded features, which are projected onto a hemisphere."""
+    """Softmax regression over encoded features."""
 
     encoder: Encoder
     weights: np.ndarray
-    """Float32 `[encoder.output_count + 1, class_count]`."""
+    """Float32 `[encoder.output_count, class_count]`."""
     biases: np.ndarray
 
     @property
@@ -29,14 +29,7 @@ def compute_softmax(logits: np.ndarray) -> np.ndarray:
     return exponentials
 
 
-def compute_basis(encoded: np.ndarray) -> np.ndarray:
-    """Append a constant column and scale each row to unit norm."""
-    basis = np.column_stack([encoded, np.full(len(encoded), 2, np.float32)])
-    basis /= np.linalg.norm(basis, axis=1, keepdims=True)
-    return basis
-
-
 def predict_probabilities(classifier: Classifier, raw: np.ndarray) -> np.ndarray:
     """Map raw features to float32 `[row_count, class_count]` probabilities."""
-    basis = compute_basis(encode_features(classifier.encoder, raw))
+    basis = encode_features(classifier.encoder, raw)
     return compute_softmax(basis @ classifier.weights + classifier.biases)

@@ -3,21 +3,22 @@
 import msgspec
 import numpy as np
 
-MAX_STANDARDIZED = 1e6
+MAX_STANDARDIZED = 1e12
 """Standardized values are clipped to this magnitude, so that every finite input stays finite."""
 
 
 class Encoder(msgspec.Struct, frozen=True):
-    """Computes `asinh((raw - centers) / scales) @ projection + offsets`. All arrays are float32.
+    """Whitens raw features and maps them into the unit ball. All arrays are float32.
 
-    `asinh` is linear near zero and logarithmic far from it, so outliers keep their order without
-    dominating distances. Workers encode their pool again whenever the encoder changes.
+    Workers encode their pool again whenever the encoder changes.
     """
 
     centers: np.ndarray
     scales: np.ndarray
     projection: np.ndarray
     offsets: np.ndarray
+    radius: float
+    """A whitened frame of this norm has a squared norm of 0.5 after encoding."""
 
     @property
     def feature_count(self) -> int:
@@ -28,19 +29,22 @@ class Encoder(msgspec.Struct, frozen=True):
         return len(self.offsets)
 
 
-def compress_features(centers: np.ndarray, scales: np.ndarray, raw: np.ndarray) -> np.ndarray:
-    """Return the float32 input of an encoder's projection."""
+def whiten_features(encoder: Encoder, raw: np.ndarray) -> np.ndarray:
+    """Return `asinh((raw - centers) / scales) @ projection + offsets` as float32.
+
+    `asinh` is linear near zero and logarithmic far from it, so outliers keep their order without
+    dominating distances.
+    """
     with np.errstate(over="ignore"):
-        values: np.ndarray = (np.asarray(raw, np.float32) - centers) / scales
+        values = (np.asarray(raw, np.float32) - encoder.centers) / encoder.scales
     np.clip(values, -MAX_STANDARDIZED, MAX_STANDARDIZED, out=values)
-    np.arcsinh(values, out=values)
-    return values
+    whitened: np.ndarray = np.arcsinh(values, out=values) @ encoder.projection
+    whitened += encoder.offsets
+    return whitened
 
 
 def encode_features(encoder: Encoder, raw: np.ndarray) -> np.ndarray:
     """Map `[row_count, feature_count]` raw features to `[row_count, output_count]` float32."""
-    encoded: np.ndarray = (
-        compress_features(encoder.centers, encoder.scales, raw) @ encoder.projection
-    )
-    encoded += encoder.offsets
-    return encoded
+    values = whiten_features(encoder, raw)
+    values /= np.sqrt(np.einsum("ij,ij->i", values, values) + encoder.radius**2)[:, None]
+    return values

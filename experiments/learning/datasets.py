@@ -1,0 +1,164 @@
+"""The tuning data sets of the learner. None of them is a held-out benchmark scenario.
+
+The data directory must contain `shuttle.csv.gz` (Statlog Shuttle: NASA, Jason Catlett),
+`letter.csv.gz` (Letter Recognition: David Slate) and the two training files of Fashion-MNIST
+(Zalando Research; Debian package `dataset-fashion-mnist`).
+"""
+
+import gzip
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+
+class Dataset(NamedTuple):
+    """One frame per unit. `test_weights` restore the pool's class frequencies in the test set."""
+
+    features: np.ndarray
+    labels: np.ndarray
+    arrival_rounds: np.ndarray
+    test_features: np.ndarray
+    test_labels: np.ndarray
+    test_weights: np.ndarray
+
+
+def split_rows(features, labels, rng, defect_rate=None):
+    """Hold out 30%. With `defect_rate`, each class's surplus rows move to the test set."""
+    is_test = np.zeros(len(labels), bool)
+    for label in range(labels.max() + 1):
+        rows = rng.permutation(np.flatnonzero(labels == label))
+        pool_count = 0.7 * (
+            defect_rate * np.sum(labels == 0) if label and defect_rate else len(rows)
+        )
+        is_test[rows[round(pool_count) :]] = True
+    weights = np.bincount(labels[~is_test]) / np.bincount(labels[is_test])
+    rounds = rng.choice([0, 8, 16, 24, 32, 40], np.sum(~is_test), p=[0.6] + [0.08] * 5)
+    features = features.astype(np.float32)
+    test = features[is_test], labels[is_test], weights[labels[is_test]]
+    return Dataset(features[~is_test], labels[~is_test], rounds, *test)
+
+
+def generate_clusters(_, rng, unit_count, defect_rate, severity, tail, glitch_rate=0, modes=1):
+    """Full-rank correlated features with 20 normal modes, and defects as shifts."""
+    size, class_count = 64, 8
+
+    def draw_directions(*shape):
+        vectors = rng.normal(size=(*shape, size))
+        return vectors / np.linalg.norm(vectors, axis=-1, keepdims=True)
+
+    shares = 0.6 ** np.arange(class_count - 1)
+    labels = rng.choice(
+        class_count, unit_count, p=[1 - defect_rate, *(defect_rate * shares / shares.sum())]
+    )
+    latent = rng.normal(size=(unit_count, size)) * rng.lognormal(0, tail, (unit_count, 1))
+    latent += (5 * draw_directions(20))[rng.choice(20, unit_count, p=rng.dirichlet(np.ones(20)))]
+    shifts = severity * draw_directions(class_count, modes)
+    shifts[0] = 0
+    latent += shifts[labels, rng.integers(modes, size=unit_count)] * rng.lognormal(
+        0, 0.1, (unit_count, 1)
+    )
+    features = (
+        latent * np.arange(1, size + 1) ** -0.5 @ np.linalg.qr(rng.normal(size=(size, size)))[0]
+    )
+    glitches = np.flatnonzero((rng.random(unit_count) < glitch_rate) & (labels == 0))
+    features[glitches] += rng.normal(size=(len(glitches), size)) * rng.uniform(
+        0.2, 1, (len(glitches), 1)
+    )
+    features = (features + rng.normal(0, 30, size)) * 10 ** rng.uniform(-2, 3, size)
+    return split_rows(features, labels, rng)
+
+
+def generate_product_scenario(_, rng, round_count=48, **settings):
+    """The generator of `fedlabel scenario generate`."""
+    from fedlabel.simulation import scenario_writer, synthetic
+
+    generator = synthetic._Generator(
+        synthetic.SyntheticSettings(
+            mean_clip_length=1, duplicate_rate=0, test_unit_count=150_000, **settings
+        ),
+        scenario_writer.AllianceSettings(
+            seed=int(rng.integers(1000, 10**6)), round_count=round_count
+        ),
+    )
+    frames, test = generator.draw_frames(), generator.draw_test_set()
+    return Dataset(
+        frames.features, frames.labels, frames.round_indices, *test, np.ones(len(test[1]))
+    )
+
+
+def load_table(directory, rng, name, defect_count=None, defect_rate=None):
+    rows = np.loadtxt(directory / f"{name}.csv.gz", str, delimiter=",", skiprows=1)
+    _, labels, counts = np.unique(rows[:, -1], return_inverse=True, return_counts=True)
+    labels = np.argsort(np.argsort(-counts))[labels]
+    return split_rows(
+        rows[:, :-1].astype(float), merge_classes(labels, defect_count, rng), rng, defect_rate
+    )
+
+
+def merge_classes(labels, defect_count, rng):
+    """Keep `defect_count` random classes as defects, and make all others normal."""
+    if defect_count is None:
+        return labels
+    mapping = rng.permutation(labels.max() + 1)
+    return np.where(mapping <= defect_count, mapping, 0)[labels]
+
+
+def load_fashion(directory, rng):
+    def read_values(name, offset):
+        return np.frombuffer(
+            gzip.decompress((directory / name).read_bytes()), np.uint8, offset=offset
+        )
+
+    images = np.sqrt(
+        read_values("train-images-idx3-ubyte.gz", 16).reshape(-1, 784).astype(np.float32)
+    )
+    images -= images.mean(axis=0)
+    features = images @ np.linalg.eigh(images.T @ images)[1][:, -64:]
+    labels = merge_classes(read_values("train-labels-idx1-ubyte.gz", 8), 4, rng)
+    return split_rows(features, labels, rng, 0.01)
+
+
+BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
+    "gaussian": partial(
+        generate_clusters, unit_count=300_000, defect_rate=0.01, severity=5.5, tail=0.03
+    ),
+    "glitches": partial(
+        generate_clusters,
+        unit_count=150_000,
+        defect_rate=0.01,
+        severity=6,
+        tail=0.12,
+        glitch_rate=0.005,
+    ),
+    "modes": partial(
+        generate_clusters,
+        unit_count=150_000,
+        defect_rate=0.01,
+        severity=7,
+        tail=0.06,
+        glitch_rate=0.001,
+        modes=3,
+    ),
+    "product": generate_product_scenario,
+    "opposite": partial(generate_product_scenario, nonlinear=True, unscaled=True),
+    "late": partial(generate_product_scenario, round_count=144, late_defect_round=48, drift=3.0),
+    "shuttle": partial(load_table, name="shuttle"),
+    "letter": partial(load_table, name="letter"),
+    "letter-rare": partial(load_table, name="letter", defect_count=6, defect_rate=0.008),
+    "fashion": load_fashion,
+}
+
+
+def load_dataset(directory: Path, name: str, seed: int) -> Dataset:
+    """Build a data set, or read it from the cache in `directory`. Rows are in arrival order."""
+    path = directory / f"{name}-{seed}.npz"
+    if not path.exists():
+        dataset = BUILDERS[name](directory, np.random.default_rng(seed))
+        order = np.argsort(
+            dataset.arrival_rounds + np.random.default_rng(0).random(len(dataset.labels))
+        )
+        np.savez(path, *(array[order] for array in dataset[:3]), *dataset[3:])
+    return Dataset(*np.load(path).values())
