@@ -7,7 +7,6 @@ import click
 
 from fedlabel.cli.options import organization_option
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.deployment.certificates import read_expiry_time
 from fedlabel.deployment.membership import compute_fingerprint
 from fedlabel.deployment.organization import Organization
 from fedlabel.deployment.setup import create_coordinator, create_site
@@ -16,6 +15,7 @@ from fedlabel.deployment.topology import COORDINATOR_PREFIX, Topology
 from fedlabel.federation import CoordinatorSettings, Member, Shift
 from fedlabel.node.files import read_toml
 from fedlabel.node.logs import configure_logging
+from fedlabel.node.tls import read_expiry_time
 
 _hosts_option = click.option(
     "--host",
@@ -155,7 +155,7 @@ def renew_certificates(directory: Path, as_json: bool) -> None:
     organization = Organization(directory)
     configs = organization.read_configs()
     organization.issue_identities(configs)
-    expiry_time = read_expiry_time(configs[0].tls.identity_file)
+    expiry_time = read_expiry_time(configs[0].tls)
     document = {"nodes": [config.name for config in configs], "expires_at": expiry_time}
     text = f"Renewed {len(configs)} certificates. They expire on {expiry_time:%Y-%m-%d}."
     print_result(document, text, as_json)

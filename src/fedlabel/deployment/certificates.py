@@ -119,7 +119,3 @@ class CertificateAuthority:
             .sign(self.key, hashes.SHA256())
         )
         return _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)
-
-
-def read_expiry_time(identity_file: Path) -> datetime:
-    return x509.load_pem_x509_certificate(identity_file.read_bytes()).not_valid_after_utc

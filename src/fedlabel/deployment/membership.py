@@ -8,14 +8,13 @@ from msgspec.structs import replace
 from fedlabel.codec import compute_digest
 from fedlabel.deployment.organization import Organization
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import Federation, Member, TimingSettings
+from fedlabel.federation import FIXED_SETTINGS, Federation, Member, TimingSettings
 from fedlabel.node.federation_file import read_federation
 from fedlabel.node.files import write_file
 from fedlabel.secagg.masks import MaskingKey
 
 DEPLOYMENT_TIMING = TimingSettings(pool_reply_seconds=10.0, step_reply_seconds=0.5)
 """Longer reply delays than a local cluster's, because real sites differ in hardware and load."""
-_IMMUTABLE_FIELDS = ("classes", "feature_count", "privacy", "learner")
 _FINGERPRINT_BYTES = 16
 
 
@@ -89,12 +88,13 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
     _check_own_keys(organization, federation)
     changes = []
     if organization.federation_file.exists():
-        changes = describe_changes(read_federation(organization.federation_file), federation)
-    has_started = any(config.data_directory.exists() for config in organization.read_configs())
-    for change in changes:
-        if has_started and change.startswith(_IMMUTABLE_FIELDS):
+        previous = read_federation(organization.federation_file)
+        changes = describe_changes(previous, federation)
+        has_started = any(config.data_directory.exists() for config in organization.read_configs())
+        if has_started and not federation.can_replace(previous):
             raise InvalidInputError(
-                f"{change}, but it is fixed once the nodes have started; create a new federation"
+                f"{', '.join(FIXED_SETTINGS)} are fixed once the nodes have started, "
+                f"but in {path}: {'; '.join(changes)}"
             )
     write_file(organization.federation_file, path.read_bytes())
     return changes

@@ -29,6 +29,7 @@ from fedlabel.node.config import (
     write_node_config,
 )
 from fedlabel.node.files import PRIVATE_MODE, write_file
+from fedlabel.secagg.masks import MaskingKey
 
 
 class Organization:
@@ -134,8 +135,6 @@ class Organization:
 
 def create_masking_key(configs: Sequence[NodeConfig]) -> str:
     """Give the site servers in `configs` one new masking key, and return its public key."""
-    from fedlabel.secagg.masks import MaskingKey
-
     masking_key = MaskingKey.generate()
     for config in configs:
         if config.masking_key_file is not None:

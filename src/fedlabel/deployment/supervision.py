@@ -26,7 +26,7 @@ def _read_host_configs(organization: Organization, host: str | None) -> list[Nod
 
 
 def supervise_nodes(organization: Organization, host: str | None) -> NoReturn:
-    """Start the nodes of `host`, restart those that exit, and start those that are added."""
+    """Start the nodes of `host`, restart those that exit, and follow additions and removals."""
     configs = _read_host_configs(organization, host)
     if not organization.federation_file.exists():
         raise InvalidInputError(
@@ -39,9 +39,13 @@ def supervise_nodes(organization: Organization, host: str | None) -> NoReturn:
             launcher.start_nodes(configs)
             time.sleep(_RESTART_INTERVAL_SECONDS)
             try:
-                configs = _read_host_configs(organization, host)
+                current_configs = _read_host_configs(organization, host)
             except (InvalidInputError, OSError) as error:
                 logger.error("keeping the previous list of nodes: %s", error)
+                continue
+            names = {config.name for config in current_configs}
+            stop_nodes([config for config in configs if config.name not in names])
+            configs = current_configs
     finally:
         stop_nodes(configs)
         launcher.close()

@@ -44,4 +44,4 @@ def write_units(organization: Organization) -> None:
         _write_unit(organization.directory, name, [])
         return
     for host in hosts:
-        _write_unit(organization.directory, f"{name}-{host}", ["--host", host])
+        _write_unit(organization.directory, f"{name}-{host.replace(':', '_')}", ["--host", host])

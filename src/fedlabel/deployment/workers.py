@@ -32,8 +32,11 @@ def add_worker(organization: Organization, host: str | None) -> NodeConfig:
     servers = _read_servers(organization)
     server = servers[0]
     check_worker_count(len(server.workers) + 1)
-    if (host is None) != (len(organization.list_hosts()) == 1):
-        raise InvalidInputError("pass --host if, and only if, the site has several hosts")
+    hosts = organization.list_hosts()
+    if host is None and len(hosts) > 1:
+        raise InvalidInputError(f"pass --host with a new host or one of {', '.join(hosts)}")
+    if host is not None and len(hosts) == 1:
+        raise InvalidInputError("omit --host: the workers of a single-host site bind to loopback")
     configs = organization.read_configs()
     port = 1 + max((node.control_listen_address or node.listen_address).port for node in configs)
     # A random suffix keeps a new, empty worker from taking the name of a removed one.

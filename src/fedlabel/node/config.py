@@ -12,7 +12,7 @@ import msgspec
 from fedlabel.errors import InvalidInputError
 from fedlabel.node.files import ReloadingFile, read_toml, write_toml
 
-TokenRole = Literal["operator", "expert"]
+TokenRole = Literal["operator", "expert", "observer"]
 
 
 class Role(StrEnum):

@@ -1,9 +1,11 @@
 """The federation file: `fedlabel.federation.Federation` as TOML."""
 
+import base64
 from collections.abc import Callable
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.federation import Federation
@@ -29,9 +31,20 @@ def _validate_authorities(path: Path, federation: Federation) -> None:
         public_keys.append(certificate.public_key())
 
 
+def _validate_masking_keys(path: Path, federation: Federation) -> None:
+    for member in federation.members:
+        try:
+            X25519PublicKey.from_public_bytes(base64.b64decode(member.masking_key, validate=True))
+        except ValueError as error:
+            raise InvalidInputError(
+                f"{path}: masking_key of site {member.name!r} must be 32 bytes in Base64"
+            ) from error
+
+
 def read_federation(path: Path, *, allow_site_quota: bool = False) -> Federation:
     federation = read_toml(path, Federation)
     _validate_authorities(path, federation)
+    _validate_masking_keys(path, federation)
     if federation.allocation != "global" and not allow_site_quota:
         raise InvalidInputError(
             f'{path}: allocation "{federation.allocation}" has no privacy guarantee and exists '
@@ -42,6 +55,7 @@ def read_federation(path: Path, *, allow_site_quota: bool = False) -> Federation
 
 def write_federation(path: Path, federation: Federation) -> None:
     _validate_authorities(path, federation)
+    _validate_masking_keys(path, federation)
     write_toml(path, federation)
 
 

@@ -7,6 +7,7 @@ organization is therefore rejected during the handshake by the nodes of any othe
 import functools
 import ssl
 from collections.abc import Callable, Iterable
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -87,6 +88,10 @@ def create_uplink_server_context(
     return _create_context(
         tls, lambda: "\n".join(member.ca_certificate for member in get_members()), is_server=True
     )
+
+
+def read_expiry_time(tls: TlsFiles) -> datetime:
+    return x509.load_pem_x509_certificate(tls.identity_file.read_bytes()).not_valid_after_utc
 
 
 def _is_issued_by(certificate: x509.Certificate, authority_pem: str) -> bool:

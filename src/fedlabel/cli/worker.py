@@ -1,0 +1,60 @@
+"""`fedlabel worker`."""
+
+import time
+from pathlib import Path
+
+import click
+
+from fedlabel.cli.connection import create_organization_client
+from fedlabel.cli.options import organization_option
+from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.client import Client
+from fedlabel.deployment import workers
+from fedlabel.deployment.organization import Organization
+
+_POLL_INTERVAL_SECONDS = 1.0
+
+
+@click.group()
+def worker() -> None:
+    """Add or remove a worker of a site while rounds continue."""
+
+
+@worker.command("add")
+@organization_option
+@click.option("--host", help="The worker's machine, if the site has several. It may be a new one.")
+@json_option
+def add_worker(directory: Path, host: str | None, as_json: bool) -> None:
+    """Create a worker. `fedlabel serve` starts it, and the site moves shards to it."""
+    config = workers.add_worker(Organization(directory), host)
+    print_result({"name": config.name}, f"Added worker {config.name}.", as_json)
+
+
+def _wait_until_drained(client: Client, name: str) -> None:
+    previous_message = ""
+    while True:
+        pool = client.get_status()["pool"]
+        shard_counts = {status["name"]: status["shard_count"] for status in pool["workers"]}
+        if name not in shard_counts and pool["under_replicated_shard_count"] == 0:
+            return
+        message = (
+            f"Waiting: {shard_counts.get(name, 0)} shards on {name}, "
+            f"{pool['under_replicated_shard_count']} under-replicated"
+        )
+        if message != previous_message:
+            print_progress(message)
+        previous_message = message
+        time.sleep(_POLL_INTERVAL_SECONDS)
+
+
+@worker.command("remove")
+@click.argument("name")
+@organization_option
+@json_option
+def remove_worker(name: str, directory: Path, as_json: bool) -> None:
+    """Move the shards off a worker, and then stop and delete it. Safe to interrupt and repeat."""
+    config = workers.drain_worker(Organization(directory), name)
+    with create_organization_client(directory) as client:
+        _wait_until_drained(client, name)
+    workers.delete_worker(config)
+    print_result({"name": name}, f"Removed worker {name}.", as_json)

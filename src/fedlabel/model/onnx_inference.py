@@ -1,0 +1,43 @@
+"""Runs an exported model, so that commands predict with the very file that users deploy."""
+
+import json
+from collections.abc import Sequence
+
+import numpy as np
+import onnx
+from onnx.reference import ReferenceEvaluator
+
+from fedlabel.errors import InvalidInputError
+
+_CLASSES_KEY = "classes"
+
+
+def add_class_names(content: bytes, classes: Sequence[str]) -> bytes:
+    """Return the ONNX file `content` with `classes` as a JSON list in its metadata."""
+    model = onnx.load_model_from_string(content)
+    onnx.helper.set_model_props(model, {_CLASSES_KEY: json.dumps(list(classes))})
+    return bytes(model.SerializeToString())
+
+
+class OnnxModel:
+    """A file without class names gets the class indices as names."""
+
+    def __init__(self, content: bytes) -> None:
+        try:
+            onnx.checker.check_model(content)
+        except (ValueError, onnx.checker.ValidationError) as error:
+            raise InvalidInputError("the model is not a valid ONNX file") from error
+        model = onnx.load_model_from_string(content)
+        if model.producer_name != "fedlabel":
+            raise InvalidInputError(f"the model comes from {model.producer_name!r}, not fedlabel")
+        self._input_name = model.graph.input[0].name
+        self._evaluator = ReferenceEvaluator(model)
+        self.feature_count: int = model.graph.input[0].type.tensor_type.shape.dim[1].dim_value
+        class_count = model.graph.output[0].type.tensor_type.shape.dim[1].dim_value
+        metadata = {entry.key: entry.value for entry in model.metadata_props}
+        names = json.loads(metadata.get(_CLASSES_KEY, "[]"))
+        self.classes = [str(name) for name in names or range(class_count)]
+
+    def predict_probabilities(self, features: np.ndarray) -> np.ndarray:
+        (probabilities,) = self._evaluator.run(None, {self._input_name: features})
+        return np.asarray(probabilities)

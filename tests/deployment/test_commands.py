@@ -1,0 +1,122 @@
+"""The deployment commands that need no running node."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from fedlabel.cli.main import root_command
+from fedlabel.deployment.organization import Organization
+from fedlabel.errors import InvalidInputError
+from fedlabel.federation import Shift
+from fedlabel.node.config import Role
+from fedlabel.node.federation_file import read_federation
+
+FEDERATION_FILE = Path("federation.toml")
+
+
+def invoke_command(line):
+    result = CliRunner().invoke(root_command, line, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def edit_federation(original, replacement):
+    FEDERATION_FILE.write_text(FEDERATION_FILE.read_text().replace(original, replacement))
+
+
+@pytest.fixture(autouse=True)
+def create_federation(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    invoke_command("coordinator init --directory alliance --host coordinator.example")
+    for name in "abc":
+        invoke_command(
+            f"site init --directory {name} --name {name} --host {name}.example --experts 3 "
+            "--shift 22.5,8,3 --daily-label-capacity 90"
+        )
+    invoke_command(
+        "federation create federation.toml a/a.member.toml b/b.member.toml c/c.member.toml "
+        "--coordinator alliance/coordinator.toml --classes 'normal, hot spot' --feature-count 8"
+    )
+    invoke_command("federation install federation.toml --directory a")
+
+
+def test_new_federation_has_declared_values_and_deployment_delays():
+    federation = read_federation(FEDERATION_FILE)
+    assert federation.classes == ("normal", "hot spot")
+    assert federation.members[0].shifts == (Shift(22.5, 8, 3),)
+    assert federation.members[0].daily_label_capacity == 90
+    assert federation.coordinator.urls[0] == "https://coordinator.example:8442"
+    assert (federation.timing.pool_reply_seconds, federation.timing.step_reply_seconds) == (10, 0.5)
+    assert "a.example" not in FEDERATION_FILE.read_text()
+
+
+def test_single_host_site_exposes_only_its_servers():
+    configs = Organization(Path("a")).read_configs()
+    roles = {config.role for config in configs if config.listen_address.host != "127.0.0.1"}
+    assert roles == {Role.SITE_SERVER}
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_message"),
+    [
+        ("site init --directory a --name a --host a.example --experts 1", "already holds"),
+        ("site init --directory d --name ../d --host d.example --experts 1", "ASCII letters"),
+        ("site init --directory d --name d --host d.example:443 --experts 1", "without a scheme"),
+        ("site init --directory d --name d --host 0.0.0.0 --experts 1", "reachable"),
+        ("site init --directory d --name d --host d.example --experts 1 --port 65530", "65535"),
+        ("federation add-site federation.toml a/a.member.toml", "already has"),
+        ("federation remove-site federation.toml a", "number of sites"),
+        ("federation remove-site federation.toml z", "not a member"),
+        ("serve --directory b", "federation install"),
+        ("serve --directory d", "site init"),
+        ("worker remove a-worker-0 --directory a", "replication needs 2"),
+        ("worker add --directory alliance", "only sites"),
+    ],
+)
+def test_mistake_is_refused_and_changes_no_file(line, expected_message):
+    def read_files():
+        return {path: path.read_bytes() for path in Path().rglob("*.*")}
+
+    expected_files = read_files()
+    with pytest.raises(InvalidInputError, match=expected_message):
+        invoke_command(line)
+    assert read_files() == expected_files
+
+
+def test_install_refuses_other_keys_under_the_own_name():
+    invoke_command("site init --directory other --name a --host a.example --experts 3")
+    with pytest.raises(InvalidInputError, match="pins other keys for a"):
+        invoke_command("federation install federation.toml --directory other")
+
+
+def test_install_lists_changes_and_refuses_a_new_cap_after_the_first_start():
+    Path("a/nodes/a-store-0/data").mkdir()
+    edit_federation("pool_reply_seconds = 10.0", "pool_reply_seconds = 0")
+    output = invoke_command("federation install federation.toml --directory a")
+    assert "timing.pool_reply_seconds changes from 10.0 to 0.0" in output
+    edit_federation("epsilon = 8.0", "epsilon = 80")
+    with pytest.raises(InvalidInputError, match=r"privacy.epsilon changes from 8.0 to 80.0"):
+        invoke_command("federation install federation.toml --directory a")
+
+
+def test_site_quota_is_refused_by_install_and_by_serve():
+    edit_federation('"global"', '"site-quota"')
+    shutil.copy(FEDERATION_FILE, "b")
+    for line in ("federation install federation.toml --directory a", "serve --directory b"):
+        with pytest.raises(InvalidInputError, match="only for simulations"):
+            invoke_command(line)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_systemd_accepts_the_units_of_a_directory_with_special_characters():
+    invoke_command(
+        "site init --directory '100% \"d\" $HOME' --name d --experts 1 "
+        "--host d.example --host 192.0.2.1 --host 2001:db8::1"
+    )
+    units = [shutil.copy(path, ".") for path in Path().glob("100*/*.service")]
+    assert len(units) == 3
+    result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
+    assert result.returncode == 0 and "fedlabel" not in result.stderr, result.stderr

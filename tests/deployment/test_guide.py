@@ -1,0 +1,240 @@
+"""Follows docs/deployment.md with one directory and one network namespace for each host.
+
+Without the privilege to create namespaces, all hosts share loopback and use different ports.
+"""
+
+import contextlib
+import itertools
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import warnings
+
+import pyarrow.parquet
+import pytest
+
+from fedlabel.cluster.ports import allocate_ports
+from fedlabel.store.install import find_etcd
+from tests.support.cluster import wait_until
+from tests.support.commands import (
+    FEDLABEL,
+    REPOSITORY,
+    create_labeled_table,
+    run_command,
+    start_command,
+    write_frames,
+)
+from tests.support.manual import is_fedlabel_command, read_shell_lines
+from tests.support.network import NamespaceNetwork
+
+HOSTS = {
+    "alliance": ["coordinator.example"],
+    "north": ["north.example"],
+    "south": ["10.77.0.2"],
+    "west": ["west-1.example", "west-2.example", "10.77.0.3"],
+    "east": ["10.77.0.4"],
+}
+FOUNDERS = ["north", "south", "west"]
+FINAL_MEMBERS = ["north", "west", "east"]
+ROUND_TIMEOUT_SECONDS = 240
+
+
+class Trial:
+    """The organizations. Only `send_file` moves anything between two of them."""
+
+    def __init__(self, directory, network, cleanup):
+        self._directory = directory
+        self._network = network
+        self._cleanup = cleanup
+        self._hosts = HOSTS if network else {name: ["localhost"] for name in HOSTS}
+        lines = read_shell_lines(REPOSITORY / "docs/deployment.md")
+        self._commands = [" ".join(words[1:]) for words in filter(is_fedlabel_command, lines)]
+        self.unused_commands = set(self._commands)
+        self.servers = {}
+        for name, hosts in self._hosts.items():
+            for index in range(len(hosts)):
+                self.get_home(name, index).mkdir()
+
+    def get_home(self, name, host_index=0):
+        return self._directory / f"{name}-host-{host_index}"
+
+    def _get_options(self, name, host_index=0):
+        host = self._hosts[name][host_index]
+        prefix = self._network.get_command_prefix(host) if self._network else []
+        return {"program": [*prefix, *FEDLABEL], "cwd": self.get_home(name, host_index)}
+
+    def _find_command(self, name, prefix):
+        """Return the guide's command for `prefix`, with its example site replaced by `name`."""
+        (command,) = (command for command in self._commands if command.startswith(prefix))
+        self.unused_commands.discard(command)
+        for example_host in ("north.example", "coordinator.example"):
+            command = command.replace(example_host, " --host ".join(self._hosts[name]))
+        return command.replace("north", name).split()
+
+    def run_command(self, name, *arguments):
+        return json.loads(run_command(*arguments, "--json", **self._get_options(name)).stdout)
+
+    def run_guide_command(self, name, prefix, *extra_arguments):
+        return self.run_command(name, *self._find_command(name, prefix), *extra_arguments)
+
+    def send_file(self, path, recipient):
+        assert "PRIVATE" not in path.read_text()
+        shutil.copy(path, self.get_home(recipient))
+
+    def copy_to_other_hosts(self, name):
+        def replace_file(source, destination):
+            shutil.move(shutil.copy2(source, f"{destination}.new"), destination)
+
+        for index in range(1, len(self._hosts[name])):
+            shutil.copytree(
+                self.get_home(name) / name,
+                self.get_home(name, index) / name,
+                ignore=shutil.ignore_patterns("private", "client.json", "data", "node.pid"),
+                copy_function=replace_file,
+                dirs_exist_ok=True,
+            )
+
+    def initialize_organization(self, name):
+        prefix = "coordinator init" if name == "alliance" else "site init"
+        port_option = [] if self._network else ["--port", next(allocate_ports())]
+        result = self.run_guide_command(name, prefix, *port_option)
+        self.send_file(self._directory / result["public_file"], "alliance")
+
+    def install_federation(self, names):
+        fingerprints = set()
+        for name in names:
+            if name != "alliance":
+                self.send_file(self.get_home("alliance") / "federation.toml", name)
+            result = self.run_guide_command(name, "federation install")
+            fingerprints.add(result["fingerprint"])
+            self.copy_to_other_hosts(name)
+        assert len(fingerprints) == 1
+        return result["changes"]
+
+    def start_servers(self, name):
+        for index, host in enumerate(self._hosts[name]):
+            command = start_command(
+                *self._find_command(name, "serve"),
+                *(["--host", host] if len(self._hosts[name]) > 1 else []),
+                log_file=self.get_home(name, index) / "serve.log",
+                **self._get_options(name, index),
+            )
+            self.servers[name, index] = self._cleanup.enter_context(command)
+
+    def read_pids(self):
+        return {path: path.read_text() for path in self._directory.glob("*/*/nodes/*/node.pid")}
+
+    def wait_for_model(self, site, members, after_version=0):
+        """Return the lineage of a version after `after_version` whose roster is `members`."""
+
+        def find_model():
+            options = self._get_options(site)
+            arguments = ["model", "export", "model.onnx", "--directory", site, "--json"]
+            result = subprocess.run(
+                [*options["program"], *arguments], cwd=options["cwd"], capture_output=True
+            )
+            if result.returncode:
+                return None
+            model = json.loads(result.stdout)
+            return model["version"] > after_version and model["members"] == members and model
+
+        return wait_until(find_model, ROUND_TIMEOUT_SECONDS)
+
+
+@pytest.fixture
+def trial(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        try:
+            hosts = itertools.chain(*HOSTS.values())
+            network = cleanup.enter_context(NamespaceNetwork(tmp_path, hosts))
+        except (OSError, subprocess.CalledProcessError):
+            warnings.warn("cannot create network namespaces; using loopback", stacklevel=1)
+            network = None
+        find_etcd()  # The hosts have no route to the package registry.
+        yield Trial(tmp_path, network, cleanup)
+
+
+def set_up_federation(trial):
+    for name in ["alliance", *FOUNDERS]:
+        trial.initialize_organization(name)
+    trial.run_guide_command("alliance", "federation create", "--round-seconds", 2)
+    path = trial.get_home("alliance") / "federation.toml"
+    path.write_text(re.sub(r"reply_seconds = .*", "reply_seconds = 0", path.read_text()))
+    trial.install_federation(["alliance", *FOUNDERS])
+    timing = trial.run_guide_command("north", "federation show")["federation"]["timing"]
+    assert (timing["round_seconds"], timing["manual_rounds"]) == (2, False)
+    for name in ["alliance", *FOUNDERS]:
+        trial.start_servers(name)
+    trial.wait_for_model("north", FOUNDERS)
+    for seed, name in enumerate(FOUNDERS):
+        trial.run_guide_command(name, "expert add")
+        write_frames(trial.get_home(name) / "frames/first.parquet", 3000, seed)
+        assert trial.run_guide_command(name, "ingest")["accepted_count"] == 3000
+
+
+def change_members(trial):
+    trial.initialize_organization("east")
+    trial.run_guide_command("alliance", "federation add-site")
+    assert trial.install_federation(["east", "alliance", *FOUNDERS]) == ["site east joins"]
+    trial.start_servers("east")
+    joined_model = trial.wait_for_model("east", [*FOUNDERS, "east"])
+
+    trial.run_guide_command("alliance", "rounds pause")
+    labels_file = trial.get_home("south") / "labels.parquet"
+    pyarrow.parquet.write_table(create_labeled_table(20, seed=9), labels_file)
+    trial.run_command("south", "labels", "import", labels_file, "--directory", "south")
+    trial.run_guide_command("alliance", "federation remove-site")
+    assert trial.install_federation(HOSTS) == ["site south leaves"]
+    trial.run_guide_command("alliance", "rounds resume")
+    model = trial.wait_for_model("north", FINAL_MEMBERS, joined_model["version"])
+    assert model["sites"] == [*FOUNDERS, "east"]
+    trial.run_command("south", "labels", "export", labels_file, "--directory", "south")
+    versions = pyarrow.parquet.read_table(labels_file)["first_model_version"]
+    assert (len(versions), versions.null_count) == (20, 0)
+    trial.servers["south", 0].terminate()
+    trial.servers["south", 0].wait()
+
+
+def wait_for_new_rounds(trial):
+    version = trial.wait_for_model("north", FINAL_MEMBERS)["version"]
+    trial.wait_for_model("west", FINAL_MEMBERS, version + 1)
+
+
+def renew_certificates(trial):
+    pids = trial.read_pids()
+    for name in ["alliance", *FINAL_MEMBERS]:
+        trial.run_guide_command(name, "certificates renew")
+        trial.copy_to_other_hosts(name)
+    wait_for_new_rounds(trial)
+    assert trial.read_pids() == pids
+
+
+def replace_worker(trial):
+    name = trial.run_guide_command("north", "worker add")["name"]
+    trial.run_guide_command("north", "worker remove")
+    pool = trial.run_guide_command("north", "status")["pool"]
+    assert [worker["name"] for worker in pool["workers"]] == ["north-worker-1", name]
+    assert (pool["frame_count"], pool["under_replicated_shard_count"]) == (3000, 0)
+    assert not (trial.get_home("north") / "north/nodes/north-worker-0").exists()
+
+
+def kill_nodes(trial):
+    """`serve` restarts the nodes, which then connect with their renewed certificates."""
+    for path, pid in trial.read_pids().items():
+        if path.is_relative_to(trial.get_home("west")):
+            os.kill(int(pid), signal.SIGKILL)
+    wait_for_new_rounds(trial)
+
+
+@pytest.mark.timeout(1200)
+def test_deployment_guide(trial):
+    set_up_federation(trial)
+    change_members(trial)
+    renew_certificates(trial)
+    replace_worker(trial)
+    kill_nodes(trial)
+    trial.run_guide_command("north", "expert remove")
+    assert trial.unused_commands == set()

@@ -1,0 +1,121 @@
+"""Handshakes between the certificates of a cluster, over in-memory buffers."""
+
+import contextlib
+import ssl
+
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.deployment.certificates import CertificateAuthority
+from fedlabel.deployment.organization import Organization
+from fedlabel.errors import ForbiddenError
+from fedlabel.node import tls
+from fedlabel.node.config import Role
+from tests.support.cluster import create_test_cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    return create_test_cluster(tmp_path_factory.mktemp("tls"))
+
+
+def run_handshake(client_context, server_context, hostname="127.0.0.1"):
+    """Return the server's end of the connection."""
+    requests, replies = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(replies, requests, server_hostname=hostname)
+    server = server_context.wrap_bio(requests, replies, server_side=True)
+    for end in (client, server):
+        with contextlib.suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    client.do_handshake()
+    server.do_handshake()
+    return server
+
+
+def create_client_context(cluster, identity_file=None):
+    """Return a client that trusts every organization, so that only the server can refuse."""
+    context = ssl.create_default_context(cafile=cluster.ca_file)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    if identity_file is not None:
+        context.load_cert_chain(identity_file)
+    return context
+
+
+def connect_to_coordinator(cluster, tls_files):
+    members = cluster.federation.members
+    server = tls.create_uplink_server_context(
+        cluster.configs["alliance-server-0"].tls, lambda: members
+    )
+    client = tls.create_uplink_client_context(tls_files, lambda: cluster.federation)
+    return tls.identify_site(run_handshake(client, server), members)
+
+
+@pytest.mark.parametrize("name", ["site_1-server-0", "alliance-server-0", None])
+def test_internal_port_accepts_only_its_own_organization(cluster, name):
+    server = tls.create_internal_server_context(cluster.configs["site_0-worker-0"].tls)
+    own_identity = cluster.configs["site_0-server-0"].tls.identity_file
+    assert (
+        run_handshake(create_client_context(cluster, own_identity), server).version() == "TLSv1.3"
+    )
+    identity_file = name and cluster.configs[name].tls.identity_file
+    with pytest.raises(ssl.SSLError, match=r"CERTIFICATE"):
+        run_handshake(create_client_context(cluster, identity_file), server)
+
+
+def test_client_verifies_authority_and_host(cluster):
+    client = tls.create_internal_client_context(cluster.configs["site_0-server-0"].tls)
+    own_server = tls.create_api_server_context(cluster.configs["site_0-server-1"].tls)
+    other_server = tls.create_api_server_context(cluster.configs["site_1-server-1"].tls)
+    run_handshake(client, own_server, "localhost")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        run_handshake(client, own_server, "other.example")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        run_handshake(client, other_server)
+
+
+def test_site_is_identified_by_issuer_and_not_by_name(cluster, tmp_path):
+    directory = cluster.directory / "site_1"
+    authority = CertificateAuthority.load(directory / "ca.pem", directory / "private/ca-key.pem")
+    identity_file = tmp_path / "identity.pem"
+    identity_file.write_bytes(
+        authority.issue_identity("site_0-server-0", Role.SITE_SERVER, ["127.0.0.1"])
+    )
+    tls_files = replace(cluster.configs["site_1-server-0"].tls, identity_file=identity_file)
+    assert connect_to_coordinator(cluster, tls_files) == "site_1"
+
+
+def test_worker_certificate_does_not_identify_a_site(cluster):
+    with pytest.raises(ForbiddenError):
+        connect_to_coordinator(cluster, cluster.configs["site_0-worker-0"].tls)
+
+
+def test_removed_member_is_refused_by_the_same_context(cluster):
+    members = list(cluster.federation.members)
+    server = tls.create_uplink_server_context(
+        cluster.configs["alliance-server-0"].tls, lambda: members
+    )
+    client = create_client_context(cluster, cluster.configs["site_2-server-0"].tls.identity_file)
+    run_handshake(client, server)
+    members.pop()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        run_handshake(client, server)
+
+
+def test_renewed_certificate_is_used_by_the_same_context(cluster):
+    config = cluster.configs["site_0-server-0"]
+    client = tls.create_internal_client_context(config.tls)
+    server = tls.create_internal_server_context(cluster.configs["site_0-worker-0"].tls)
+    previous_serial = run_handshake(client, server).getpeercert()["serialNumber"]
+    Organization(cluster.directory / "site_0").issue_identities([config])
+    assert run_handshake(client, server).getpeercert()["serialNumber"] != previous_serial
+
+
+def test_secrets_are_readable_only_by_their_owner(cluster):
+    token = cluster.description.sites[0].operator_token.encode()
+    secret_files = [
+        path
+        for path in cluster.directory.rglob("*.*")
+        if path.suffix == ".key" or any(text in path.read_bytes() for text in (b"PRIVATE", token))
+    ]
+    assert len(secret_files) > len(cluster.configs)
+    assert {path.stat().st_mode & 0o777 for path in secret_files} == {0o600}
