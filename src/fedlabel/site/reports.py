@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.federation import PrivacySettings
-from fedlabel.privacy.accounting import charge_to_rho, compute_budgets, compute_epsilon
+from fedlabel.privacy.accounting import Purpose, charge_to_rho, compute_budgets, compute_epsilon
 from fedlabel.site.state import SiteState
 
 
