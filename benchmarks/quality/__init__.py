@@ -1,0 +1,1 @@
+"""The label-efficiency benchmark. See docs/quality.md."""
