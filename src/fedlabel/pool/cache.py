@@ -13,6 +13,9 @@ from fedlabel.pool.container import map_file, pack_arrays, unpack_arrays, verify
 from fedlabel.pool.quantization import QUANTIZATION_VERSION, QuantizedFrames, quantize_frames
 from fedlabel.pool.segment import Segment
 
+CACHE_DIRECTORY_NAME = "encoded"
+"""In a worker's data directory. It may be a symbolic link to a faster file system."""
+
 _SUFFIX = ".encoded"
 
 _logger = logging.getLogger(__name__)

@@ -13,6 +13,7 @@ from fedlabel.pool.text import TextColumn
 MIX_ROUNDS = ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB))
 MIX_FINAL_SHIFT = 31
 """With `MIX_ROUNDS` (shift, multiplier), the finalizer of SplitMix64."""
+JITTER_BITS = 24
 
 _GOLDEN_GAMMA = np.uint64(0x9E3779B97F4A7C15)
 _WORD_BYTES = 8
@@ -98,6 +99,12 @@ def hash_vectors(features: np.ndarray) -> np.ndarray:
 
 def hash_with_salt(units: np.ndarray, domain: Domain, salt: int) -> np.ndarray:
     return mix_bits(units ^ derive_seed(domain, salt))
+
+
+def draw_jitter(units: np.ndarray, salt: int) -> np.ndarray:
+    """Return a uniform float32 in [0, 1) for each unit."""
+    draws = hash_with_salt(units, Domain.JITTER, salt) >> np.uint64(64 - JITTER_BITS)
+    return np.asarray(draws / 2**JITTER_BITS, np.float32)
 
 
 def probability_to_threshold(probability: float) -> np.uint64:

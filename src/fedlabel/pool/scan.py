@@ -9,7 +9,7 @@ from fedlabel.model.ranking import TIE_BREAK_BITS, score_to_key
 from fedlabel.model.scorer import Scorer, score_encoded
 from fedlabel.pool.cache import EncodedCache
 from fedlabel.pool.candidates import merge_candidates
-from fedlabel.pool.hashing import Domain, hash_with_salt, match_sorted, sample_units
+from fedlabel.pool.hashing import Domain, draw_jitter, hash_with_salt, match_sorted, sample_units
 from fedlabel.pool.interface import Candidates, Frame, ScanRequest
 from fedlabel.pool.quantization import CHUNK_ROWS, QuantizedFrames, pad_chunk
 from fedlabel.pool.segment import Segment
@@ -96,8 +96,7 @@ def _scan_segment(
     if segment.run_count < segment.row_count:
         scores = np.maximum.reduceat(scores, segment.run_offsets[:-1])
     if request.scorer.jitter:
-        draws = (hash_with_salt(units, Domain.JITTER, salt) >> np.uint64(40)).astype(np.float32)
-        scores += draws * np.float32(request.scorer.jitter / 2**24)
+        scores += draw_jitter(units, salt) * np.float32(request.scorer.jitter)
     tie_breaks = hash_with_salt(units, Domain.TIE_BREAK, salt) >> np.uint64(TIE_BREAK_BITS)
     keys = score_to_key(scores) | tie_breaks
     if request.keep_probability < 1:

@@ -1,0 +1,1 @@
+"""`fedlabel benchmark round`: timed and verified rounds on a local cluster."""

@@ -1,0 +1,116 @@
+"""Fills a cluster's pools in parallel, with the product's code but without HTTP uploads.
+
+The result is what uploads and compaction would leave: merged segments on both replicas of each
+shard, listed in the site's manifest.
+"""
+
+import asyncio
+import math
+import multiprocessing
+import os
+import tempfile
+from collections.abc import Callable, Mapping
+from concurrent.futures import Executor, ProcessPoolExecutor
+from pathlib import Path
+
+from fedlabel.benchmark.workload import Workload, generate_batch
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.node.config import Role
+from fedlabel.pool.lookup import probe_segments
+from fedlabel.pool.merge import MAX_MERGED_BYTES, merge_segments
+from fedlabel.pool.segment import open_segment
+from fedlabel.pool.upload import Upload
+from fedlabel.store.interface import Store
+from fedlabel.worker.manifest import Manifest, ManifestStore, SegmentEntry, describe_segment
+from fedlabel.worker.storage import get_segment_path
+
+_BATCH_VALUES = 2**24
+_MAX_BATCH_ROWS = 2**18
+_FUTURE_EPOCHS = 1000
+"""Workers do not delete an unlisted file of a future epoch, however long loading takes."""
+
+
+def open_manifests(cluster: LocalCluster, site_name: str, store: Store) -> ManifestStore:
+    return ManifestStore(store, lambda: cluster.find_nodes(Role.WORKER, site_name))
+
+
+async def load_frames(
+    cluster: LocalCluster,
+    stores: Mapping[str, Store],
+    workload: Workload,
+    report_progress: Callable[[str], None],
+) -> None:
+    first_frame = 0
+    frame_counts = workload.list_site_frame_counts()
+    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+        for (site_name, store), frame_count in zip(stores.items(), frame_counts, strict=True):
+            report_progress(f"Loading {frame_count:,} frames into {site_name}")
+            frames = range(first_frame, first_frame + frame_count)
+            manifests = open_manifests(cluster, site_name, store)
+            await _load_site(executor, cluster, manifests, workload, frames)
+            first_frame = frames.stop
+    # Otherwise writeback would compete with the first timed rounds.
+    await asyncio.to_thread(os.sync)
+
+
+async def _load_site(
+    executor: Executor,
+    cluster: LocalCluster,
+    manifests: ManifestStore,
+    workload: Workload,
+    frames: range,
+) -> None:
+    submit = asyncio.get_running_loop().run_in_executor
+    manifest = await manifests.read()
+    batch_rows = min(_MAX_BATCH_ROWS, _BATCH_VALUES // workload.feature_count)
+    batches = [frames[start : start + batch_rows] for start in range(0, len(frames), batch_rows)]
+
+    async def install_shard(index: int, paths: list[Path]) -> list[SegmentEntry]:
+        replicas = manifest.shards[index].replicas
+        directories = [cluster.configs[name].data_directory for name in replicas]
+        # Outputs of 30% to 60% of the maximum are too large for further merges.
+        count = math.ceil(sum(path.stat().st_size for path in paths) / (0.6 * MAX_MERGED_BYTES))
+        return await asyncio.gather(
+            *(
+                submit(executor, _install_segment, paths[start::count], manifest, directories)
+                for start in range(count)
+            )
+        )
+
+    with tempfile.TemporaryDirectory(dir=cluster.directory) as staging_name:
+        staging, shards = Path(staging_name), range(manifest.shard_count)
+        await asyncio.gather(
+            *(
+                submit(executor, _stage_batch, workload, batch, len(shards), staging)
+                for batch in batches
+            )
+        )
+        entries = await asyncio.gather(
+            *(install_shard(index, sorted(staging.glob(f"{index}-*"))) for index in shards)
+        )
+    await manifests.update(
+        lambda current: (
+            current if current.sequence else current.add_upload(dict(enumerate(entries)), 0)
+        )
+    )
+
+
+def _stage_batch(workload: Workload, frames: range, shard_count: int, directory: Path) -> None:
+    upload = Upload(generate_batch(workload, frames.start, len(frames)), shard_count)
+    results = [probe_segments([], upload.get_probe(index)) for index in range(shard_count)]
+    for index, segment in upload.build_segments(results, sequence=1).items():
+        (directory / f"{index}-{frames.start}").write_bytes(segment.buffer)
+
+
+def _install_segment(
+    staged_paths: list[Path], manifest: Manifest, data_directories: list[Path]
+) -> SegmentEntry:
+    segment = merge_segments([open_segment(path) for path in staged_paths], min_sequence=0)
+    for path in staged_paths:
+        path.unlink()
+    entry = describe_segment(segment, manifest.epoch + _FUTURE_EPOCHS)
+    for directory in data_directories:
+        path = get_segment_path(directory, manifest.get_file_name(entry))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(segment.buffer)
+    return entry

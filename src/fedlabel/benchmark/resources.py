@@ -1,0 +1,56 @@
+"""The memory, descriptors and CPU time of a local cluster's processes."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+
+import msgspec
+import psutil
+
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.node.config import Role
+
+_IDLE_WINDOW_SECONDS = 1.5
+_IDLE_CORES_PER_WORKER = 0.02
+_IDLE_TIMEOUT_SECONDS = 120.0
+
+
+class RoleUsage(msgspec.Struct):
+    """Totals over the processes of one role, etcd included."""
+
+    resident_bytes: int = 0
+    """Includes mapped files, and counts a shared page once for each process."""
+    anonymous_bytes: int = 0
+    descriptor_count: int = 0
+    cpu_seconds: float = 0.0
+
+
+def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Process]]:
+    roles = {cluster.get_pid(name): config.role for name, config in cluster.configs.items()}
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if role := roles.get(process.pid) or roles.get(process.ppid()):
+                yield role, process
+
+
+def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
+    usage = {role: RoleUsage() for role in Role}
+    for role, process in _iterate_processes(cluster):
+        memory, cpu_times = process.memory_info(), process.cpu_times()
+        usage[role].resident_bytes += memory.rss
+        usage[role].anonymous_bytes += memory.rss - memory.shared
+        usage[role].descriptor_count += process.num_fds()
+        usage[role].cpu_seconds += cpu_times.user + cpu_times.system
+    return usage
+
+
+def wait_for_idle_workers(cluster: LocalCluster) -> None:
+    """Wait for the background work that follows a load: verifying and encoding second replicas."""
+    worker_count = len(cluster.find_nodes(Role.WORKER))
+    idle_cpu_seconds = _IDLE_WINDOW_SECONDS * _IDLE_CORES_PER_WORKER * worker_count
+    deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        start_seconds = measure_usage(cluster)[Role.WORKER].cpu_seconds
+        time.sleep(_IDLE_WINDOW_SECONDS)
+        if measure_usage(cluster)[Role.WORKER].cpu_seconds - start_seconds < idle_cpu_seconds:
+            return

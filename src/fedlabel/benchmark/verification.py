@@ -1,0 +1,140 @@
+"""Compares each round's picks with a central ranking of all sites' frames.
+
+The ranking reads the workers' files directly. It covers every unassigned unit, also those whose
+privacy budget is exhausted, and involves no noise, threshold search, worker or network.
+"""
+
+import asyncio
+import os
+import time
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.benchmark.loading import open_manifests
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.errors import FedlabelError
+from fedlabel.model.encoder import encode_features
+from fedlabel.model.ranking import key_to_score
+from fedlabel.model.scorer import score_encoded
+from fedlabel.node.config import Role
+from fedlabel.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
+from fedlabel.pool.candidates import merge_candidates
+from fedlabel.pool.hashing import draw_jitter
+from fedlabel.pool.interface import Candidates, Frame, PoolView, ScanRequest
+from fedlabel.pool.scan import ShardScan, scan_shard
+from fedlabel.pool.segment import Segment, open_segment
+from fedlabel.protocol.entries import Closing, ReservationQuery, Step
+from fedlabel.site.contributions import create_scan_request
+from fedlabel.site.records import EntryRecord
+from fedlabel.site.state import apply_record, open_site_log, prepare_action
+from fedlabel.store.interface import Store
+from fedlabel.worker.storage import get_segment_path
+
+
+class RoundCheck(NamedTuple):
+    top_k_recall: float
+    """The fraction of the picks that are in the central top of the same size."""
+    max_score_error: float
+    """The largest difference between a top unit's score and its unquantized reference score."""
+    frames_per_core_second: float
+
+
+class _ShardRanking(NamedTuple):
+    scan: ShardScan
+    top: Candidates
+    frame_count: int
+    cpu_seconds: float
+
+
+class RoundVerifier:
+    def __init__(self, cluster: LocalCluster, stores: Mapping[str, Store]) -> None:
+        self._logs = [open_site_log(store) for store in stores.values()]
+        self._manifests = [open_manifests(cluster, *item) for item in stores.items()]
+        self._directories = {
+            name: cluster.configs[name].data_directory for name in cluster.find_nodes(Role.WORKER)
+        }
+        self._caches = {
+            name: EncodedCache(directory / CACHE_DIRECTORY_NAME)
+            for name, directory in self._directories.items()
+        }
+        self._segments: dict[str, Segment] = {}
+        self._assigned_units = np.empty(0, np.uint64)
+
+    async def check_round(self, delivered_frame_ids: list[str]) -> RoundCheck | None:
+        """Check the round since the last call. Return `None` if it released no picks."""
+        request, picks = await self._read_round()
+        if sorted(delivered_frame_ids) != sorted(frame.frame_id for frame in picks):
+            raise FedlabelError(
+                f"the {len(delivered_frame_ids)} frames that experts received "
+                f"differ from the round's {len(picks)} picks"
+            )
+        if request is None or not picks:
+            return None
+        units = np.array([frame.unit for frame in picks], np.uint64)
+        view = PoolView(0, request.view.max_sequence)
+        request = replace(request, view=view, excluded_units=self._assigned_units)
+        self._assigned_units = np.union1d(self._assigned_units, units)
+        if len(self._assigned_units) != len(request.excluded_units) + len(units):
+            raise FedlabelError("a unit was assigned twice")
+        shards = []
+        for manifests in self._manifests:
+            manifest = await manifests.read()
+            for shard in manifest.shards:
+                shards.append((shard.replicas[0], manifest.list_file_names(shard.segments)))
+        return await asyncio.to_thread(self._compare_picks, request, picks, shards)
+
+    async def _read_round(self) -> tuple[ScanRequest | None, list[Frame]]:
+        """Replay the sites' new log records. Return the round's scan and its released picks."""
+        request, picks = None, []
+        for log in self._logs:
+            state = log.state
+            end_index = (await log.refresh()).public.next_index
+            async for record in log.read_records(state.public.next_index, end_index):
+                assert isinstance(record, EntryRecord)
+                action = record.entry.action
+                if isinstance(action, Step) and isinstance(action.query, ReservationQuery):
+                    request = create_scan_request(prepare_action(state, record))
+                elif isinstance(action, Closing) and action.releases_picks:
+                    picks += state.picks
+                state = apply_record(state, record)
+        return request, picks
+
+    def _compare_picks(
+        self, request: ScanRequest, picks: list[Frame], shards: list[tuple[str, list[str]]]
+    ) -> RoundCheck:
+        with ThreadPoolExecutor(os.cpu_count()) as executor:
+            rankings = list(
+                executor.map(lambda shard: self._rank_shard(request, len(picks), *shard), shards)
+            )
+        top = merge_candidates([ranking.top for ranking in rankings], len(picks))
+        best_frames = {
+            frame.unit: frame
+            for ranking in rankings
+            for frame in ranking.scan.fetch_frames(np.intersect1d(top.units, ranking.top.units))
+        }
+        features = np.stack([best_frames[unit].features for unit in top.units.tolist()])
+        reference = score_encoded(request.scorer, encode_features(request.scorer.encoder, features))
+        reference += request.scorer.jitter * draw_jitter(top.units, request.salt)
+        top_frame_ids = {frame.frame_id for frame in best_frames.values()}
+        return RoundCheck(
+            top_k_recall=sum(frame.frame_id in top_frame_ids for frame in picks) / len(picks),
+            max_score_error=float(np.abs(key_to_score(top.keys) - reference).max()),
+            frames_per_core_second=sum(ranking.frame_count for ranking in rankings)
+            / sum(ranking.cpu_seconds for ranking in rankings),
+        )
+
+    def _rank_shard(
+        self, request: ScanRequest, limit: int, worker: str, file_names: list[str]
+    ) -> _ShardRanking:
+        for name in set(file_names) - self._segments.keys():
+            self._segments[name] = open_segment(get_segment_path(self._directories[worker], name))
+        segments = [self._segments[name] for name in file_names]
+        start_time = time.thread_time()
+        scan = scan_shard(segments, request, self._caches[worker])
+        top = scan.list_candidates(0, limit)
+        frame_count = sum(segment.row_count for segment in segments)
+        return _ShardRanking(scan, top, frame_count, time.thread_time() - start_time)

@@ -1,0 +1,94 @@
+"""`fedlabel benchmark`: time rounds on a temporary local cluster."""
+
+import dataclasses
+from pathlib import Path
+from typing import Any
+
+import click
+
+from fedlabel.benchmark.rounds import BenchmarkSettings, run_benchmark
+from fedlabel.benchmark.workload import Workload
+from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.federation import MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
+from fedlabel.node.config import Role
+
+_DIRECTORY = click.Path(exists=True, file_okay=False, writable=True, path_type=Path)
+
+
+@click.group()
+def benchmark() -> None:
+    """Time rounds on a local cluster."""
+
+
+@benchmark.command("round")
+@click.option(
+    "--frames", "frame_count", type=click.IntRange(1000), required=True, help="At all sites."
+)
+@click.option(
+    "--feature-count",
+    type=click.IntRange(4, MAX_FEATURE_COUNT),
+    default=Workload.feature_count,
+    help="Features of each frame.",
+)
+@click.option(
+    "--sites",
+    "site_count",
+    type=click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT),
+    default=Workload.site_count,
+    help="Number of sites.",
+)
+@click.option(
+    "--clip-length",
+    "mean_clip_length",
+    type=click.FloatRange(1, 10_000),
+    default=Workload.mean_clip_length,
+    help="Mean frames in a group; 1 for ungrouped frames.",
+)
+@click.option(
+    "--float-features", "has_float_features", is_flag=True, help="Store float32, not 8-bit values."
+)
+@click.option("--seed", type=click.IntRange(0), default=Workload.seed, help="Seed of the frames.")
+@click.option(
+    "--rounds",
+    "round_count",
+    type=click.IntRange(1),
+    default=BenchmarkSettings.round_count,
+    help="Timed rounds.",
+)
+@click.option(
+    "--warmup-rounds",
+    "warmup_round_count",
+    type=click.IntRange(1),
+    default=BenchmarkSettings.warmup_round_count,
+    help="First rounds, which encode the pool and are reported separately.",
+)
+@click.option(
+    "--kill",
+    type=click.Choice([role.value for role in Role]),
+    help="Kill one node of this role during every timed round.",
+)
+@click.option(
+    "--reply-delays/--no-reply-delays",
+    "has_reply_delays",
+    default=True,
+    help="The delays that hide each site's workload.",
+)
+@click.option("--directory", type=_DIRECTORY, help="Holds the temporary cluster [default: TMPDIR].")
+@click.option("--cache-directory", type=_DIRECTORY, help="Holds the workers' encoded features.")
+@json_option
+def time_rounds(kill: str | None, as_json: bool, **values: Any) -> None:
+    """Time real rounds over synthetic frames, and check each round's picks.
+
+    With 64 features, a frame and its replica need about 340 bytes of disk space.
+    """
+    workload = Workload(*(values.pop(field.name) for field in dataclasses.fields(Workload)))
+    settings = BenchmarkSettings(kill_role=Role(kill) if kill else None, **values)
+    result = run_benchmark(workload, settings, print_progress)
+    text = (
+        f"{len(result.round_seconds)} rounds over {result.frame_count:,} frames "
+        f"on {result.node_count} nodes and {result.core_count} cores\n"
+        f"Round time: p50 {result.p50_seconds:.3f} s, p99 {result.p99_seconds:.3f} s\n"
+        f"Scoring: {result.frames_per_core_second / 1e6:.1f}M frames per core-second\n"
+        f"Top-k recall: mean {result.top_k_recall:.3f}, minimum {result.min_top_k_recall:.3f}"
+    )
+    print_result(result, text, as_json)
