@@ -52,6 +52,12 @@ def _read_service(directory: Path, site_name: str | None, is_coordinator: bool) 
     return msgspec.structs.replace(service, ca_file=cluster.ca_file)
 
 
+def create_organization_client(directory: Path) -> Client:
+    """Return an operator's client for the site or coordinator that `directory` holds."""
+    service = _read_json(directory / "client.json", _Service)
+    return Client(service.urls, service.operator_token, directory / service.ca_file)
+
+
 _OPTIONS = [
     click.option(
         "--directory",

@@ -1,6 +1,7 @@
 """Output conventions: progress on standard error, and the result on standard output."""
 
 import os
+from collections.abc import Sequence
 
 import click
 import msgspec
@@ -19,3 +20,10 @@ def print_result(document: object, text: str, as_json: bool) -> None:
     if as_json:
         text = msgspec.json.format(msgspec.json.encode(document, enc_hook=os.fspath)).decode()
     click.echo(text)
+
+
+def format_table(rows: Sequence[Sequence[object]]) -> str:
+    """Return `rows` as left-aligned columns, with a dash for `None`."""
+    texts = [["-" if cell is None else str(cell) for cell in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*texts, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in texts)

@@ -14,6 +14,7 @@ from fedlabel.coordinator.documents import (
     Round,
     create_gauges,
     describe_round,
+    list_warnings,
     summarize_model,
 )
 from fedlabel.coordinator.driver import RoundDriver
@@ -36,7 +37,7 @@ from fedlabel.web.endpoints import (
     endpoint,
 )
 from fedlabel.web.metrics import METRICS_TYPE, render_metrics
-from fedlabel.web.node_health import probe_nodes
+from fedlabel.web.node_health import create_health_gauges, list_health_warnings, probe_nodes
 
 _RECENT_ROUND_COUNT = 10
 _RECENT_MODEL_COUNT = 5
@@ -116,14 +117,17 @@ class CoordinatorApi:
         )
         federation, reasons = self.get_federation(), status.waiting_reasons
         day = convert_day(status.budget_day)
+        sites = [
+            MemberStatus(name, self.link.is_site_connected(name), reasons.get(name))
+            for name in dict.fromkeys([*federation.site_names, *reasons])
+        ]
+        warnings = list_warnings(sites, status.is_federation_pending)
         return CoordinatorStatus(
+            warnings=[*warnings, *list_health_warnings(self.config, nodes)],
             schedule=schedule,
             budget=Budget(day, status.budget_upper_bound, federation.daily_label_budget),
             is_federation_pending=status.is_federation_pending,
-            sites=[
-                MemberStatus(name, self.link.is_site_connected(name), reasons.get(name))
-                for name in dict.fromkeys([*federation.site_names, *reasons])
-            ],
+            sites=sites,
             rounds=rounds.items,
             models=[summarize_model(lineage) for lineage in lineages],
             nodes=nodes,
@@ -132,7 +136,9 @@ class CoordinatorApi:
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
     async def get_metrics(self) -> Download:
         """Return the status and this replica's request durations for Prometheus."""
-        return render_metrics(create_gauges(await self.get_status()))
+        status = await self.get_status()
+        health_gauges = create_health_gauges(self.config, status.nodes)
+        return render_metrics(create_gauges(status) + health_gauges)
 
     def _describe_round(self, summary: RoundSummary) -> Round:
         """A replica that is not driving the round knows only which sites are disconnected."""

@@ -1,5 +1,6 @@
 """The coordinator's JSON documents and metrics. They hold public values only."""
 
+from collections.abc import Iterator
 from datetime import date, datetime
 from typing import Literal
 
@@ -10,7 +11,7 @@ from fedlabel.coordinator.rounds import RoundSummary
 from fedlabel.protocol.lineage import Lineage
 from fedlabel.web.documents import Schedule, convert_day, convert_time
 from fedlabel.web.metrics import create_gauge, create_labeled_gauge
-from fedlabel.web.node_health import NodeHealth, create_health_gauge
+from fedlabel.web.node_health import NodeHealth
 
 
 class Round(msgspec.Struct, frozen=True):
@@ -71,6 +72,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
 class CoordinatorStatus(msgspec.Struct, frozen=True):
     """`rounds` and `models` hold the most recent ones, newest first."""
 
+    warnings: list[str]
     schedule: Schedule
     budget: Budget
     is_federation_pending: bool
@@ -78,6 +80,16 @@ class CoordinatorStatus(msgspec.Struct, frozen=True):
     rounds: list[Round]
     models: list[ModelSummary]
     nodes: list[NodeHealth]
+
+
+def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Iterator[str]:
+    for site in sites:
+        if site.waiting_reason not in (None, "pending"):
+            yield f"The round is waiting for {site.name}: {site.waiting_reason}."
+        elif not site.is_connected:
+            yield f"{site.name} is not connected. Every round waits for it."
+    if is_federation_pending:
+        yield "The federation file has changed. It takes effect once every site has the same file."
 
 
 def create_gauges(status: CoordinatorStatus) -> list[Metric]:
@@ -96,5 +108,4 @@ def create_gauges(status: CoordinatorStatus) -> list[Metric]:
         create_gauge("daily_label_budget", "Limit of daily picks.", budget.daily_label_budget),
         create_labeled_gauge("site_connected", "1 if the site's link is up.", "site", connected),
         create_labeled_gauge("round_waiting", "1 if the site has yet to reply.", "site", waiting),
-        create_health_gauge(status.nodes),
     ]

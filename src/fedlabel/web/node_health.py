@@ -1,16 +1,20 @@
 """Probes the servers and store members of this node's own organization."""
 
 import asyncio
+import time
+from collections.abc import Iterator
 
 import aiohttp
 import msgspec
 from prometheus_client.core import Metric
 
+from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.node.config import Address, NodeConfig, Role
-from fedlabel.node.tls import create_internal_client_context
+from fedlabel.node.tls import create_internal_client_context, read_expiry_time
 from fedlabel.web.metrics import create_labeled_gauge
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+_CERTIFICATE_WARNING_DAYS = 30
 
 
 class NodeHealth(msgspec.Struct, frozen=True):
@@ -38,6 +42,23 @@ async def probe_nodes(config: NodeConfig) -> list[NodeHealth]:
         return await asyncio.gather(*(_probe_node(session, *target) for target in targets))
 
 
-def create_health_gauge(nodes: list[NodeHealth]) -> Metric:
-    values = {node.name: node.is_healthy for node in nodes}
-    return create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", values)
+def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Metric]:
+    states, expiry_time = (
+        {node.name: node.is_healthy for node in nodes},
+        read_expiry_time(config.tls),
+    )
+    return [
+        create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", states),
+        create_gauge("certificate_expiry_timestamp_seconds", "Of this replica.", expiry_time),
+    ]
+
+
+def list_health_warnings(config: NodeConfig, nodes: list[NodeHealth]) -> Iterator[str]:
+    if names := [node.name for node in nodes if not node.is_healthy]:
+        yield f"Nodes that are down or unhealthy: {', '.join(names)}."
+    remaining_days = (read_expiry_time(config.tls) - time.time()) / SECONDS_PER_DAY
+    if remaining_days < _CERTIFICATE_WARNING_DAYS:
+        yield (
+            f"The certificate of {config.name} expires in {remaining_days:.0f} days. "
+            "Run `fedlabel certificates renew`."
+        )

@@ -1,6 +1,7 @@
 """The site's view of itself. These documents hold per-site counts, so each needs a site token."""
 
 import asyncio
+from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
@@ -14,7 +15,12 @@ from fedlabel.web.concurrency import CoalescedRead
 from fedlabel.web.documents import Schedule, describe_schedule
 from fedlabel.web.endpoints import ANY_ACCOUNT, OBSERVER, Download, endpoint
 from fedlabel.web.metrics import METRICS_TYPE, create_gauge, create_labeled_gauge, render_metrics
-from fedlabel.web.node_health import NodeHealth, create_health_gauge, probe_nodes
+from fedlabel.web.node_health import (
+    NodeHealth,
+    create_health_gauges,
+    list_health_warnings,
+    probe_nodes,
+)
 from fedlabel.worker.status import PoolStatus
 
 EmptyReason = Literal["no_frames", "nothing_selected", "all_claimed"]
@@ -33,6 +39,7 @@ class SiteStatus(msgspec.Struct, frozen=True):
     """`coordinator_links` tells, for each coordinator URL, whether this replica is connected."""
 
     site: str
+    warnings: list[str]
     schedule: Schedule
     labeling: LabelingCounts
     pool: PoolStatus
@@ -80,17 +87,40 @@ class StatusApi:
             for worker in pool.workers
         ]
         name, links = services.participant.name, services.uplink.get_link_states()
-        return SiteStatus(name, self._get_schedule(), counts, pool, protocol, privacy, nodes, links)
+        warnings = [
+            *_list_warnings(pool, protocol, links),
+            *list_health_warnings(services.config, nodes),
+        ]
+        schedule = self._get_schedule()
+        return SiteStatus(name, warnings, schedule, counts, pool, protocol, privacy, nodes, links)
 
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
     async def get_metrics(self) -> Download:
         """Return the status and this replica's request durations for Prometheus."""
-        return render_metrics(_create_gauges(await self.get_status()))
+        status = await self.get_status()
+        health_gauges = create_health_gauges(self._services.config, status.nodes)
+        return render_metrics(_create_gauges(status) + health_gauges)
 
     def _get_schedule(self) -> Schedule:
         services = self._services
         timing = services.get_federation().timing
         return describe_schedule(timing, services.uplink.are_rounds_paused, services.clock())
+
+
+def _list_warnings(
+    pool: PoolStatus, protocol: ParticipantStatus, links: dict[str, bool]
+) -> Iterator[str]:
+    if not any(links.values()):
+        yield "No coordinator is connected. Rounds wait, and labeling continues."
+    if protocol.last_refusal:
+        yield f"This site refused the coordinator's last request: {protocol.last_refusal}."
+    if protocol.is_restored:
+        yield "This site was restored from a backup, and rejoins in the next round."
+    if pool.unavailable_shard_count:
+        yield (
+            f"{pool.unavailable_shard_count} of {pool.shard_count} shards have no complete "
+            "replica on a running worker."
+        )
 
 
 def _create_gauges(status: SiteStatus) -> list[Metric]:
@@ -122,5 +152,4 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_labeled_gauge("rho_spent", "Largest zCDP spend of a unit.", "purpose", spends),
         create_gauge("exhausted_units", "Units out of budget.", privacy.exhausted_unit_count),
         create_labeled_gauge("coordinator_connected", "1 if the link is up.", "url", links),
-        create_health_gauge(status.nodes),
     ]

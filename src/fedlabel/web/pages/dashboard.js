@@ -31,6 +31,14 @@ export function createTable(rows, headings) {
   return createElement("table", {}, ...headingRows, ...rows.map((cells) => createRow("td", cells)));
 }
 
+/** `nodes` holds `[name, role, isUp]` arrays. Nodes that are down come first. */
+export function createNodePanel(nodes) {
+  const rows = nodes
+    .toSorted((first, second) => first[2] - second[2])
+    .map(([name, role, isUp]) => [name, role, createHealthBadge(isUp)]);
+  return createPanel("Nodes", createTable(rows, ["Node", "Role", "State"]));
+}
+
 export function createMeter(fraction) {
   const bar = createElement("div");
   bar.style.width = `${100 * Math.min(fraction || 0, 1)}%`;

@@ -1,0 +1,88 @@
+"""`fedlabel status`: the content of a dashboard, for a terminal."""
+
+
+import click
+
+from fedlabel.cli.connection import client_options
+from fedlabel.cli.output import format_table, json_option, print_result
+from fedlabel.cli.rounds import describe_schedule, format_rounds
+from fedlabel.client import Client, JsonObject
+
+
+def _format_state(is_up: bool) -> str:
+    return "up" if is_up else "DOWN"
+
+
+def _format_site(status: JsonObject) -> list[str]:
+    pool, protocol, privacy = status["pool"], status["protocol"], status["privacy"]
+    counts = status["labeling"]
+    summary = [
+        ("Site", status["site"]),
+        ("Queue", f"{counts['queued_count']:,} queued, {counts['claimed_count']:,} with experts"),
+        ("Labels", f"{counts['labeled_count']:,}, {counts['unpublished_count']:,} not in a model"),
+        ("Pool", f"{pool['frame_count']:,} frames, {pool['byte_count'] / 1e6:,.1f} MB a replica"),
+        ("Shards", "{shard_count}, {under_replicated_shard_count} under-replicated".format(**pool)),
+        ("Coverage", f"{protocol['coverage']:.0%} of the shards in the last scan"),
+        ("Round", protocol["round_index"]),
+        ("Next round", describe_schedule(status["schedule"])),
+        ("Model version", protocol["model_version"]),
+        ("Epsilon", "{epsilon_spent:.2f} of {epsilon_cap:g} at delta {delta:g}".format(**privacy)),
+        ("Exhausted units", f"{privacy['exhausted_unit_count']:,}"),
+    ]
+    spends = [
+        (purpose, f"{spend['rho_spent']:.4f}", f"{spend['rho_cap']:.4f}")
+        for purpose, spend in privacy["spend_by_purpose"].items()
+    ]
+    links = [(url, _format_state(is_up)) for url, is_up in status["coordinator_links"].items()]
+    return [
+        format_table(summary),
+        format_table([("PURPOSE", "RHO SPENT", "RHO CAP"), *spends]),
+        format_table([("COORDINATOR", "LINK"), *links]),
+    ]
+
+
+def _format_round_ranges(ranges: list[list[int]]) -> str:
+    return ", ".join(
+        f"{start}-{end - 1}" if end - start > 1 else str(start) for start, end in ranges
+    )
+
+
+def _format_alliance(status: JsonObject) -> list[str]:
+    budget = status["budget"]
+    summary = [
+        ("Next round", describe_schedule(status["schedule"])),
+        ("Budget day", budget["day"]),
+        ("Assigned", "at most {upper_bound:,} of {daily_label_budget:,}".format(**budget)),
+    ]
+    sites = [
+        (site["name"], _format_state(site["is_connected"]), site["waiting_reason"])
+        for site in status["sites"]
+    ]
+    models = [
+        (model["version"], _format_round_ranges(model["round_ranges"]), ", ".join(model["sites"]))
+        for model in status["models"]
+    ]
+    return [
+        format_table(summary),
+        format_rounds(status["rounds"]),
+        format_table([("SITE", "LINK", "AWAITED REPLY"), *sites]),
+        format_table([("VERSION", "ROUNDS", "SITES"), *models]),
+    ]
+
+
+@click.command("status")
+@client_options(is_coordinator=True)
+@json_option
+def show_status(client: Client, as_json: bool) -> None:
+    """Show the state of a site or of the alliance.
+
+    For a local cluster, the default is the alliance, and --site selects a site.
+    """
+    status = client.get_status()
+    sections = _format_site(status) if "site" in status else _format_alliance(status)
+    nodes = [
+        (node["name"], node["role"], _format_state(node["is_healthy"])) for node in status["nodes"]
+    ]
+    sections.append(format_table([("NODE", "ROLE", "STATE"), *nodes]))
+    sections += [f"Warning: {warning}" for warning in status["warnings"]]
+    print_result(status, "\n\n".join(sections), as_json)

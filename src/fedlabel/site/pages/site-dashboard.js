@@ -1,0 +1,89 @@
+// The site dashboard: a rendering of GET /v1/status.
+
+import {
+  createFigure,
+  createMeter,
+  createNodePanel,
+  createNote,
+  createNotice,
+  createPanel,
+  createTable,
+  describeSchedule,
+  runDashboard,
+} from "./dashboard.js";
+import { formatCount } from "./dom.js";
+
+function formatBytes(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log10(byteCount || 1) / 3), 4);
+  const unit = ["bytes", "kB", "MB", "GB", "TB"][exponent];
+  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${unit}`;
+}
+
+const formatPercent = (fraction) => `${Math.floor(100 * fraction)}%`;
+
+function renderFigures({ labeling, pool, privacy, protocol }) {
+  return [
+    createFigure("Queued frames", formatCount(labeling.queued_count),
+      `${formatCount(labeling.claimed_count)} more with experts`),
+    createFigure("Labels", formatCount(labeling.labeled_count),
+      `${formatCount(labeling.unpublished_count)} not yet in a model`),
+    createFigure("Frames in the pool", formatCount(pool.frame_count),
+      `${formatPercent(protocol.coverage)} of shards in the last scan`),
+    createFigure("Privacy spend", `ε = ${privacy.epsilon_spent.toFixed(2)}`,
+      `of ${privacy.epsilon_cap} at δ = ${privacy.delta.toExponential()}`),
+  ];
+}
+
+function renderPool(pool) {
+  return createPanel("Ingestion", createTable([
+    ["Committed uploads", formatCount(pool.sequence)],
+    ["Size of one replica", formatBytes(pool.byte_count)],
+    ["Shards", formatCount(pool.shard_count)],
+    ["Under-replicated shards", formatCount(pool.under_replicated_shard_count)],
+    ["Unavailable shards", formatCount(pool.unavailable_shard_count)],
+  ]));
+}
+
+function renderRounds({ labeling, protocol, schedule }) {
+  return createPanel("Rounds", createTable([
+    [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
+    ["Next round", describeSchedule(schedule)],
+    ["Model version", protocol.model_version],
+    ["Units offered, given expert capacity", formatPercent(protocol.keep_probability)],
+    ["Frames that could not be labeled", formatCount(labeling.discarded_count)],
+  ]));
+}
+
+function renderPrivacy(privacy) {
+  const rows = Object.entries(privacy.spend_by_purpose).map(([purpose, spend]) => [
+    purpose.replaceAll("_", " "),
+    createMeter(spend.rho_spent / spend.rho_cap),
+    `${spend.rho_spent.toFixed(4)} of ${spend.rho_cap.toFixed(4)}`,
+  ]);
+  rows.push(["exhausted units", "", formatCount(privacy.exhausted_unit_count)]);
+  return createPanel(
+    "Privacy spend by purpose",
+    createTable(rows, ["Purpose", "Share of its cap", "ρ (zCDP)"]),
+    createNote(
+      "Each bar is the largest spend of any one unit. Every unit has its own cap, so a full bar " +
+        "does not stop rounds. These figures never leave this site.",
+    ),
+  );
+}
+
+function renderNodes({ nodes, coordinator_links: links }) {
+  const rows = [
+    ...nodes.map((node) => [node.name, node.role, node.is_healthy]),
+    ...Object.entries(links).map(([url, isUp]) => [url, "coordinator link", isUp]),
+  ];
+  return createNodePanel(rows);
+}
+
+await runDashboard((status) => [
+  ...status.warnings.map((warning) => createNotice("bad", warning)),
+  ...renderFigures(status),
+  renderRounds(status),
+  renderPool(status.pool),
+  renderPrivacy(status.privacy),
+  renderNodes(status),
+]);
