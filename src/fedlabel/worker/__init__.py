@@ -1,0 +1,1 @@
+"""The distributed pool: worker processes, and the client that site servers use."""

@@ -1,0 +1,135 @@
+"""The worker process. It stores segments and answers the nodes of its own site."""
+
+import asyncio
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fedlabel import codec
+from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
+from fedlabel.node.config import NodeConfig
+from fedlabel.node.tls import create_internal_client_context, create_internal_server_context
+from fedlabel.pool.cache import EncodedCache
+from fedlabel.pool.merge import merge_segments
+from fedlabel.worker import messages, transport
+from fedlabel.worker.manifest import SegmentEntry, describe_segment
+from fedlabel.worker.periodic import run_periodically
+from fedlabel.worker.queries import QueryRunner
+from fedlabel.worker.replica import Replica
+from fedlabel.worker.storage import FileName, SegmentStorage, parse_file_name
+
+MAX_REQUEST_BYTES = 1 << 30
+RECONCILE_INTERVAL_SECONDS = 1.0
+SCRUB_INTERVAL_SECONDS = 600.0
+PEER_IDLE_TIMEOUT_SECONDS = 5.0
+
+
+def _create_response(value: object) -> web.Response:
+    return web.Response(body=codec.encode(value))
+
+
+@web.middleware
+async def _translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except FedlabelError as error:
+        statuses: dict[type, int] = {NotFoundError: 404, UnavailableError: 503}
+        return web.Response(status=statuses.get(type(error), 400), text=str(error))
+
+
+class _WorkerApi:
+    def __init__(self, storage: SegmentStorage, queries: QueryRunner, replica: Replica) -> None:
+        self._storage = storage
+        self._queries = queries
+        self._replica = replica
+        self._merge_lock = asyncio.Lock()
+
+    def create_application(self) -> web.Application:
+        application = web.Application(
+            middlewares=[_translate_errors], client_max_size=MAX_REQUEST_BYTES
+        )
+        segment_path = transport.get_segment_url_path("{name}")
+        application.add_routes(
+            [
+                web.get("/health", self._get_health),
+                web.post(messages.READ_PATH, self._read_shards),
+                web.post(messages.MERGE_PATH, self._merge_segments),
+                web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
+                web.get(messages.SEGMENTS_PATH, self._list_segments),
+                web.get(segment_path, self._get_segment),
+                web.put(segment_path, self._put_segment),
+            ]
+        )
+        return application
+
+    async def _get_health(self, _: web.Request) -> web.Response:
+        return web.json_response({"status": "ok"})
+
+    async def _read_shards(self, request: web.Request) -> web.Response:
+        read_request = codec.decode(await request.read(), messages.ReadRequest)
+        return _create_response(await self._queries.run_request(read_request))
+
+    async def _handle_heartbeat(self, request: web.Request) -> web.Response:
+        heartbeat = codec.decode(await request.read(), messages.Heartbeat)
+        return _create_response(self._replica.handle_heartbeat(heartbeat))
+
+    async def _list_segments(self, _: web.Request) -> web.Response:
+        return _create_response(await asyncio.to_thread(self._storage.list_names))
+
+    async def _get_segment(self, request: web.Request) -> web.Response:
+        segment = await asyncio.to_thread(self._storage.verify, request.match_info["name"])
+        return web.Response(body=transport.iterate_chunks(segment.buffer))
+
+    async def _put_segment(self, request: web.Request) -> web.Response:
+        chunks = []
+        async for chunk, _ in request.content.iter_chunks():
+            chunks.append(chunk)
+            if request.content.total_bytes > MAX_REQUEST_BYTES:
+                raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content.total_bytes)
+        await asyncio.to_thread(self._storage.write, request.match_info["name"], chunks)
+        return _create_response(None)
+
+    async def _merge_segments(self, request: web.Request) -> web.Response:
+        merge_request = codec.decode(await request.read(), messages.MergeRequest)
+        async with self._merge_lock:
+            return _create_response(await asyncio.to_thread(self._write_merged, merge_request))
+
+    def _write_merged(self, request: messages.MergeRequest) -> SegmentEntry:
+        # Without verification, a merge would give corrupt rows a valid checksum.
+        sources = [self._storage.verify(name) for name in request.file_names]
+        merged = merge_segments(sources, request.min_sequence, request.shard)
+        pool_id = parse_file_name(request.file_names[0]).pool_id
+        self._storage.write(str(FileName(pool_id, request.epoch, merged.digest)), [merged.buffer])
+        return describe_segment(merged, request.epoch)
+
+
+async def run_worker(config: NodeConfig) -> None:
+    """Serve until cancelled."""
+    storage = SegmentStorage(config.data_directory)
+    cache = EncodedCache(config.data_directory / "encoded")
+    queries = QueryRunner(storage, cache)
+    client_context = create_internal_client_context(config.tls)
+    async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
+        replica = Replica(storage, cache, session)
+        runner = web.AppRunner(
+            _WorkerApi(storage, queries, replica).create_application(),
+            access_log=None,
+            handler_cancellation=True,
+            keepalive_timeout=2 * transport.KEEPALIVE_SECONDS,
+            read_bufsize=transport.CHUNK_BYTES,
+            shutdown_timeout=0.1,
+        )
+        await runner.setup()
+        try:
+            address, context = config.listen_address, create_internal_server_context(config.tls)
+            await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
+            await asyncio.gather(
+                run_periodically(replica.reconcile_files, RECONCILE_INTERVAL_SECONDS),
+                run_periodically(
+                    lambda: replica.encode_files(queries.latest_encoder), RECONCILE_INTERVAL_SECONDS
+                ),
+                run_periodically(replica.scrub_files, SCRUB_INTERVAL_SECONDS),
+            )
+        finally:
+            await runner.cleanup()
+            queries.close()

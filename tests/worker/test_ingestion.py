@@ -1,0 +1,101 @@
+import asyncio
+import dataclasses
+from collections.abc import Mapping
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedlabel.errors import UnavailableError
+from fedlabel.pool.interface import PoolView
+from tests.support.worker_site import WorkerSite, create_batch, wait_until_true
+
+
+async def test_duplicates_are_found_across_shards_and_servers(site: WorkerSite) -> None:
+    batch, other = create_batch(0), create_batch(1)
+    await site.upload_batch(batch)
+    same_ids = dataclasses.replace(other, frame_ids=batch.frame_ids)
+    same_vectors = dataclasses.replace(other, features=batch.features)
+    result = await site.pools[1].ingest([batch, same_ids, same_vectors])
+    assert (result.accepted_count, result.duplicate_count) == (0, 3 * len(batch))
+    assert await site.pools[0].get_sequence() == 1
+
+
+async def test_concurrent_servers_accept_each_frame_once(site: WorkerSite) -> None:
+    site.start_maintenance()
+    batches = [create_batch(seed, 200) for seed in range(12)]
+    results = await asyncio.gather(
+        *(site.pools[0].ingest([batch]) for batch in batches),
+        *(site.pools[1].ingest([batch]) for batch in batches[:2] + batches[:1:-1]),
+    )
+    assert sum(result.accepted_count for result in results) == 2400
+    assert (await site.pools[0].get_status()).frame_count == 2400
+
+
+async def test_commit_with_a_lost_reply_counts_once(
+    site: WorkerSite, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    commit = site.store.commit
+
+    async def commit_twice(expected: Mapping[str, int], writes: Mapping[str, bytes]) -> int | None:
+        await commit(expected, writes)
+        return await commit(expected, writes)
+
+    monkeypatch.setattr(site.store, "commit", commit_twice)
+    await site.upload_batch(create_batch(0))
+    assert await site.pools[0].get_sequence() == 1
+
+
+async def test_paused_writer_cannot_commit_collected_files(
+    site: WorkerSite, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await site.pools[0].get_sequence()
+    commit = site.store.commit
+
+    async def has_no_files() -> bool:
+        return not any(map(site.list_files, site.workers))
+
+    async def commit_late(expected: Mapping[str, int], writes: Mapping[str, bytes]) -> int | None:
+        monkeypatch.setattr(site.store, "commit", commit)
+        assert not await has_no_files()
+        site.maintenance_tasks.append(asyncio.create_task(site.pools[0].run_maintenance()))
+        await wait_until_true(has_no_files)
+        return await commit(expected, writes)
+
+    monkeypatch.setattr(site.store, "commit", commit_late)
+    assert await site.pools[1].ingest([create_batch(0)]) == site.reference.ingest(create_batch(0))
+    await site.assert_matches_reference()
+
+
+async def test_expired_unit_never_returns(site: WorkerSite) -> None:
+    expired = create_batch(0, group_count=50)
+    await site.upload_batch(expired)
+    await site.upload_batch(dataclasses.replace(create_batch(1), group_ids=None))
+    await site.pools[0].expire_units(2)
+    site.start_maintenance()
+
+    async def is_deleted() -> bool:
+        return (await site.pools[0].get_status()).frame_count == 2000
+
+    await wait_until_true(is_deleted)
+    await site.upload_batch(expired)
+    await site.upload_batch(create_batch(2, group_count=50))
+    assert await site.pools[0].count_units(PoolView(2, 3)) == 2000
+    await site.assert_matches_reference(min_sequence=2)
+
+
+async def test_upload_is_refused_if_deduplication_could_miss(site: WorkerSite) -> None:
+    await site.upload_batch(create_batch(0))
+    site.cluster.kill(site.workers[:1])
+    site.list_files(site.workers[1])[0].unlink()
+    with pytest.raises(UnavailableError, match="1 of 8 shards"):
+        await site.pools[0].ingest([create_batch(0)])
+
+
+async def test_find_frames_returns_the_uploaded_columns(site: WorkerSite) -> None:
+    image_uris = pa.array(["a.png", "b.png", None])
+    batch = dataclasses.replace(create_batch(0, 3), image_uris=image_uris)
+    await site.upload_batch(batch)
+    (frame,) = await site.pools[1].find_frames(["frame-0-1", "unknown"])
+    assert (frame.frame_id, frame.image_uri) == ("frame-0-1", "b.png")
+    np.testing.assert_array_equal(frame.features, batch.features[1])

@@ -1,0 +1,46 @@
+from collections import Counter
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedlabel.worker.manifest import Shard, create_manifest
+from fedlabel.worker.placement import plan_replicas
+from fedlabel.worker.reads import balance_shards
+
+WORKER_LISTS = st.lists(st.sampled_from("abcdefghijkl"), min_size=2, unique=True)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.integers(2, 120))
+def test_initial_placement_balances_reads_and_is_stable(worker_count: int) -> None:
+    workers = [f"worker-{index}" for index in range(worker_count)]
+    shards = create_manifest(workers).shards
+    reads = balance_shards({index: shard.replicas for index, shard in enumerate(shards)})
+    assert {len(indexes) for indexes in reads.values()} == {len(shards) // worker_count}
+    complete = dict.fromkeys(workers, frozenset(range(len(shards))))
+    assert plan_replicas(shards, workers, complete, 2) == [shard.replicas for shard in shards]
+
+
+@settings(derandomize=True, deadline=None)
+@given(WORKER_LISTS, WORKER_LISTS)
+def test_replicas_are_added_first_and_end_balanced(before: list[str], after: list[str]) -> None:
+    shards = create_manifest(before).shards
+    complete = {
+        worker: {index for index, shard in enumerate(shards) if worker in shard.replicas}
+        for worker in before + after
+    }
+    moving = [Shard(replicas) for replicas in plan_replicas(shards, after, complete, 2)]
+    for shard, moving_shard in zip(shards, moving, strict=True):
+        assert set(shard.replicas) <= set(moving_shard.replicas)
+    assert plan_replicas(moving, after, complete, 2) == [shard.replicas for shard in moving]
+
+    final = plan_replicas(moving, after, dict.fromkeys(after, frozenset(range(len(shards)))), 2)
+    assert all(len(replicas) == len(set(replicas) & set(after)) == 2 for replicas in final)
+    loads = Counter(worker for replicas in final for worker in replicas)
+    assert max(loads.values()) - min(loads[worker] for worker in after) <= 1
+
+
+def test_outage_without_a_replacement_changes_nothing() -> None:
+    shards = create_manifest(["a", "b"]).shards
+    planned = plan_replicas(shards, ["a"], {"a": set(range(len(shards)))}, 2)
+    assert planned == [shard.replicas for shard in shards]
