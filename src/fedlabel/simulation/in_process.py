@@ -55,13 +55,13 @@ class InProcessSite:
         self._alliance = alliance
         self.participant = self.create_participant()
 
-    def create_participant(self) -> Participant:
+    def create_participant(self, store: Store | None = None) -> Participant:
         """Return a new replica. Assign it to `participant` to simulate a restart."""
         alliance = self._alliance
         return Participant(
             self.name,
             lambda: alliance.federation,
-            alliance.wrappers.wrap_store(self.name, self.store),
+            store or alliance.wrappers.wrap_store(self.name, self.store),
             alliance.wrappers.wrap_pool(self.name, self.pool),
             derive_masking_key(self.name),
             self._noise,
