@@ -51,6 +51,10 @@ class ReplicatedLog(Generic[State, Record]):
         self._snapshot_head = _Head()
         self._lock = asyncio.Lock()
 
+    @property
+    def record_count(self) -> int:
+        return self._head.record_count
+
     async def refresh(self) -> State:
         """Apply the records that other replicas have appended."""
         async with self._lock:
