@@ -1,0 +1,1 @@
+"""Fault injection, recorded client histories, and the checker of the five promises."""

@@ -1,0 +1,1 @@
+"""One module for each promise. Every check yields a message for each violation."""

@@ -1,0 +1,91 @@
+"""P1: an acknowledged label is never lost and enters the models. Nor is a frame lost."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from fedlabel.faults.checks.replay import Transition
+from fedlabel.faults.checks.training import TrainedLabel, TrainingReplay
+from fedlabel.faults.evidence import Evidence
+from fedlabel.faults.history import Claim, Event, LabelSave, RoundRead, Upload, select_events
+from fedlabel.site.assignments import Assignment
+
+
+def check_durability(
+    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
+) -> Iterator[str]:
+    training = TrainingReplay(evidence)
+    yield from training.check_sums(transitions)
+    latest_version = transitions[-1].after.lineage.version
+    find_due_version = _create_version_bound(transitions, history)
+    claims = {(claim.site, claim.assignment_id): claim for claim in select_events(history, Claim)}
+    for key, saves in _group_acknowledged_saves(history).items():
+        assignment, trained = (
+            evidence.sites[key[0]].assignments.get(key[1]),
+            training.labels.get(key),
+        )
+        name = f"the acknowledged label of assignment {key[1]} at {key[0]}"
+        if assignment is None or assignment.state not in ("labeled", "unlabelable"):
+            yield f"{name} is lost"
+        elif assignment.label not in [save.label for save in saves]:
+            yield f"{name} changed from {saves[0].label} to {assignment.label}"
+        elif trained and not _is_trained_as_saved(trained, assignment, claims.get(key)):
+            yield f"{name} was trained on with another class or other features"
+        else:
+            version = trained.first_version if trained else None
+            version = version if version and version <= latest_version else None
+            due_version = None if saves[0].label is None else find_due_version(saves[0].end_time)
+            if due_version and (version is None or version > due_version):
+                yield f"{name} is missing from version {due_version}"
+            elif assignment.first_model_version != version:
+                yield f"{name} reports version {assignment.first_model_version}, not {version}"
+    yield from _check_uploads(select_events(history, Upload))
+
+
+def _group_acknowledged_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSave]]:
+    """Return each assignment's last acknowledged save, then its saves with an unknown outcome."""
+    acknowledged, unknown = {}, defaultdict(list)
+    for save in sorted(select_events(history, LabelSave), key=lambda save: save.end_time):
+        if save.is_acknowledged:
+            acknowledged[save.site, save.assignment_id] = save
+        else:
+            unknown[save.site, save.assignment_id].append(save)
+    return {key: [save, *unknown[key]] for key, save in acknowledged.items()}
+
+
+def _is_trained_as_saved(trained: TrainedLabel, saved: Assignment, claim: Claim | None) -> bool:
+    shown_features = claim.features if claim and claim.features else trained.features
+    return trained.label == saved.label and np.array_equal(trained.features, shown_features)
+
+
+def _create_version_bound(
+    transitions: Sequence[Transition], history: Sequence[Event]
+) -> Callable[[float], int | None]:
+    """Return a function from a time to the first version of a round that began after it."""
+    reads = sorted(
+        (read.start_time, read.round_index)
+        for read in select_events(history, RoundRead)
+        if read.state == "running"
+    )
+    publications = [item for item in transitions if item.published_version]
+
+    def find_due_version(time: float) -> int | None:
+        read_index = bisect.bisect_right(reads, time, key=lambda read: read[0])
+        if read_index == len(reads):
+            return None
+        running_round = reads[read_index][1]
+        index = bisect.bisect_right(publications, running_round, key=lambda item: item.round_index)
+        return publications[index].published_version if index < len(publications) else None
+
+    return find_due_version
+
+
+def _check_uploads(uploads: Sequence[Upload]) -> Iterator[str]:
+    """A site that accepts the frames of an acknowledged upload again must have lost them."""
+    first_end_times: dict[tuple[str, int], float] = {}
+    for upload in sorted(uploads, key=lambda upload: upload.end_time):
+        first_end_time = first_end_times.setdefault((upload.site, upload.batch_id), upload.end_time)
+        if upload.start_time > first_end_time and upload.accepted_count:
+            yield f"{upload.site} lost {upload.accepted_count} frames of upload {upload.batch_id}"

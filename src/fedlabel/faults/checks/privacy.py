@@ -1,0 +1,64 @@
+"""P3: retries repeat their bytes, spend stays within the cap, and every sum has every site."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from fedlabel import codec
+from fedlabel.faults.checks.ordering import find_regressions
+from fedlabel.faults.checks.replay import Transition
+from fedlabel.faults.evidence import Evidence, SiteEvidence
+from fedlabel.faults.history import Event, PrivacyRead, SentMessage, select_events
+from fedlabel.site.records import EntryRecord
+
+
+def check_privacy(
+    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
+) -> Iterator[str]:
+    messages, reads = select_events(history, SentMessage), select_events(history, PrivacyRead)
+    epsilon_cap = transitions[-1].after.get_federation().privacy.epsilon
+    for name, site in evidence.sites.items():
+        yield from _check_log(name, site, transitions)
+        yield from _check_messages(site, [message for message in messages if message.site == name])
+        yield from _check_reports([read for read in reads if read.site == name], epsilon_cap)
+    yield from _check_opened_sums(evidence)
+
+
+def _check_log(name: str, site: SiteEvidence, transitions: Sequence[Transition]) -> Iterator[str]:
+    counts = Counter(item.entry.index for item in site.records if isinstance(item, EntryRecord))
+    digests = {item.entry.index: item.after.head_digest for item in transitions}
+    for index, record in site.index_entry_records().items():
+        if counts[index] > 1:
+            yield f"{name} was charged {counts[index]} times for entry {index}"
+        if codec.compute_digest(record.entry) != digests.get(index):
+            yield f"{name} acted on an entry {index} that the alliance's log does not hold"
+
+
+def _check_messages(site: SiteEvidence, messages: Sequence[SentMessage]) -> Iterator[str]:
+    records = site.index_entry_records()
+    for message in set(messages):
+        name, index = message.site, message.entry_index
+        record = records.get(index)
+        if record is None or message != SentMessage.from_reply(name, index + 1, record.message):
+            yield f"{name} sent bytes for entry {index} that differ from its stored message"
+
+
+def _check_reports(reads: Sequence[PrivacyRead], epsilon_cap: float) -> Iterator[str]:
+    for read in reads:
+        if read.epsilon_spent > epsilon_cap:
+            yield f"{read.site} reported epsilon {read.epsilon_spent}, above its cap"
+    for earlier, later in find_regressions(reads, lambda read: read.epsilon_spent):
+        yield f"epsilon at {later.site} fell from {earlier.epsilon_spent} to {later.epsilon_spent}"
+
+
+def _check_opened_sums(evidence: Evidence) -> Iterator[str]:
+    site_records = [site.index_entry_records() for site in evidence.sites.values()]
+    for entry in evidence.entries:
+        if not len(entry.total):
+            continue
+        index = entry.index - 1
+        messages = [records[index].message for records in site_records if index in records]
+        is_complete = sum(len(message) > 0 for message in messages) == len(site_records)
+        if not is_complete or np.any(np.sum(messages, axis=0).view(np.int64) != entry.total):
+            yield f"the opened sum of entry {index} is not the sum of every site's stored message"

@@ -1,0 +1,145 @@
+"""What clients sent and received, and which faults were active meanwhile.
+
+An operation spans all its retries. Times may come from any clock that orders the operations.
+"""
+
+import hashlib
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+import numpy as np
+
+from fedlabel.errors import FormatError
+
+
+class Operation(msgspec.Struct, frozen=True, tag=True):
+    start_time: float
+    end_time: float
+
+
+class Upload(Operation, frozen=True):
+    """An acknowledged upload. Equal `batch_id` values mean equal frames."""
+
+    site: str
+    batch_id: int
+    accepted_count: int
+
+
+class Claim(Operation, frozen=True):
+    """`assignment_id` is `None` if the site reported an empty queue."""
+
+    site: str
+    expert: str
+    assignment_id: str | None = None
+    frame_id: str = ""
+    features: tuple[float, ...] = ()
+
+
+class LabelSave(Operation, frozen=True):
+    """A save that is not acknowledged may or may not have been applied."""
+
+    site: str
+    assignment_id: str
+    label: int | None
+    is_acknowledged: bool = True
+
+
+class ModelRead(Operation, frozen=True):
+    """The latest version according to `site`. Version 0 means that there is none."""
+
+    site: str
+    version: int
+    rounds: tuple[int, ...] = ()
+    sites: tuple[str, ...] = ()
+
+
+class PrivacyRead(Operation, frozen=True):
+    site: str
+    epsilon_spent: float
+
+
+class RoundRead(Operation, frozen=True):
+    """The coordinator's answer to starting or reading a round."""
+
+    round_index: int
+    state: str
+
+
+class Stall(Operation, frozen=True):
+    """The cluster did not reach `condition` in time, although no fault prevented it."""
+
+    condition: str
+
+
+class UnexpectedError(Operation, frozen=True):
+    """A valid request got an answer that the API does not allow."""
+
+    message: str
+
+
+class Fault(Operation, frozen=True):
+    kind: str
+    site: str | None
+    """The organization that was hit. `None` is the coordinator's."""
+    nodes: tuple[str, ...] = ()
+    is_site_cut_off: bool = False
+    """`site` is intact but cannot reach the coordinator, so it must keep labeling."""
+
+
+class SentMessage(msgspec.Struct, frozen=True, tag=True):
+    """A masked vector that left its site."""
+
+    site: str
+    entry_index: int
+    digest: str
+
+    @classmethod
+    def from_reply(cls, site: str, next_index: int, vector: np.ndarray) -> "SentMessage":
+        return cls(site, next_index - 1, hashlib.sha256(vector.tobytes()).hexdigest())
+
+
+class Header(msgspec.Struct, frozen=True, tag=True):
+    format_version: Literal[1] = 1
+
+
+Event = (
+    Header
+    | Upload
+    | Claim
+    | LabelSave
+    | ModelRead
+    | PrivacyRead
+    | RoundRead
+    | Stall
+    | UnexpectedError
+    | Fault
+    | SentMessage
+)
+E = TypeVar("E")
+
+
+def select_events(history: Iterable[Event], event_type: type[E]) -> list[E]:
+    return [event for event in history if isinstance(event, event_type)]
+
+
+def read_history(path: Path) -> list[Event]:
+    try:
+        return msgspec.json.Decoder(Event).decode_lines(path.read_bytes())
+    except msgspec.DecodeError as error:
+        raise FormatError(f"{path} is not a history file: {error}") from error
+
+
+class HistoryFile:
+    """A thread-safe writer that appends one JSON line for each event."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._lock = threading.Lock()
+        self.append_event(Header())
+
+    def append_event(self, event: Event) -> None:
+        with self._lock, self.path.open("ab") as file:
+            file.write(msgspec.json.encode(event) + b"\n")
