@@ -159,7 +159,7 @@ async def test_delayed_heartbeat_is_not_adopted(site: WorkerSite) -> None:
     async with open_worker_links(site.cluster.configs[site.servers[0]]) as links:
 
         async def send_heartbeat(epoch: int, token: int | None) -> int:
-            heartbeat = Heartbeat(site.servers[0], Assignment("00", epoch, {}), token)
+            heartbeat = Heartbeat(site.servers[0], Assignment("00", epoch, []), token)
             report = await links.call(site.workers[0], HEARTBEAT_PATH, heartbeat, WorkerReport, 60)
             return report.fencing_token
 

@@ -5,6 +5,7 @@ changes placement and compacts. That only avoids duplicate work: two maintainers
 """
 
 import asyncio
+import logging
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Hashable, Mapping
@@ -13,6 +14,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedlabel.errors import UnavailableError
+from fedlabel.web.concurrency import run_periodically
 from fedlabel.worker.compaction import Compactor, select_sources
 from fedlabel.worker.links import WorkerLinks
 from fedlabel.worker.manifest import Manifest, ManifestStore
@@ -23,7 +25,6 @@ from fedlabel.worker.messages import (
     ReplicaAssignment,
     WorkerReport,
 )
-from fedlabel.worker.periodic import run_logged, run_periodically
 from fedlabel.worker.placement import advance_split, plan_replicas
 from fedlabel.worker.writes import SegmentWriter
 
@@ -35,6 +36,16 @@ REPLACEMENT_DELAY_SECONDS = 20.0
 """How long a worker is unreachable before its shards are copied elsewhere. A restart is faster."""
 EPOCH_SECONDS = 30.0
 """The minimum duration of an epoch, and so the time that a batch has to be written."""
+
+_logger = logging.getLogger(__name__)
+
+
+async def _run_logged(operation: Callable[[], Awaitable[None]]) -> None:
+    try:
+        await operation()
+    except Exception as error:
+        is_unexpected = not isinstance(error, UnavailableError)
+        _logger.warning("a pool maintenance task failed: %s", error, exc_info=is_unexpected)
 
 
 class Maintenance:
@@ -55,7 +66,7 @@ class Maintenance:
 
     async def run(self) -> None:
         try:
-            await run_periodically(self._run_pass, HEARTBEAT_INTERVAL_SECONDS)
+            await run_periodically("pool maintenance", self._run_pass, HEARTBEAT_INTERVAL_SECONDS)
         finally:
             for task in self._tasks.values():
                 task.cancel()
@@ -80,7 +91,7 @@ class Maintenance:
         """Start `operation` unless the previous one with `key` is still running."""
         if key in self._tasks and not self._tasks[key].done():
             return False
-        self._tasks[key] = asyncio.create_task(run_logged(operation))
+        self._tasks[key] = asyncio.create_task(_run_logged(operation))
         return True
 
     async def _collect_reports(
@@ -99,17 +110,20 @@ class Maintenance:
         return dict(reports)
 
     def _create_assignments(self, manifest: Manifest) -> dict[str, Assignment]:
-        shards: dict[str, dict[int, ReplicaAssignment]] = {
-            worker: {} for worker in self._links.list_worker_names()
+        shards: dict[str, list[ReplicaAssignment]] = {
+            worker: [] for worker in self._links.list_worker_names()
         }
         for index, shard in enumerate(manifest.shards):
             file_names = manifest.list_file_names(shard.segments)
             reachable = [worker for worker in shard.replicas if worker in self.reports]
             for worker in shard.replicas:
                 peer_urls = [self._links.urls[peer] for peer in reachable if peer != worker]
-                shards.setdefault(worker, {})[index] = ReplicaAssignment(file_names, peer_urls)
+                replica = ReplicaAssignment(index, file_names, peer_urls)
+                shards.setdefault(worker, []).append(replica)
         return {
-            worker: Assignment(manifest.pool_id, manifest.epoch, worker_shards)
+            worker: Assignment(
+                manifest.pool_id, manifest.epoch, worker_shards, manifest.obsolete_pool_ids
+            )
             for worker, worker_shards in shards.items()
         }
 

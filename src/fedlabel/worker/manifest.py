@@ -58,6 +58,10 @@ class Manifest(msgspec.Struct, frozen=True):
     """Lets a writer recognize its own commit after a lost reply."""
     waiting_server: str | None = None
     """A site server that lost a race for a sequence. Others let it commit the next upload."""
+    obsolete_pool_ids: tuple[str, ...] = ()
+    """Pools that a restore has replaced. Their files are garbage."""
+    min_captured_at: float | None = None
+    """After a restore that may have lost hashes, only frames captured since then are accepted."""
 
     @property
     def shard_count(self) -> int:

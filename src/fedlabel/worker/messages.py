@@ -82,19 +82,21 @@ class MergeRequest(msgspec.Struct, frozen=True):
 
 
 class ReplicaAssignment(msgspec.Struct, frozen=True):
+    index: int
     file_names: list[str]
     peer_urls: list[str]
 
 
 class Assignment(msgspec.Struct, frozen=True):
-    """One worker's part of the manifest, keyed by shard index."""
+    """One worker's part of the manifest."""
 
     pool_id: str
     epoch: int
-    shards: dict[int, ReplicaAssignment]
+    shards: list[ReplicaAssignment]
+    obsolete_pool_ids: tuple[str, ...] = ()
 
     def list_file_names(self) -> list[str]:
-        return [name for shard in self.shards.values() for name in shard.file_names]
+        return [name for shard in self.shards for name in shard.file_names]
 
 
 class Heartbeat(msgspec.Struct, frozen=True):

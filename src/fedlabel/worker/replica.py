@@ -47,14 +47,16 @@ class Replica:
         missing = frozenset(
             name for name in assignment.list_file_names() if not self._storage.is_verified(name)
         )
-        adopted_shards = self._assignment.shards if self._assignment else {}
+        adopted_shards = (
+            {shard.index for shard in self._assignment.shards} if self._assignment else ()
+        )
         return WorkerReport(
             fencing_token=self._fencing_token,
             maintainer=self._elect_maintainer(heartbeat.server_name),
             complete_shards=frozenset(
-                index
-                for index, shard in assignment.shards.items()
-                if index in adopted_shards and missing.isdisjoint(shard.file_names)
+                shard.index
+                for shard in assignment.shards
+                if shard.index in adopted_shards and missing.isdisjoint(shard.file_names)
             ),
             missing_file_names=missing,
             is_writable=self._storage.is_writable,
@@ -70,7 +72,7 @@ class Replica:
         await asyncio.to_thread(self._collect_garbage, assignment)
         missing = await asyncio.to_thread(self._find_missing, assignment)
         failed_urls: set[str] = set()
-        for shard in assignment.shards.values():
+        for shard in assignment.shards:
             for name in missing.intersection(shard.file_names):
                 for url in sorted(shard.peer_urls, key=failed_urls.__contains__):
                     if await self._copy_file(name, url):
@@ -114,6 +116,7 @@ class Replica:
             for name in unlisted
             if name in self._previously_listed or is_fenced(name, assignment.epoch)
         }
+        garbage.update(*map(self._storage.list_names, assignment.obsolete_pool_ids))
         for name in garbage:
             self._storage.delete(name)
         uncommitted = unlisted - garbage

@@ -9,11 +9,11 @@ from fedlabel import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.node.config import NodeConfig
 from fedlabel.node.tls import create_internal_client_context, create_internal_server_context
-from fedlabel.pool.cache import EncodedCache
+from fedlabel.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 from fedlabel.pool.merge import merge_segments
+from fedlabel.web.concurrency import run_periodically
 from fedlabel.worker import messages, transport
 from fedlabel.worker.manifest import SegmentEntry, describe_segment
-from fedlabel.worker.periodic import run_periodically
 from fedlabel.worker.queries import QueryRunner
 from fedlabel.worker.replica import Replica
 from fedlabel.worker.storage import FileName, SegmentStorage, parse_file_name
@@ -106,7 +106,7 @@ class _WorkerApi:
 async def run_worker(config: NodeConfig) -> None:
     """Serve until cancelled."""
     storage = SegmentStorage(config.data_directory)
-    cache = EncodedCache(config.data_directory / "encoded")
+    cache = EncodedCache(config.data_directory / CACHE_DIRECTORY_NAME)
     queries = QueryRunner(storage, cache)
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
@@ -124,11 +124,13 @@ async def run_worker(config: NodeConfig) -> None:
             address, context = config.listen_address, create_internal_server_context(config.tls)
             await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
             await asyncio.gather(
-                run_periodically(replica.reconcile_files, RECONCILE_INTERVAL_SECONDS),
+                run_periodically("repair", replica.reconcile_files, RECONCILE_INTERVAL_SECONDS),
                 run_periodically(
-                    lambda: replica.encode_files(queries.latest_encoder), RECONCILE_INTERVAL_SECONDS
+                    "encoding",
+                    lambda: replica.encode_files(queries.latest_encoder),
+                    RECONCILE_INTERVAL_SECONDS,
                 ),
-                run_periodically(replica.scrub_files, SCRUB_INTERVAL_SECONDS),
+                run_periodically("scrubbing", replica.scrub_files, SCRUB_INTERVAL_SECONDS),
             )
         finally:
             await runner.cleanup()

@@ -84,6 +84,9 @@ class SegmentWriter:
 
         `reports` must be the replies to heartbeats that carried `manifest`.
         """
+        for pool_id in manifest.obsolete_pool_ids:
+            for name in await asyncio.to_thread(self._hints.list_names, pool_id):
+                await asyncio.to_thread(self._hints.delete, name)
         names = await asyncio.to_thread(self._hints.list_names, manifest.pool_id)
         if not names:
             return
