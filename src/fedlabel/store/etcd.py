@@ -9,12 +9,14 @@ import msgspec
 
 from fedlabel.errors import UnavailableError
 from fedlabel.node.config import NodeConfig
-from fedlabel.store.gateway import Gateway, open_gateway
+from fedlabel.store.gateway import Gateway, ResponseTooLargeError, open_gateway
 from fedlabel.store.interface import ABSENT, Item
 from fedlabel.store.limits import check_operation_count, check_transaction
 
 RESERVED_PREFIX = b"\xff"
 """No UTF-8 text contains this byte, so it sorts after every key of the application."""
+_LATEST_REVISION = 0
+_SNAPSHOT_PAGE_SIZE = 128
 
 T = TypeVar("T")
 
@@ -28,17 +30,18 @@ class _KeyValue(msgspec.Struct):
         return Item(self.key.decode(), self.value, self.mod_revision)
 
 
+class _Header(msgspec.Struct, frozen=True):
+    revision: int = 0
+
+
 class _RangeResponse(msgspec.Struct, frozen=True):
+    header: _Header = _Header()
     kvs: tuple[_KeyValue, ...] = ()
     count: int = 0
 
 
 class _OperationResponse(msgspec.Struct):
     response_range: _RangeResponse = _RangeResponse()
-
-
-class _Header(msgspec.Struct):
-    revision: int
 
 
 class _TransactionResponse(msgspec.Struct):
@@ -94,16 +97,51 @@ class EtcdStore:
         check_operation_count(keys)
         if not keys:
             return []
-        request = {"success": [{"request_range": {"key": key.encode()}} for key in keys]}
-        response = await self._call("txn", request, _TransactionResponse)
-        ranges = (operation.response_range.kvs for operation in response.responses)
-        return [pairs[0].to_item() if pairs else None for pairs in ranges]
+        try:
+            return await self._read_keys(keys, _LATEST_REVISION)
+        except ResponseTooLargeError:
+            response = await self._call("range", {"key": RESERVED_PREFIX}, _RangeResponse)
+            return await self._read_halves(keys, response.header.revision)
 
     async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
         if limit == 0:  # etcd would take it as no limit.
             return []
         request = _build_range(prefix, after) | {"limit": limit}
-        return [pair.to_item() for pair in (await self._call("range", request, _RangeResponse)).kvs]
+        try:
+            response = await self._call("range", request, _RangeResponse)
+        except ResponseTooLargeError:
+            response = await self._call("range", request | {"keys_only": True}, _RangeResponse)
+            keys = [pair.key.decode() for pair in response.kvs]
+            return list(filter(None, await self._read_halves(keys, response.header.revision)))
+        return [pair.to_item() for pair in response.kvs]
+
+    async def _read_keys(self, keys: Sequence[str], revision: int) -> list[Item | None]:
+        reads = [{"request_range": {"key": key.encode(), "revision": revision}} for key in keys]
+        response = await self._call("txn", {"success": reads}, _TransactionResponse)
+        ranges = (operation.response_range.kvs for operation in response.responses)
+        return [pairs[0].to_item() if pairs else None for pairs in ranges]
+
+    async def _read_halves(self, keys: Sequence[str], revision: int) -> list[Item | None]:
+        """Read `keys`, whose values exceed one response, from the snapshot at `revision`."""
+        items = []
+        for half in (keys[: len(keys) // 2], keys[len(keys) // 2 :]):
+            try:
+                items += await self._read_keys(half, revision)
+            except ResponseTooLargeError:
+                items += await self._read_halves(half, revision)
+        return items
+
+    async def read_snapshot(self) -> list[Item]:
+        """Return all items as they were at one revision."""
+        revision = (await self._call("txn", {}, _TransactionResponse)).header.revision
+        items: list[Item] = []
+        while True:
+            request = _build_range("", items[-1].key if items else "")
+            request |= {"limit": _SNAPSHOT_PAGE_SIZE, "revision": revision}
+            pairs = (await self._call("range", request, _RangeResponse)).kvs
+            items.extend(pair.to_item() for pair in pairs)
+            if len(pairs) < _SNAPSHOT_PAGE_SIZE:
+                return items
 
     async def count_keys(self, prefix: str) -> int:
         request = _build_range(prefix, "") | {"count_only": True}

@@ -9,7 +9,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from fedlabel.errors import UnavailableError
+from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.node.config import NodeConfig
 from fedlabel.node.tls import create_internal_client_context
 
@@ -18,6 +18,10 @@ _HEDGE_DELAY_SECONDS = 0.2
 _HEDGE_DELAY_GROWTH = 1.2
 _RETRY_DELAY_SECONDS = 0.1
 _MAX_CONNECTIONS_PER_MEMBER = 256
+
+
+class ResponseTooLargeError(FedlabelError):
+    """The gateway of etcd 3.4.16 refuses to forward a response above 4 MiB."""
 
 
 class Gateway:
@@ -41,9 +45,10 @@ class Gateway:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"{url} did not answer: {type(error).__name__}") from error
-        if response.status != 200:
-            raise UnavailableError(f"{url}{path} failed: {body[:200].decode(errors='replace')}")
-        return body
+        if response.status == 200:
+            return body
+        error_type = ResponseTooLargeError if b"larger than max" in body else UnavailableError
+        raise error_type(f"{url}{path} failed: {body[:200].decode(errors='replace')}")
 
     async def call(self, path: str, request: object) -> bytes:
         """Return the first successful response of any member. `request` must be idempotent.
@@ -67,7 +72,7 @@ class Gateway:
             )
             for attempt in finished:
                 member_index = pending.pop(attempt)
-                if (reason := attempt.exception()) is None:
+                if not isinstance(reason := attempt.exception(), UnavailableError):
                     self._preferred_index = member_index
                     return attempt.result()
             if not finished:

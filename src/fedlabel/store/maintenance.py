@@ -11,7 +11,7 @@ from fedlabel.node.config import NodeConfig
 from fedlabel.store.gateway import Gateway
 from fedlabel.store.process import QUOTA_VARIABLE, get_own_member, get_quota_bytes
 
-_CHECK_INTERVAL_SECONDS = 5
+_CHECK_INTERVAL_SECONDS = 2
 _DEFRAGMENT_TIMEOUT_SECONDS = 300
 _MIN_FREE_BYTES = 256 * 2**20
 

@@ -1,0 +1,150 @@
+"""Failover and disk recovery on real etcd members."""
+
+import asyncio
+import json
+import shutil
+import signal
+
+import pytest
+
+from fedlabel.deployment.processes import get_log_file
+from fedlabel.errors import UnavailableError
+from fedlabel.store.admission import OVERRIDE_FILE_NAME
+from fedlabel.store.etcd import EtcdStore
+from fedlabel.store.gateway import open_gateway
+from fedlabel.store.process import QUOTA_VARIABLE, get_etcd_directory
+from fedlabel.store.wal import LogPosition, read_log_position
+from tests.support.cluster import wait_until
+from tests.support.store import retry_call, run_store_members
+
+
+class Members:
+    """Operations on store members, addressed by index."""
+
+    def __init__(self, cluster, names, gateway):
+        self.cluster = cluster
+        self.names = names
+        self.configs = [cluster.configs[name] for name in names]
+        self.gateway = gateway
+        self.store = EtcdStore(gateway)
+
+    def kill(self, *indices):
+        self.cluster.kill([self.names[index] for index in indices])
+
+    def start(self, *indices, wait=True):
+        self.cluster.start([self.names[index] for index in indices], wait=wait)
+
+    def erase_disk(self, index):
+        shutil.rmtree(self.configs[index].data_directory)
+
+    def copy_disk(self, index):
+        directory = self.configs[index].data_directory
+        self.cluster.send_signal(self.names[index], signal.SIGSTOP)
+        ignore = shutil.ignore_patterns("*.tmp")
+        shutil.copytree(directory, directory.with_name("copy"), ignore=ignore)
+        self.cluster.send_signal(self.names[index], signal.SIGCONT)
+
+    def roll_back_disk(self, index):
+        self.erase_disk(index)
+        directory = self.configs[index].data_directory
+        directory.with_name("copy").rename(directory)
+
+    def wait_for_log(self, index, text):
+        wait_until(lambda: text in get_log_file(self.configs[index]).read_text())
+
+    async def write_key(self, key, value=b"value"):
+        await retry_call(self.store.commit, {}, {key: value})
+
+    async def call_member(self, index, path, request):
+        url = self.configs[index].listen_address.url
+        return json.loads(await retry_call(self.gateway.call_member, url, path, request))
+
+    async def assert_replicated(self, key):
+        """Assert that all three members vote and hold `key`. A learner refuses this read."""
+        for index in range(3):
+            assert "kvs" in await self.call_member(index, "/v3/kv/range", {"key": key.encode()})
+
+
+@pytest.fixture
+async def members(tmp_path, monkeypatch):
+    monkeypatch.setenv(QUOTA_VARIABLE, str(8 * 2**20))
+    with run_store_members(tmp_path) as (cluster, names):
+        async with open_gateway(cluster.configs[names[0]]) as gateway:
+            yield Members(cluster, names, gateway)
+
+
+@pytest.mark.parametrize("damage_disk", [Members.erase_disk, Members.roll_back_disk])
+async def test_a_regressed_and_a_lagging_member_do_not_form_a_quorum(members, damage_disk):
+    members.copy_disk(1)
+    members.kill(2)
+    await members.write_key("acknowledged")
+    members.kill(0, 1)
+    damage_disk(members, 1)
+    members.start(1, 2, wait=False)
+    with pytest.raises(UnavailableError):
+        await members.store.get("acknowledged")
+    members.wait_for_log(2, f"{members.names[0]} may hold the only copy")
+    members.start(0)
+    await members.assert_replicated("acknowledged")
+
+
+@pytest.mark.parametrize("damage_disk", [Members.erase_disk, Members.roll_back_disk])
+async def test_every_disk_can_regress_in_turn(members, damage_disk):
+    for index in range(3):
+        members.copy_disk(index)
+    await members.write_key("acknowledged")
+    for index in range(3):
+        members.kill(index)
+        damage_disk(members, index)
+        members.start(index)
+        await members.assert_replicated("acknowledged")
+
+
+async def test_two_lost_disks_need_the_operator(members):
+    await members.write_key("acknowledged")
+    await members.write_key("later")
+    await members.assert_replicated("later")
+    members.kill(0, 1, 2)
+    members.erase_disk(1)
+    members.erase_disk(2)
+    members.start(0, 1, 2, wait=False)
+    with pytest.raises(UnavailableError):
+        await members.store.get("acknowledged")
+    members.wait_for_log(1, f"create the file {OVERRIDE_FILE_NAME}")
+    members.kill(0)
+    (members.configs[0].data_directory / OVERRIDE_FILE_NAME).touch()
+    members.start(0)
+    await members.assert_replicated("acknowledged")
+
+
+async def test_a_commit_delayed_in_a_paused_member_is_not_applied_again(members):
+    await members.write_key("key", b"initial")
+    for index in range(3):  # One of them is the member that the client prefers.
+        members.cluster.send_signal(members.names[index], signal.SIGSTOP)
+        await members.write_key("key", b"old")
+        await members.write_key("key", b"new")
+        members.cluster.send_signal(members.names[index], signal.SIGCONT)
+        await members.assert_replicated("key")
+        await asyncio.sleep(0.2)
+        assert (await retry_call(members.store.get, "key")).value == b"new"
+
+
+async def test_writes_resume_after_history_has_exceeded_the_quota(members):
+    for index in range(9):
+        await members.write_key("key", bytes([index]) * 1_000_000)
+        await asyncio.sleep(0.1)  # etcd updates the database size at this interval.
+    logs = [get_log_file(config).read_text() for config in members.configs]
+    assert "cleared its quota alarm" in "".join(logs)
+
+
+async def test_log_position_matches_etcd_and_ignores_a_torn_record(members):
+    await members.write_key("key", b"last value" * 100)
+    await members.assert_replicated("key")
+    status = await members.call_member(0, "/v3/maintenance/status", {})
+    members.kill(0, 1, 2)
+    directory = get_etcd_directory(members.configs[0])
+    expected = LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
+    assert read_log_position(directory) == expected
+    (path,) = directory.glob("member/wal/*.wal")
+    path.write_bytes(path.read_bytes().replace(b"last value" * 60, bytes(600)))
+    assert read_log_position(directory).entry_index == expected.entry_index - 1

@@ -1,0 +1,31 @@
+"""The three store members of one organization, without the other nodes."""
+
+import asyncio
+import contextlib
+import shutil
+
+from fedlabel.errors import UnavailableError
+from fedlabel.node.config import Role
+from tests.support.cluster import create_test_cluster
+
+
+@contextlib.contextmanager
+def run_store_members(directory):
+    """Yield a cluster and the names of its running members."""
+    cluster = create_test_cluster(directory)
+    names = cluster.find_nodes(Role.ALLIANCE_STORE)
+    try:
+        cluster.start(names)
+        yield cluster, names
+    finally:
+        cluster.stop()
+        for name in names:  # etcd preallocates 128 MB for each member.
+            shutil.rmtree(cluster.configs[name].data_directory, ignore_errors=True)
+
+
+async def retry_call(function, *arguments):
+    """Call `function` until the store is available."""
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await function(*arguments)
