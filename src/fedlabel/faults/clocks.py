@@ -1,0 +1,48 @@
+"""The accelerated calendar of a cluster under test."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
+
+from fedlabel.clock import SECONDS_PER_DAY, ClockSetting, create_clock
+from fedlabel.cluster.local import LocalCluster
+
+START_TIME = datetime(2030, 12, 31, 12, tzinfo=UTC).timestamp()
+_SPEED_FACTOR = 1800
+
+
+class ClusterClocks:
+    """A day lasts 48 s. The calendar resumes from the nodes' clock files."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._cluster = cluster
+        self._time = min(create_clock(config.clock_file)() for config in cluster.configs.values())
+        self._update_time = time.monotonic()
+        self._offsets: dict[str, float] = {}
+        self._lock = threading.Lock()
+
+    def advance_time(self, min_time: float = 0.0) -> None:
+        with self._lock:
+            last_update_time, self._update_time = self._update_time, time.monotonic()
+            elapsed_seconds = (self._update_time - last_update_time) * _SPEED_FACTOR
+            self._time = max(self._time + elapsed_seconds, min_time)
+            for name in self._cluster.configs:
+                setting = ClockSetting(self._time, self._offsets.get(name, 0.0))
+                self._cluster.set_clock(setting, [name])
+
+    def skip_to_next_day(self) -> None:
+        self.advance_time((self._time // SECONDS_PER_DAY + 1) * SECONDS_PER_DAY)
+
+    def skip_to_next_year(self) -> None:
+        year = datetime.fromtimestamp(self._time, UTC).year
+        self.advance_time(datetime(year + 1, 1, 1, tzinfo=UTC).timestamp())
+
+    @contextlib.contextmanager
+    def skew_clocks(self, node_names: Sequence[str], offset_seconds: float) -> Iterator[None]:
+        self._offsets = dict.fromkeys(node_names, offset_seconds)
+        try:
+            yield
+        finally:
+            self._offsets = {}
