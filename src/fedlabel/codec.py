@@ -61,4 +61,7 @@ def decode(data: bytes, value_type: type[T]) -> T:
 
 def compute_digest(value: object) -> bytes:
     """Return the SHA-256 digest of the encoding of `value`."""
+    if isinstance(value, msgspec.Struct):
+        # Decoding converts an int in a float field, so hash the form that every reader sees.
+        value = decode(encode(value), type(value))
     return hashlib.sha256(encode(value)).digest()

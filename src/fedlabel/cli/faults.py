@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 
+from fedlabel.cli.fault_schedules import simulate_schedules
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.faults.catalog import FAULT_NAMES, plan_faults
 from fedlabel.faults.history import HistoryFile, read_history
@@ -68,3 +69,6 @@ def run_faults(
         sys.exit(1)
     if directory is None:
         shutil.rmtree(cluster_directory)
+
+
+faults.add_command(simulate_schedules)

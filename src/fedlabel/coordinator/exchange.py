@@ -13,6 +13,7 @@ from fedlabel.store.log import ReplicatedLog
 
 _FIRST_RETRY_SECONDS = 0.01
 _MAX_RETRY_SECONDS = 0.25
+_MAX_REPLY_AGE_SECONDS = 10
 # Every step needs every site, so a member lacks at most an unanswered step and a closing entry.
 _MAX_MISSING_ENTRY_COUNT = 2
 
@@ -26,7 +27,7 @@ class Exchange:
         site_names: Sequence[str],
         request: Request,
     ) -> None:
-        self.state = state
+        self._state = state
         self.waiting_for = dict.fromkeys(site_names, "pending")
         """The sites that have not answered, with the last status of each."""
         self._link = link
@@ -34,6 +35,16 @@ class Exchange:
         self._request = request
 
     async def collect_replies(self) -> list[Reply]:
+        site_names = list(self.waiting_for)
+        replies = await self._call_waiting_sites()
+        times = [reply.time for reply in replies]
+        if max(times) - min(times) <= _MAX_REPLY_AGE_SECONDS:
+            return replies
+        # After a long wait for one site, the early replies no longer tell the budget day.
+        self.waiting_for.update(dict.fromkeys(site_names, "pending"))
+        return await self._call_waiting_sites()
+
+    async def _call_waiting_sites(self) -> list[Reply]:
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(self._call_until_answered(name)) for name in self.waiting_for
@@ -58,10 +69,10 @@ class Exchange:
         request = self._request
         reply = await self._link.call(site_name, request)
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):
-            end_index = self.state.next_index
+            end_index = self._state.next_index
             start_index = max(reply.next_index, end_index - _MAX_MISSING_ENTRY_COUNT, 0)
             entries = [entry async for entry in self._log.read_records(start_index, end_index)]
-            request = replace(request, entries=entries, public_state=self.state)
+            request = replace(request, entries=entries, public_state=self._state)
             reply = await self._link.call(site_name, request)
         return reply
 

@@ -32,7 +32,6 @@ class BudgetDay(msgspec.Struct, frozen=True):
     day: int = 0
     assigned_count: int = 0
     pad_charge: int = 0
-    reservation_count: int = 0
 
 
 class SiteState(msgspec.Struct, frozen=True):
@@ -133,9 +132,7 @@ def _apply_contribution(state: SiteState, query: Query, contribution: Contributi
     if not isinstance(query, ReservationQuery):
         return replace(state, round_charges=[*state.round_charges, charges])
     day = get_budget_day(state, query.budget_day)
-    day = replace(
-        day, pad_charge=day.pad_charge + charges.charge, reservation_count=day.reservation_count + 1
-    )
+    day = replace(day, pad_charge=day.pad_charge + charges.charge)
     if day.assigned_count or len(charges.units):
         state = _raise_max_charge(state, Purpose.BUDGET, day.pad_charge)
     return replace(state, reserved=charges, picks=contribution.picks, budget_day=day)

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.errors import FedlabelError
 from fedlabel.federation import Federation
 from fedlabel.privacy.accounting import (
@@ -121,7 +122,7 @@ def _validate_step(state: SiteState, current: PublicState, step: Step) -> None:
     if isinstance(query, HistogramQuery):
         _validate_histogram(current, query)
     elif isinstance(query, ReservationQuery):
-        _validate_reservation(state, current.get_federation(), query)
+        _validate_reservation(state, current, query)
     else:
         _require(not current_round.has_selection_step, "the model cannot change during selection")
         query_index = current_round.context.query_index
@@ -152,10 +153,10 @@ def _validate_histogram(current: PublicState, query: HistogramQuery) -> None:
     )
 
 
-def _validate_reservation(
-    state: SiteState, federation: Federation, query: ReservationQuery
-) -> None:
-    _require(query.budget_day >= state.budget_day.day, f"day {query.budget_day} has ended")
+def _validate_reservation(state: SiteState, current: PublicState, query: ReservationQuery) -> None:
+    federation = current.get_federation()
+    is_today = query.budget_day == current.time // SECONDS_PER_DAY
+    _require(is_today, f"day {query.budget_day} is not the current budget day")
     _require(0 <= query.pad_level <= MAX_PAD_LEVEL, f"pad level {query.pad_level} is out of range")
     _require(0 <= query.min_key < 2**64, f"min_key {query.min_key} is out of range")
     day = get_budget_day(state, query.budget_day)

@@ -15,6 +15,7 @@ from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.store.blobs import Blob, read_blob, write_blob
 from fedlabel.store.interface import ABSENT, Item, Store, iterate_items
 
+HEAD_KEY = "log/head"
 SNAPSHOT_INTERVAL_BYTES = 16 * 2**20
 RETAINED_SNAPSHOT_COUNT = 8
 
@@ -58,7 +59,7 @@ class ReplicatedLog(Generic[State, Record]):
     async def refresh(self) -> State:
         """Apply the records that other replicas have appended."""
         async with self._lock:
-            head_item, snapshots_item = await self._store.get_many(["log/head", "log/snapshots"])
+            head_item, snapshots_item = await self._store.get_many([HEAD_KEY, "log/snapshots"])
             head = codec.decode(head_item.value, _Head) if head_item else _Head()
             state, start_index = self.state, self._head.record_count
             if head.record_count < start_index:
@@ -95,9 +96,9 @@ class ReplicatedLog(Generic[State, Record]):
         blob = await write_blob(self._store, _format_key("chunks", head.record_count), data)
         async with self._lock:
             revision = await self._store.commit(
-                {"log/head": head_revision, **(expected or {})},
+                {HEAD_KEY: head_revision, **(expected or {})},
                 {
-                    "log/head": codec.encode(next_head),
+                    HEAD_KEY: codec.encode(next_head),
                     _format_key("records", head.record_count): codec.encode(blob),
                     **(writes or {}),
                 },

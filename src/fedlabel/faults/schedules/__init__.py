@@ -1,0 +1,1 @@
+"""Seeded fault schedules against the round protocol, in one process and in virtual time."""

@@ -1,0 +1,41 @@
+"""The short form of `fedlabel faults simulate`."""
+
+import itertools
+import random
+
+from fedlabel.faults.schedules.injection import Schedule
+from fedlabel.faults.schedules.runner import draw_schedule, generate_schedules, run_schedule
+from fedlabel.store.memory import MemoryStore
+
+
+def draw_schedules(count):
+    generator = random.Random(0)
+    point_count = run_schedule(Schedule(0, {})).point_count
+    return [draw_schedule(generator, point_count) for _ in range(count)]
+
+
+def test_single_faults_violate_no_promise():
+    for result in map(run_schedule, itertools.islice(generate_schedules(0), 50)):
+        assert (result.fault_count, result.violations) == (1, []), result.schedule
+
+
+def test_combined_faults_violate_no_promise():
+    results = list(map(run_schedule, draw_schedules(40)))
+    assert [result for result in results if result.violations] == []
+    assert sum(result.label_count for result in results) > 400
+
+
+def test_schedule_is_reproducible():
+    (schedule,) = draw_schedules(1)
+    assert run_schedule(schedule) == run_schedule(schedule)
+
+
+def test_schedules_detect_a_log_without_fencing(monkeypatch):
+    commit = MemoryStore.commit
+
+    async def commit_without_fencing(store, expected, writes):
+        return await commit(store, {} if set(expected) == {"log/head"} else expected, writes)
+
+    schedules = draw_schedules(100)
+    monkeypatch.setattr(MemoryStore, "commit", commit_without_fencing)
+    assert any(run_schedule(schedule).violations for schedule in schedules)

@@ -1,0 +1,102 @@
+"""A small in-process alliance for tests of the round protocol."""
+
+import asyncio
+
+from fedlabel.errors import UnavailableError
+from fedlabel.federation import Federation, Member, TimingSettings
+from fedlabel.protocol.messages import StepRequest
+from fedlabel.simulation.in_process import InProcessAlliance, derive_masking_key
+from fedlabel.site.state import open_site_log
+from tests.support.pools import create_batch, draw_features
+
+MIDNIGHT = 1_803_859_200
+FEATURE_COUNT = 4
+SITE_NAMES = ("a", "b", "c")
+
+
+class InterceptedAlliance(InProcessAlliance):
+    """`intercept(site, request)` replaces the delivery of every request."""
+
+    intercept = None
+
+    async def call(self, site_name, request):
+        site = self.sites[site_name]
+        if self.intercept:
+            return await self.intercept(site, request)
+        return await site.participant.handle(request)
+
+    def cut_off(self, site_name, query_type=None):
+        """Make a site unreachable, optionally only from the first step with `query_type`."""
+
+        async def intercept(site, request):
+            if site.name == site_name and (not query_type or has_query(request, query_type)):
+                self.cut_off(site_name)
+                raise UnavailableError(f"{site_name} is cut off")
+            return await site.participant.handle(request)
+
+        self.intercept = intercept
+
+    async def start_blocked_round(self):
+        """Return the task of a round that waits for a site."""
+        task = asyncio.create_task(self.run_next_round())
+        while set((await self.driver.get_status()).waiting_reasons.values()) <= {"pending"}:
+            assert not task.done(), task.result()
+            await asyncio.sleep(0.001)
+        return task
+
+    async def run_next_round(self):
+        summary = await self.run_round()
+        self.time += self.federation.timing.round_seconds
+        return summary
+
+
+def has_query(request, query_type):
+    return isinstance(request, StepRequest) and isinstance(request.entry.action.query, query_type)
+
+
+def create_member(name, **settings):
+    return Member(name, derive_masking_key(name).public_key, **settings)
+
+
+def create_alliance(members=None, frame_count=1500, **settings):
+    federation = Federation(
+        classes=("normal", "defect"),
+        feature_count=FEATURE_COUNT,
+        members=members or tuple(map(create_member, SITE_NAMES)),
+        timing=TimingSettings(pool_reply_seconds=0, step_reply_seconds=0),
+        **settings,
+    )
+    alliance = InterceptedAlliance(federation, MIDNIGHT)
+    for index, site in enumerate(alliance.sites.values()):
+        upload_frames(site, frame_count, seed=index)
+    return alliance
+
+
+def upload_frames(site, frame_count, seed):
+    if frame_count:
+        frame_ids = [f"{seed}-{row}" for row in range(frame_count)]
+        site.pool.ingest(create_batch(draw_features(frame_count, FEATURE_COUNT, seed), frame_ids))
+
+
+async def label_queue(site):
+    """Label every queued frame as a simulated expert, and return the assignments."""
+    labeled = []
+    while assignment := await site.queue.claim("expert"):
+        label = int(assignment.frame.features[0] > 1)
+        labeled.append(await site.queue.save_label(assignment.assignment_id, "expert", label))
+    return labeled
+
+
+async def list_assignments(alliance):
+    pages = [await site.queue.list_assignments(limit=10**6) for site in alliance.sites.values()]
+    return [assignment for page, _ in pages for assignment in page]
+
+
+async def get_label_versions(site, assignments):
+    stored = [await site.queue.get_assignment(item.assignment_id) for item in assignments]
+    return {assignment.first_model_version for assignment in stored}
+
+
+async def read_site_records(site):
+    _, records = await open_site_log(site.store).read_history()
+    return [record async for record in records]
