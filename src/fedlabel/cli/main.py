@@ -12,6 +12,7 @@ from fedlabel.errors import FedlabelError
 # Command name -> ("module under fedlabel.cli:attribute", summary).
 COMMANDS = {
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
+    "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
     "certificates": ("organization:certificates", "Renew an organization's certificates."),
     "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
@@ -27,6 +28,7 @@ COMMANDS = {
     "observer": ("accounts:observer", "Add, remove or list read-only accounts for monitoring."),
     "operator": ("accounts:operator", "Add, remove or list operators."),
     "predict": ("model:predict", "Classify the frames of a file."),
+    "restore": ("backup:restore", "Replace a site's data with a backup."),
     "rounds": ("rounds:rounds", "Start, list, abort, pause or resume rounds."),
     "scenario": ("scenario:scenario", "Create a scenario for simulations."),
     "serve": ("organization:serve", "Run an organization's nodes on this host."),

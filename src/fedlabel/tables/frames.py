@@ -61,6 +61,8 @@ class FrameBatch:
     image_uris: pa.StringArray | None = None
     rejected_count: int = 0
     rejections: tuple[RejectedRow, ...] = ()
+    row_numbers: np.ndarray | None = None
+    """As in `RejectedRow`, or `None` if the batch is not from a file."""
 
     def __len__(self) -> int:
         return len(self.features)
@@ -73,6 +75,7 @@ class FrameBatch:
             None if self.group_ids is None else self.group_ids.take(indices),
             None if self.captured_at is None else self.captured_at[indices],
             None if self.image_uris is None else self.image_uris.take(indices),
+            row_numbers=None if self.row_numbers is None else self.row_numbers[indices],
         )
 
     def create_result(self, accepted_count: int) -> IngestResult:
@@ -130,7 +133,9 @@ class FrameParser:
             times = self._time_parser.extract_times(time_column, chunk.row_numbers, errors)
         if "image_uri" in columns:
             image_uris = extract_texts(columns["image_uri"], "image_uri", MAX_URI_BYTES, errors)
-        return FrameBatch(frame_ids, features, group_ids, times, image_uris)
+        return FrameBatch(
+            frame_ids, features, group_ids, times, image_uris, row_numbers=chunk.row_numbers
+        )
 
 
 def read_frame_batches(

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 import aiohttp
@@ -47,12 +47,19 @@ class WorkerLinks:
         body = await self._send(worker, "POST", path, codec.encode(message), timeout_seconds)
         return codec.decode(body, reply_type)
 
-    async def list_segments(self, worker: str, timeout_seconds: float) -> list[str]:
-        body = await self._send(worker, "GET", SEGMENTS_PATH, None, timeout_seconds)
+    async def list_segments(self, worker: str) -> list[str]:
+        body = await self._send(worker, "GET", SEGMENTS_PATH)
         return codec.decode(body, list[str])
 
-    async def get_segment(self, worker: str, name: str) -> bytes:
-        return await self._send(worker, "GET", transport.get_segment_url_path(name))
+    async def get_segment(self, workers: Iterable[str], name: str) -> bytes:
+        """Download a file from the first of `workers` that has it."""
+        errors = []
+        for worker in sorted(workers, key=self.suspected.__contains__):
+            try:
+                return await self._send(worker, "GET", transport.get_segment_url_path(name))
+            except UnavailableError as error:
+                errors.append(str(error))
+        raise UnavailableError("; ".join(errors))
 
     async def put_segment(self, worker: str, name: str, data: memoryview) -> None:
         await self._send(worker, "PUT", transport.get_segment_url_path(name), data)

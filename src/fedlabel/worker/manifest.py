@@ -73,6 +73,17 @@ class Manifest(msgspec.Struct, frozen=True):
     def list_file_names(self, entries: Iterable[SegmentEntry]) -> list[str]:
         return [self.get_file_name(entry) for entry in entries]
 
+    def locate_files(self) -> dict[str, tuple[str, ...]]:
+        """Return the replicas of every listed file."""
+        return {
+            name: shard.replicas
+            for shard in self.shards
+            for name in self.list_file_names(shard.segments)
+        }
+
+    def count_frames(self) -> int:
+        return sum(entry.row_count for shard in self.shards for entry in shard.segments)
+
     def get_shard(self, index: int, shard_count: int) -> Shard:
         """Return segments that cover range `index` of `shard_count`, before or after a split."""
         start = index * self.shard_count // shard_count

@@ -82,8 +82,7 @@ class WorkerPool:
         manifest = await self._manifests.read()
         queries = dict.fromkeys(range(manifest.shard_count), FindQuery(list(frame_ids)))
         read = ShardRead(manifest.shard_count, queries, list[Frame])
-        results = await self._reader.read_shards(manifest, read)
-        read.check_complete()
+        results = await self._reader.read_all_shards(manifest, read)
         return [frame for frames in results for frame in frames]
 
     async def run_maintenance(self) -> None:

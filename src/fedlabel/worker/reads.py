@@ -43,13 +43,6 @@ class ShardRead(Generic[T]):
     def list_results(self) -> list[T]:
         return [self.results[index] for index in sorted(self.results)]
 
-    def check_complete(self) -> None:
-        if unanswered := self.list_unanswered():
-            raise UnavailableError(
-                f"{len(unanswered)} of {self.shard_count} shards have no reachable, complete "
-                "replica; start the site's workers and retry"
-            )
-
 
 def balance_shards(candidates: Mapping[int, Sequence[str]]) -> dict[str, list[int]]:
     """Give each shard to its first candidate, unless another one has at least 2 shards fewer."""
@@ -170,7 +163,17 @@ class _Attempt(Generic[T]):
 class ShardReader:
     def __init__(self, links: WorkerLinks, manifests: ManifestStore) -> None:
         self._links = links
-        self._manifests = manifests
+        self.manifests = manifests
+
+    async def read_all_shards(self, manifest: Manifest, read: ShardRead[T]) -> list[T]:
+        """Return every result in shard order, or raise `UnavailableError`."""
+        results = await self.read_shards(manifest, read)
+        if unanswered := read.list_unanswered():
+            raise UnavailableError(
+                f"{len(unanswered)} of {read.shard_count} shards have no reachable, complete "
+                "replica; start the site's workers and retry"
+            )
+        return results
 
     async def read_shards(self, manifest: Manifest, read: ShardRead[T]) -> list[T]:
         """Return the results in shard order, omitting shards that no replica answered in time."""
@@ -182,7 +185,7 @@ class ShardReader:
                 return read.list_results()
             # A merge or a move may have deleted files, or a restart may have lost a cached scan.
             previous_workers = [read.workers.pop(index, None) for index in unanswered]
-            previous, manifest = manifest, await self._manifests.read()
+            previous, manifest = manifest, await self.manifests.read()
             count = read.shard_count
             if not any(previous_workers) and all(
                 manifest.get_shard(index, count) == previous.get_shard(index, count)

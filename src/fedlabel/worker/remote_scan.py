@@ -1,7 +1,9 @@
 """The ranking keys of one round, held by the workers that scored each shard."""
 
 import secrets
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
+from itertools import chain
 from typing import TypeVar
 
 import numpy as np
@@ -48,7 +50,12 @@ class RemoteScan:
         """Score the pool and fetch each shard's best units. This fixes the set of shards."""
         query = CandidatesQuery(0, self._tail_length)
         queries = dict.fromkeys(range(self._manifest.shard_count), query)
-        self._tails = await self._read(queries, Candidates, min_timeout_seconds=0.0)
+        self._tails = await self._read(
+            queries,
+            Candidates,
+            partial(merge_candidates, limit=self._tail_length),
+            min_timeout_seconds=0.0,
+        )
 
     @property
     def coverage(self) -> float:
@@ -56,7 +63,9 @@ class RemoteScan:
 
     async def count_bins(self, edges: np.ndarray) -> np.ndarray:
         local, remote_indexes = self._partition_shards(int(edges[0]))
-        remote = await self._read(dict.fromkeys(remote_indexes, BinsQuery(edges)), np.ndarray)
+        remote = await self._read(
+            dict.fromkeys(remote_indexes, BinsQuery(edges)), np.ndarray, np.add.reduce
+        )
         keys = np.concatenate([np.empty(0, np.uint64), *(tail.keys for tail in local)])
         counts = np.bincount(np.searchsorted(edges, keys, side="right") - 1, minlength=len(edges))
         return sum(remote.values(), counts)
@@ -68,14 +77,14 @@ class RemoteScan:
                 min_key = max(min_key, int(best.keys[-1]))
         local, remote_indexes = self._partition_shards(min_key)
         queries = dict.fromkeys(remote_indexes, CandidatesQuery(min_key, limit))
-        remote = await self._read(queries, Candidates)
+        remote = await self._read(queries, Candidates, merge_candidates)
         return merge_candidates([*local, *remote.values()], limit)
 
     async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
         shards = get_shards(units, self._manifest.shard_count)
         indexes = self._tails.keys() & set(shards.tolist())
         queries = {index: FramesQuery(units[shards == index]) for index in indexes}
-        results = await self._read(queries, list[Frame])
+        results = await self._read(queries, list[Frame], lambda parts: list(chain(*parts)))
         frames = {frame.unit: frame for result in results.values() for frame in result}
         return [frames[unit] for unit in units.tolist() if unit in frames]
 
@@ -93,6 +102,7 @@ class RemoteScan:
         self,
         queries: Mapping[int, Query],
         result_type: type[T],
+        combine_results: Callable[[list[T]], T],
         min_timeout_seconds: float = MIN_STEP_TIMEOUT_SECONDS,
     ) -> dict[int, T]:
         read = ShardRead(
@@ -104,6 +114,17 @@ class RemoteScan:
             self._get_reference,
         )
         await self._reader.read_shards(self._manifest, read)
+        manifest = await self._reader.manifests.read_at_least(0)
+        part_count = manifest.shard_count // self._manifest.shard_count
+        # After a split, the parts of a shard may have moved to different workers.
+        for index in read.list_unanswered() if part_count > 1 else []:
+            part_queries = dict.fromkeys(
+                range(index * part_count, (index + 1) * part_count), queries[index]
+            )
+            part_scan = RemoteScan(self._reader, manifest, self._request)
+            parts = await part_scan._read(part_queries, result_type, combine_results)
+            if len(parts) == part_count:
+                read.results[index] = combine_results(list(parts.values()))
         return read.results
 
     def _get_reference(self, worker: str, indexes: list[int]) -> ScanReference:

@@ -63,7 +63,7 @@ def describe_pool(
     copy_counts = [complete[index] for index in range(manifest.shard_count)]
     return PoolStatus(
         sequence=manifest.sequence,
-        frame_count=sum(entry.row_count for entry in entries),
+        frame_count=manifest.count_frames(),
         byte_count=sum(entry.byte_count for entry in entries),
         segment_count=len(entries),
         shard_count=manifest.shard_count,

@@ -70,12 +70,12 @@ class SegmentWriter:
             ),
             TRANSFER_TIMEOUT_SECONDS,
         )
-        first_worker, entry = next(iter(replies.items()))
+        entry = next(iter(replies.values()))
         workers = frozenset(worker for worker, reply in replies.items() if reply == entry)
         required_count = self._links.get_required_copy_count()
         if len(workers) < required_count:
             name = manifest.get_file_name(entry)
-            data = await self._links.get_segment(first_worker, name)
+            data = await self._links.get_segment(workers, name)
             await asyncio.to_thread(self._hints.write, name, [data])
         return WrittenSegment(index, entry, workers, min(len(workers), required_count))
 
@@ -90,11 +90,7 @@ class SegmentWriter:
         names = await asyncio.to_thread(self._hints.list_names, manifest.pool_id)
         if not names:
             return
-        replicas = {
-            name: shard.replicas
-            for shard in manifest.shards
-            for name in manifest.list_file_names(shard.segments)
-        }
+        replicas = manifest.locate_files()
         for name in names:
             reachable = [worker for worker in replicas.get(name, ()) if worker in reports]
             lacking = [worker for worker in reachable if name in reports[worker].missing_file_names]

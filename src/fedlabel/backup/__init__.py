@@ -1,0 +1,1 @@
+"""Backup and restore of one site: its store and its segments."""

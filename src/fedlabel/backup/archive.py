@@ -1,0 +1,50 @@
+"""A backup directory.
+
+snapshot.bin    SHA-256 of the rest, then the encoded `Snapshot`
+segments/       the files that the snapshot's manifest lists
+"""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from fedlabel import codec
+from fedlabel.errors import FormatError, InvalidInputError
+from fedlabel.node.files import PRIVATE_MODE, write_file
+from fedlabel.store.interface import Item
+from fedlabel.worker.manifest import Manifest
+from fedlabel.worker.storage import sync_directory
+
+SNAPSHOT_FILE_NAME = "snapshot.bin"
+_CHECKSUM_BYTES = 32
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    site: str | None
+    created_at: float
+    items: list[Item]
+    """Every key of the site store, except those of the pool."""
+    manifest: Manifest
+    """At least as new as `items`."""
+
+
+def write_snapshot(directory: Path, snapshot: Snapshot) -> None:
+    data = codec.encode(snapshot)
+    write_file(directory / SNAPSHOT_FILE_NAME, hashlib.sha256(data).digest() + data, PRIVATE_MODE)
+    sync_directory(directory)
+
+
+def read_snapshot(directory: Path, site: str | None) -> Snapshot:
+    """Return the verified snapshot in `directory`, which must be a backup of `site`."""
+    path = directory / SNAPSHOT_FILE_NAME
+    if not path.exists():
+        raise InvalidInputError(f"{directory} holds no complete backup: {path.name} is missing")
+    with path.open("rb") as file:
+        checksum, data = file.read(_CHECKSUM_BYTES), file.read()
+    if hashlib.sha256(data).digest() != checksum:
+        raise FormatError(f"{path} is corrupt; use another backup")
+    snapshot = codec.decode(data, Snapshot)
+    if snapshot.site != site:
+        raise InvalidInputError(f"{directory} is a backup of site {snapshot.site}, not of {site}")
+    return snapshot

@@ -1,0 +1,81 @@
+"""Writes or incrementally updates the backup of a running site."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+from fedlabel.backup.archive import SNAPSHOT_FILE_NAME, Snapshot, read_snapshot, write_snapshot
+from fedlabel.clock import create_clock
+from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
+from fedlabel.node.config import NodeConfig
+from fedlabel.store.etcd import open_store
+from fedlabel.worker.links import WorkerLinks
+from fedlabel.worker.manifest import KEY_PREFIX, Manifest, ManifestStore
+from fedlabel.worker.pool_client import open_worker_links
+from fedlabel.worker.storage import SegmentStorage
+
+
+async def create_backup(config: NodeConfig, directory: Path) -> Snapshot:
+    """Back up the site of the server `config`. An interruption keeps the previous backup valid."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    storage = SegmentStorage(directory)
+    async with open_store(config) as store, open_worker_links(config) as links:
+        manifests = ManifestStore(store, links.list_worker_names)
+        if (directory / SNAPSHOT_FILE_NAME).exists():
+            _check_succession(read_snapshot(directory, config.site), await manifests.read())
+        created_at = create_clock(config.clock_file)()
+        items = [
+            item for item in await store.read_snapshot() if not item.key.startswith(KEY_PREFIX)
+        ]
+        manifest = await _copy_pool(manifests, links, storage)
+    snapshot = Snapshot(config.site, created_at, items, manifest)
+    write_snapshot(directory, snapshot)
+    for name in set(storage.list_names()) - manifest.locate_files().keys():
+        storage.delete(name)
+    return snapshot
+
+
+def _check_succession(previous: Snapshot, current: Manifest) -> None:
+    """Prevent a scheduled backup of an emptied or regressed store from replacing a good one."""
+    old = previous.manifest
+    if old.pool_id != current.pool_id or old.epoch > current.epoch:
+        raise ConflictError(
+            "the site's store was erased, rolled back or restored since the backup in this "
+            "directory; keep that backup and choose a new directory"
+        )
+
+
+async def _copy_pool(
+    manifests: ManifestStore, links: WorkerLinks, storage: SegmentStorage
+) -> Manifest:
+    """Copy files until one manifest is complete. Compaction may delete files meanwhile."""
+    manifest = await manifests.read()
+    while True:
+        failed = {
+            name: replicas
+            for name, replicas in manifest.locate_files().items()
+            if not await _copy_file(links, storage, name, replicas)
+        }
+        if not failed:
+            return manifest
+        manifest = await manifests.read()
+        if unreachable := failed.items() & manifest.locate_files().items():
+            raise UnavailableError(
+                f"{len(unreachable)} segments have no reachable replica; "
+                "start the site's workers and repeat the backup"
+            )
+
+
+async def _copy_file(
+    links: WorkerLinks, storage: SegmentStorage, name: str, replicas: Sequence[str]
+) -> bool:
+    with contextlib.suppress(NotFoundError):
+        await asyncio.to_thread(storage.open, name)
+        return True
+    try:
+        data = await links.get_segment(replicas, name)
+    except UnavailableError:
+        return False
+    await asyncio.to_thread(storage.write, name, [data])
+    return True
