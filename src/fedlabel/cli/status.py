@@ -1,6 +1,5 @@
 """`fedlabel status`: the content of a dashboard, for a terminal."""
 
-
 import click
 
 from fedlabel.cli.connection import client_options

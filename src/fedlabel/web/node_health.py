@@ -11,7 +11,7 @@ from prometheus_client.core import Metric
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.node.config import Address, NodeConfig, Role
 from fedlabel.node.tls import create_internal_client_context, read_expiry_time
-from fedlabel.web.metrics import create_labeled_gauge
+from fedlabel.web.metrics import create_gauge, create_labeled_gauge
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CERTIFICATE_WARNING_DAYS = 30
@@ -43,10 +43,8 @@ async def probe_nodes(config: NodeConfig) -> list[NodeHealth]:
 
 
 def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Metric]:
-    states, expiry_time = (
-        {node.name: node.is_healthy for node in nodes},
-        read_expiry_time(config.tls),
-    )
+    states = {node.name: node.is_healthy for node in nodes}
+    expiry_time = read_expiry_time(config.tls).timestamp()
     return [
         create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", states),
         create_gauge("certificate_expiry_timestamp_seconds", "Of this replica.", expiry_time),
@@ -56,7 +54,7 @@ def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Me
 def list_health_warnings(config: NodeConfig, nodes: list[NodeHealth]) -> Iterator[str]:
     if names := [node.name for node in nodes if not node.is_healthy]:
         yield f"Nodes that are down or unhealthy: {', '.join(names)}."
-    remaining_days = (read_expiry_time(config.tls) - time.time()) / SECONDS_PER_DAY
+    remaining_days = (read_expiry_time(config.tls).timestamp() - time.time()) / SECONDS_PER_DAY
     if remaining_days < _CERTIFICATE_WARNING_DAYS:
         yield (
             f"The certificate of {config.name} expires in {remaining_days:.0f} days. "
