@@ -40,9 +40,9 @@ BUDGET_PERCENTAGES = {
     Purpose.STATISTICS: 4,
     Purpose.BROAD_SEARCH: 2,
     Purpose.NARROW_SEARCH: 10,
-    Purpose.BUDGET: 3,
-    Purpose.CAPACITY: 3,
-    Purpose.TRAINING: 78,
+    Purpose.BUDGET: 5,
+    Purpose.CAPACITY: 2,
+    Purpose.TRAINING: 77,
 }
 
 

@@ -24,6 +24,7 @@ from fedlabel.privacy.pads import (
 _MIN_TARGET_COUNT = 12
 """The threshold search cannot resolve fewer units, so small budgets select in fewer rounds."""
 _MAX_CATCH_UP_FACTOR = 4
+_TAPER_ROUND_COUNT = 2
 _MARGIN_STDS = 4.0
 """The margin between the expected padded total and the budget, while it is affordable."""
 _FINAL_MARGIN_STDS = 1.75
@@ -49,11 +50,13 @@ def plan_target(state: BudgetState, federation: Federation, time: float, is_sche
     if available < (_MIN_TARGET_COUNT / 2 if state.upper_bound else 1):
         return 0
     if not is_scheduled:
-        return round(min(share, available))
+        return round(min(share, available, max(_MIN_TARGET_COUNT, available / 2)))
     remaining_seconds = (state.day + 1) * SECONDS_PER_DAY - time
     round_count = max(1, math.ceil(min(remaining_seconds, SECONDS_PER_DAY) / round_seconds))
     if available / round_count >= _MIN_TARGET_COUNT:
-        return round(min(available / round_count, _MAX_CATCH_UP_FACTOR * share))
+        # The last rounds take half of what is left each, because a small target has a small error.
+        divisor = max(round_count - _TAPER_ROUND_COUNT, min(round_count, 2))
+        return round(min(available / divisor, _MAX_CATCH_UP_FACTOR * share))
     is_due = available / (available + state.estimate) >= min(1, remaining_seconds / SECONDS_PER_DAY)
     return round(min(_MIN_TARGET_COUNT, available)) if is_due else 0
 
@@ -117,7 +120,7 @@ def _compute_round_share(federation: Federation) -> float:
 
 def _compute_pick_variance(pick_count: float) -> float:
     """Return the approximate variance of the threshold search's result."""
-    return 40 + pick_count + (0.2 * pick_count) ** 2
+    return 40 + 9 * pick_count + (0.15 * pick_count) ** 2
 
 
 def _compute_charge(pad_level: int, federation: Federation) -> int:
@@ -149,7 +152,7 @@ def _compute_available_count(state: BudgetState, federation: Federation) -> floa
     if level is None:
         return 0
     budget = federation.daily_label_budget
-    variance = 2 * _compute_pick_variance(_compute_round_share(federation))
+    variance = _compute_pick_variance(_MIN_TARGET_COUNT)
     headroom = _compute_headroom(level, federation, variance, _FINAL_MARGIN_STDS)
     # A budget near the size of the pad accepts more refusals, instead of assigning nothing.
     pad_mean = compute_pad_mean(level, federation)

@@ -16,7 +16,9 @@ MAX_COORDINATE = 88.0
 MAX_DENSE_BIN_COUNT = 16
 """Longer histograms are mostly empty bins, whose noise must be removed before summation."""
 _WINDOW_LENGTHS = np.array([1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128])
-_SIGNIFICANCE_STDS = 3.8
+_PEAK_STDS = 5.0
+_UNOBSERVED_STDS = 0.5
+"""The count that is assumed above the last bin with a visible signal."""
 
 
 class TailCurve(msgspec.Struct, frozen=True):
@@ -60,6 +62,13 @@ def interpolate_coordinates(curve: TailCurve, counts: np.ndarray) -> np.ndarray:
     return coordinates
 
 
+def has_single_peak(noisy_counts: np.ndarray, noise_std: float) -> bool:
+    """Return whether one bounded bin is clearly occupied, and no other bin is."""
+    noise_bound = _compute_noise_bound(len(noisy_counts), noise_std)
+    has_peak = noisy_counts[:-1].max(initial=0) > _PEAK_STDS * noise_std
+    return bool(has_peak and np.count_nonzero(noisy_counts > noise_bound) == 1)
+
+
 def update_curve(
     curve: TailCurve, edges: np.ndarray, noisy_counts: np.ndarray, noise_std: float
 ) -> TailCurve:
@@ -80,12 +89,17 @@ def update_curve(
     )
 
 
+def _compute_noise_bound(bin_count: int, noise_std: float) -> float:
+    """Return a value that the noise of `bin_count` bins rarely exceeds."""
+    return (1 + math.sqrt(2 * math.log(bin_count))) * noise_std
+
+
 def _fit_dense_histogram(
     edges: np.ndarray, noisy_counts: np.ndarray, noise_std: float
 ) -> TailCurve:
     totals = np.cumsum(noisy_counts[::-1])
     monotone = (np.maximum.accumulate(totals)[::-1] + np.minimum.accumulate(totals[::-1])) / 2
-    floors = 0.5 * noise_std * 0.8 ** np.arange(len(edges))
+    floors = _UNOBSERVED_STDS * noise_std * 0.95 ** np.arange(len(edges))
     return _extrapolate_tail(edges, np.maximum(monotone, floors))
 
 
@@ -93,13 +107,14 @@ def _fit_sparse_histogram(
     edges: np.ndarray, noisy_counts: np.ndarray, noise_std: float
 ) -> TailCurve | None:
     """Keep the disjoint windows of bins whose sums are significant, shortest windows first."""
+    noise_bound = _compute_noise_bound(len(edges), noise_std)
     masses = np.zeros(len(edges))
     is_knot = np.zeros(len(edges) + 1, bool)
     totals = np.concatenate([[0], np.cumsum(noisy_counts)])
     for length in _WINDOW_LENGTHS[len(edges) >= _WINDOW_LENGTHS]:
         sums = totals[length:] - totals[:-length]
         is_free = np.convolve(masses, np.ones(length), "valid") == 0
-        starts = np.flatnonzero(is_free & (sums > _SIGNIFICANCE_STDS * noise_std * length**0.5))
+        starts = np.flatnonzero(is_free & (sums > noise_bound * length**0.5))
         for start in starts[np.argsort(-sums[starts], kind="stable")]:
             if not masses[start : start + length].any():
                 masses[start : start + length] = sums[start] / length
@@ -108,7 +123,7 @@ def _fit_sparse_histogram(
         return None
     end = np.flatnonzero(masses)[-1] + 1
     if end < len(edges):
-        masses[end] = max(noisy_counts[end : end + 3].sum(), noise_std)
+        masses[end] = max(noisy_counts[end : end + 3].sum(), _UNOBSERVED_STDS * noise_std)
     is_knot[0] = True
     counts = np.cumsum(masses[::-1])[::-1]
     return _extrapolate_tail(edges[is_knot[:-1]], counts[is_knot[:-1]])

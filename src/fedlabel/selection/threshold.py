@@ -22,19 +22,31 @@ from fedlabel.selection.tail_curve import (
     convert_to_coordinates,
     convert_to_keys,
     find_knot,
+    has_single_peak,
     interpolate_coordinates,
     update_curve,
 )
 
-MAX_HISTOGRAM_COUNT = 12
-_MAX_NARROW_UNIT_COUNT = 8000
-_SUBDIVISION_BIN_COUNT = 128
-_COUNT_TO_NOISE_RATIO = 20
-"""Of the units that a histogram covers to the standard deviation of its noise."""
+MAX_HISTOGRAM_COUNT = 14
+
+# Noise: a narrow histogram's standard deviation is a fraction of the units that it covers, down to
+# a final value that depends on the target and on the narrow budget.
+_COUNT_TO_NOISE_RATIO = 16
 _TARGET_TO_NOISE_RATIO = 8
-_COVERAGE_STDS = 2.0
+_FINAL_VARIANCE_PER_PICK = 4
 _FINEST_STEPS_PER_LIFETIME = 32
-_FINEST_STEPS_PER_ROUND = 4
+_FINEST_STEPS_PER_ROUND = 3
+
+# Edges: a histogram covers the target plus this many standard deviations of the previous one.
+_COVERAGE_STDS = 2.5
+_EDGE_COUNT_RATIO = 1.8
+"""Of the expected counts above consecutive edges."""
+_CROWDED_FACTOR = 12
+"""An interval with this many times the required units is subdivided evenly."""
+_SUBDIVISION_BIN_COUNTS = (64, 64, 128, 512)
+"""By `SearchState.single_peak_count`: tied scores need about 20 more bits of resolution."""
+
+_MAX_OVERSHOOT_FACTOR = 8
 
 
 class HistogramQuery(msgspec.Struct, frozen=True, tag="histogram"):
@@ -48,7 +60,7 @@ class HistogramQuery(msgspec.Struct, frozen=True, tag="histogram"):
 def _create_prior_curve() -> TailCurve:
     """Return the guess for a pool that is too small to show in a broad histogram."""
     return TailCurve(
-        np.array([-MAX_COORDINATE, -4.0, 4.0, 8.0]), np.array([1000.0, 700.0, 60.0, 0.1])
+        np.array([-MAX_COORDINATE, -4.0, 4.0, 8.0]), np.array([2400.0, 1800.0, 150.0, 0.1])
     )
 
 
@@ -62,8 +74,8 @@ class SearchState(msgspec.Struct, frozen=True):
     narrow_charge: int = 0
     noise_std: float = 0.0
     """Of a bin of the last histogram."""
-    is_concentrated: bool = False
-    """Whether one bin of the last histogram held nearly all units near the threshold."""
+    single_peak_count: int = 0
+    """The number of consecutive histograms with all units in one bin, which suggests ties."""
     is_converged: bool = False
 
 
@@ -85,25 +97,17 @@ def plan_histogram(state: SearchState, federation: Federation) -> HistogramQuery
     if state.is_converged or state.histogram_count >= MAX_HISTOGRAM_COUNT:
         return None
     broad_allowance, narrow_allowance = compute_round_allowances(federation)
-    broad_weight = max(1, math.isqrt((broad_allowance - state.broad_charge) // 2))
+    broad_weight = math.isqrt((broad_allowance - state.broad_charge) * 3 // 5)
     if state.histogram_count == 0:
         return HistogramQuery(_INITIAL_EDGES, broad_weight, is_broad=True)
 
-    total_std = _compute_total_noise_std(federation)
-    start = find_knot(state.curve, state.target_count * 1.3 + _COVERAGE_STDS * state.noise_std)
-    unit_count = float(state.curve.counts[start])
-    if unit_count > max(
-        _MAX_NARROW_UNIT_COUNT, 4 * state.target_count, 16 * total_std / broad_weight
-    ):
-        return HistogramQuery(_subdivide_interval(state, start), broad_weight, is_broad=True)
-
-    noise_std = max(unit_count / _COUNT_TO_NOISE_RATIO, _compute_final_std(state, federation))
-    if state.is_concentrated:
-        noise_std = max(noise_std, unit_count / 10)
-        edges = _subdivide_interval(state, start)
-    else:
-        edges = _compute_quantile_edges(state, start, noise_std)
-    weight = max(1, int(total_std / noise_std))
+    edges, unit_count = _choose_edges(state, federation)
+    is_subdivision = len(edges) > MAX_DENSE_BIN_COUNT
+    noise_std = _choose_noise_std(state, unit_count, federation)
+    weight = max(1, int(_compute_total_noise_std(federation) / noise_std))
+    if is_subdivision and weight <= broad_weight:
+        # The units may spread over all bins, so spend more than a narrow histogram would.
+        return HistogramQuery(edges, min(broad_weight, len(edges) * weight), True)
     if state.narrow_charge + weight**2 > narrow_allowance:
         return None
     return HistogramQuery(edges, weight, is_broad=False)
@@ -115,32 +119,28 @@ def apply_histogram(
     """Return the state after `noisy_counts`: the opened sum divided by `query.weight`."""
     noise_std = _compute_total_noise_std(federation) / query.weight
     edges = convert_to_coordinates(query.edges)
-    curve = update_curve(state.curve, edges, noisy_counts, noise_std)
-    peak = float(noisy_counts[:-1].max(initial=0))
-    total = float(np.interp(edges[0], curve.coordinates, curve.counts))
+    is_concentrated = has_single_peak(noisy_counts, noise_std)
     state = replace(
         state,
-        curve=curve,
+        curve=update_curve(state.curve, edges, noisy_counts, noise_std),
         histogram_count=state.histogram_count + 1,
         broad_charge=state.broad_charge + query.is_broad * query.weight**2,
         narrow_charge=state.narrow_charge + (not query.is_broad) * query.weight**2,
         noise_std=noise_std,
-        is_concentrated=bool(
-            peak > 7 * noise_std
-            and np.count_nonzero(noisy_counts > (2.5 if len(edges) <= 16 else 4) * noise_std) == 1
-        ),
+        single_peak_count=state.single_peak_count + 1 if is_concentrated else 0,
     )
-    is_precise = noise_std <= 1.25 * _compute_final_std(state, federation)
+    is_precise = noise_std <= 1.3 * _choose_noise_std(state, 0, federation)
     is_dense = len(edges) <= MAX_DENSE_BIN_COUNT
-    is_covered = query.edges[0] == 0 or total >= state.target_count
     return replace(
-        state, is_converged=bool(is_precise and is_dense and is_covered and _is_bracketed(state, 2))
+        state, is_converged=is_precise and is_dense and _is_target_resolved(state, edges)
     )
 
 
 def get_threshold(state: SearchState) -> int | None:
     """Return the lowest key to pick, or `None` if the search failed."""
-    if state.histogram_count == 0 or not _is_bracketed(state, 8):
+    bracket_count = state.curve.counts[find_knot(state.curve, state.target_count)]
+    max_count = _MAX_OVERSHOOT_FACTOR * state.target_count
+    if not state.is_converged and bracket_count + state.noise_std > max_count:
         return None
     coordinates = interpolate_coordinates(state.curve, np.array([state.target_count]))
     return int(convert_to_keys(coordinates)[0])
@@ -151,42 +151,53 @@ def estimate_pick_count(state: SearchState) -> int:
     return min(state.target_count, int(state.curve.counts[0]))
 
 
-def _is_bracketed(state: SearchState, tolerance: float) -> bool:
-    count = state.curve.counts[find_knot(state.curve, state.target_count)]
-    return bool(
-        count <= tolerance * (state.target_count + min(state.noise_std, state.target_count))
-    )
+def _is_target_resolved(state: SearchState, edges: np.ndarray) -> bool:
+    """Return whether interpolation between the last histogram's `edges` can find the target."""
+    counts = state.curve.counts[np.searchsorted(state.curve.coordinates, edges)]
+    if np.abs(counts - state.target_count).min() <= 0.8 * state.noise_std:
+        return True
+    if counts[0] < state.target_count:
+        return bool(edges[0] <= -MAX_COORDINATE)
+    # An edge with no units above it says nothing about where the scores end.
+    return bool(np.any((counts < state.target_count) & (counts > state.noise_std)))
 
 
 def _compute_total_noise_std(federation: Federation) -> float:
     return NOISE_STD * math.sqrt(len(federation.members) / federation.honest_site_count)
 
 
-def _compute_final_std(state: SearchState, federation: Federation) -> float:
-    """Return the noise, in units, of the histogram that ends the search."""
+def _choose_noise_std(state: SearchState, unit_count: float, federation: Federation) -> float:
+    """Return the noise, in units, of a narrow histogram that covers `unit_count` units."""
     _, narrow_allowance = compute_round_allowances(federation)
     max_weight = math.isqrt(narrow_allowance // _FINEST_STEPS_PER_ROUND)
-    min_std = _compute_total_noise_std(federation) / max_weight
-    return max(min_std, state.target_count / _TARGET_TO_NOISE_RATIO)
+    return max(
+        _compute_total_noise_std(federation) / max_weight,
+        math.sqrt(_FINAL_VARIANCE_PER_PICK * state.target_count),
+        state.target_count / _TARGET_TO_NOISE_RATIO,
+        unit_count / _COUNT_TO_NOISE_RATIO,
+    )
 
 
-def _subdivide_interval(state: SearchState, start: int) -> np.ndarray:
-    """Return evenly spaced edges over the most populated interval from knot `start` up."""
-    index = start + int(np.diff(state.curve.counts[start:], append=0).argmin())
-    interval = state.curve.coordinates[index : index + 2]
-    coordinates = np.linspace(interval[0], interval[-1], _SUBDIVISION_BIN_COUNT)
-    return np.unique(convert_to_keys(coordinates))
-
-
-def _compute_quantile_edges(state: SearchState, start: int, noise_std: float) -> np.ndarray:
-    """Return edges from knot `start` up, at which the expected count about halves."""
-    unit_count = state.curve.counts[start]
-    top_count = min(max(0.8 * state.target_count, 1.5 * noise_std), unit_count / 2)
-    bin_count = min(1 + math.ceil(math.log2(unit_count / top_count)), MAX_DENSE_BIN_COUNT)
-    counts = np.geomspace(unit_count, top_count, bin_count)
-    coordinates = interpolate_coordinates(state.curve, counts)
-    coordinates[0] = state.curve.coordinates[start]
-    return np.unique(convert_to_keys(coordinates))
+def _choose_edges(state: SearchState, federation: Federation) -> tuple[np.ndarray, float]:
+    """Return the edges of the next histogram, and the number of units that it should cover."""
+    curve = state.curve
+    required_count = state.target_count + _COVERAGE_STDS * state.noise_std
+    start = find_knot(curve, required_count)
+    unit_count = float(curve.counts[start])
+    is_crowded = unit_count > _CROWDED_FACTOR * required_count
+    if is_crowded or state.single_peak_count > 1:
+        index = start + int(np.diff(curve.counts[start:], append=0).argmin())
+        interval = curve.coordinates[index : index + 2]
+        bin_count = _SUBDIVISION_BIN_COUNTS[min(state.single_peak_count, 3)]
+        coordinates = np.linspace(interval[0], interval[-1], bin_count)
+    else:
+        # Start between the measured knot and the interpolated position of `required_count`.
+        unit_count = min(unit_count, required_count * (unit_count / required_count) ** 0.4)
+        noise_std = _choose_noise_std(state, unit_count, federation)
+        top_count = min(max(state.target_count, 1.3 * noise_std), unit_count / 2)
+        bin_count = 1 + math.ceil(math.log(unit_count / top_count, _EDGE_COUNT_RATIO))
+        coordinates = interpolate_coordinates(curve, np.geomspace(unit_count, top_count, bin_count))
+    return np.unique(convert_to_keys(coordinates)), unit_count
 
 
 def _create_initial_edges() -> np.ndarray:

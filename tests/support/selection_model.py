@@ -1,0 +1,99 @@
+"""The threshold search and pacing over plain arrays, without sites, masks or stores."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from fedlabel.clock import SECONDS_PER_DAY
+from fedlabel.federation import Federation, Member, PrivacySettings
+from fedlabel.model.ranking import score_to_key
+from fedlabel.privacy.noise import SeededNoise
+from fedlabel.selection import pacing, threshold
+
+SCORE_DISTRIBUTIONS: dict[str, Callable[[np.random.Generator, int], np.ndarray]] = {
+    "normal": lambda generator, count: generator.normal(-6, 3, count),
+    "uniform": lambda generator, count: generator.random(count),
+    "margin": lambda generator, count: -np.abs(generator.normal(3, 2, count)),
+    "heavy_tail": lambda generator, count: generator.standard_cauchy(count),
+    "narrow": lambda generator, count: generator.normal(30, 0.001, count),
+    "tied_at_zero": lambda generator, count: np.zeros(count),
+    "tied": lambda generator, count: np.full(count, 0.7),
+    "discrete": lambda generator, count: generator.poisson(3, count),
+    "saturated": lambda generator, count: np.tanh(generator.normal(0, 3, count)),
+    "outliers": lambda generator, count: generator.normal(20 * (np.arange(count) < 300), 1),
+    "few_outliers": lambda generator, count: generator.normal(20 * (np.arange(count) < 25), 1),
+}
+
+
+def create_federation(
+    site_count: int = 9, daily_label_budget: int = 2000, epsilon: float = 8.0
+) -> Federation:
+    members = tuple(Member(f"site_{index}", f"key_{index}") for index in range(site_count))
+    privacy = PrivacySettings(epsilon=epsilon)
+    return Federation(("normal", "defect"), 4, members, daily_label_budget, privacy=privacy)
+
+
+def create_keys(scores: np.ndarray, generator: np.random.Generator) -> np.ndarray:
+    return score_to_key(scores) + generator.integers(2**32, size=len(scores), dtype=np.uint64)
+
+
+def create_sorted_keys(distribution: str, unit_count: int, seed: int) -> np.ndarray:
+    generator = np.random.default_rng(seed)
+    return np.sort(create_keys(SCORE_DISTRIBUTIONS[distribution](generator, unit_count), generator))
+
+
+def count_keys_from(sorted_keys: np.ndarray, min_key: int) -> int:
+    return len(sorted_keys) - int(np.searchsorted(sorted_keys, np.uint64(min_key)))
+
+
+class SearchResult(NamedTuple):
+    pick_count: int | None
+    """`None` if the search failed."""
+    estimated_count: int
+    queries: list[threshold.HistogramQuery]
+
+
+def run_search(
+    sorted_keys: np.ndarray, target_count: int, federation: Federation, noise: SeededNoise
+) -> SearchResult:
+    state, queries = threshold.start_search(target_count), []
+    site_count = len(federation.members)
+    while query := threshold.plan_histogram(state, federation):
+        counts = np.diff(np.searchsorted(sorted_keys, query.edges), append=len(sorted_keys))
+        shares = noise.draw_gaussian(site_count * len(counts), federation.honest_site_count)
+        noisy_counts = counts + shares.reshape(site_count, -1).sum(axis=0) / query.weight
+        state = threshold.apply_histogram(state, query, noisy_counts, federation)
+        queries.append(query)
+    min_key = threshold.get_threshold(state)
+    pick_count = None if min_key is None else count_keys_from(sorted_keys, min_key)
+    return SearchResult(pick_count, threshold.estimate_pick_count(state), queries)
+
+
+class DayResult(NamedTuple):
+    assigned_count: int
+    refusal_count: int
+    state: pacing.BudgetState
+
+
+def run_day(
+    federation: Federation, seed: int, *, first_hour: int = 0, is_scheduled: bool = True
+) -> DayResult:
+    """Run one day of rounds, each over a new pool."""
+    noise, state = SeededNoise(seed), pacing.BudgetState(day=0)
+    assigned_count = refusal_count = 0
+    for time in range(first_hour * 3600, SECONDS_PER_DAY, federation.timing.round_seconds):
+        if not (target_count := pacing.plan_target(state, federation, time, is_scheduled)):
+            continue
+        keys = create_sorted_keys("normal", 10_000, seed * SECONDS_PER_DAY + time)
+        pick_count, estimate, _ = run_search(keys, target_count, federation, noise)
+        level = pacing.plan_pad_level(state, federation, estimate)
+        if pick_count is None or level is None:
+            continue
+        state = pacing.charge_reservation(state, level, federation)
+        pad = sum(noise.draw_pad(level, federation.honest_site_count) for _ in federation.members)
+        total = assigned_count + pick_count + pad
+        state, is_accepted = pacing.apply_reservation(state, level, total, federation, estimate)
+        assigned_count += pick_count * is_accepted
+        refusal_count += not is_accepted
+    return DayResult(assigned_count, refusal_count, state)
