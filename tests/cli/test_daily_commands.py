@@ -32,7 +32,7 @@ def model_file(running_cluster, tmp_path_factory):
     run_command("ingest", write_frames(directory / "frames.parquet", 20_000, seed=1), *site)
     pyarrow.csv.write_csv(create_labeled_table(1500, seed=2), directory / "labels.csv")
     result = run_json_command("labels", "import", directory / "labels.csv", *site)
-    assert result["accepted_count"] == 1500
+    assert result["imported_count"] == 1500
     running_cluster.create_coordinator_client().run_round()
     assert run_json_command("model", "export", directory / "model.onnx", *site)["version"] == 1
     return directory / "model.onnx"

@@ -11,12 +11,14 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import warnings
 
 import pyarrow.parquet
 import pytest
 
 from fedlabel.cluster.ports import allocate_ports
+from fedlabel.deployment.organization import Organization
 from fedlabel.store.install import find_etcd
 from tests.support.cluster import wait_until
 from tests.support.commands import (
@@ -40,6 +42,14 @@ HOSTS = {
 FOUNDERS = ["north", "south", "west"]
 FINAL_MEMBERS = ["north", "west", "east"]
 ROUND_TIMEOUT_SECONDS = 240
+FETCH_CERTIFICATE_SCRIPT = """
+import socket, ssl, sys
+host, port, ca_file, identity_file = sys.argv[1:]
+context = ssl.create_default_context(cafile=ca_file)
+context.load_cert_chain(identity_file)
+with context.wrap_socket(socket.create_connection((host, port)), server_hostname=host) as peer:
+    print(ssl.DER_cert_to_PEM_cert(peer.getpeercert(binary_form=True)), end="")
+"""
 
 
 class Trial:
@@ -61,10 +71,10 @@ class Trial:
     def get_home(self, name, host_index=0):
         return self._directory / f"{name}-host-{host_index}"
 
-    def _get_options(self, name, host_index=0):
+    def _get_options(self, name, host_index=0, program=FEDLABEL):
         host = self._hosts[name][host_index]
         prefix = self._network.get_command_prefix(host) if self._network else []
-        return {"program": [*prefix, *FEDLABEL], "cwd": self.get_home(name, host_index)}
+        return {"program": [*prefix, *program], "cwd": self.get_home(name, host_index)}
 
     def _find_command(self, name, prefix):
         """Return the guide's command for `prefix`, with its example site replaced by `name`."""
@@ -72,7 +82,7 @@ class Trial:
         self.unused_commands.discard(command)
         for example_host in ("north.example", "coordinator.example"):
             command = command.replace(example_host, " --host ".join(self._hosts[name]))
-        return command.replace("north", name).split()
+        return [name if word == "north" else word for word in command.split()]
 
     def run_command(self, name, *arguments):
         return json.loads(run_command(*arguments, "--json", **self._get_options(name)).stdout)
@@ -123,6 +133,12 @@ class Trial:
                 **self._get_options(name, index),
             )
             self.servers[name, index] = self._cleanup.enter_context(command)
+
+    def fetch_certificate(self, name, config):
+        """Return the certificate that a node of organization `name` presents now."""
+        address = config.host, config.listen_address.port
+        options = self._get_options(name, program=[sys.executable, "-c", FETCH_CERTIFICATE_SCRIPT])
+        return run_command(*address, config.tls.ca_file, config.tls.identity_file, **options).stdout
 
     def read_pids(self):
         return {path: path.read_text() for path in self._directory.glob("*/*/nodes/*/node.pid")}
@@ -210,6 +226,8 @@ def renew_certificates(trial):
         trial.copy_to_other_hosts(name)
     wait_for_new_rounds(trial)
     assert trial.read_pids() == pids
+    for config in Organization(trial.get_home("west") / "west").read_configs():
+        assert trial.fetch_certificate("west", config) in config.tls.identity_file.read_text()
 
 
 def replace_worker(trial):

@@ -13,7 +13,7 @@ from tqdm import tqdm
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.cli.rows import format_counts, print_rejections
+from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.node.files import get_file_version, write_file
@@ -63,6 +63,13 @@ def _read_state(state_file: Path | None) -> FileVersions:
         raise InvalidInputError(f"--state-file {state_file} is invalid: {error}") from error
 
 
+def _format_counts(result: IngestResult) -> str:
+    return (
+        f"{result.accepted_count:,} accepted, {result.duplicate_count:,} duplicate, "
+        f"{result.rejected_count:,} rejected"
+    )
+
+
 class _Uploader:
     def __init__(self, client: Client) -> None:
         self._client = client
@@ -87,7 +94,7 @@ class _Uploader:
             print_progress(f"{path}: {error}")
             return
         self.total += result
-        print_progress(f"{path}: {format_counts(result)}")
+        print_progress(f"{path}: {_format_counts(result)}")
         print_rejections(result)
         if result.rejected_count and not result.accepted_count + result.duplicate_count:
             self.failed_files[str(path)] = "every row was rejected"
@@ -156,6 +163,6 @@ def ingest(
     else:
         raise InvalidInputError(f"no {', '.join(_SUFFIXES)} file in {', '.join(map(str, paths))}")
     document = msgspec.structs.asdict(uploader.total) | {"failed_files": uploader.failed_files}
-    print_result(document, f"Total: {format_counts(uploader.total)}", as_json)
+    print_result(document, f"Total: {_format_counts(uploader.total)}", as_json)
     if uploader.failed_files:
         raise InvalidInputError(f"could not ingest {', '.join(uploader.failed_files)}")

@@ -3,16 +3,13 @@
 from pathlib import Path
 
 import click
-import msgspec
 import pyarrow as pa
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.cli.rows import format_counts, print_rejections, write_rows
+from fedlabel.cli.rows import write_rows
 from fedlabel.client import Client
-from fedlabel.errors import InvalidInputError
-from fedlabel.tables.frames import IngestResult
 
 _EXPORT_SCHEMA = pa.schema(
     {"frame_id": pa.string(), "label": pa.string(), "first_model_version": pa.int64()}
@@ -30,11 +27,12 @@ def labels() -> None:
 @client_options()
 def import_labels(client: Client, file: Path, as_json: bool) -> None:
     """Import FILE: frame_id, label and, unless the frames are already ingested, features."""
-    result = msgspec.convert(client.import_labels(file), IngestResult)
-    print_rejections(result)
-    print_result(result, f"Labels: {format_counts(result)}", as_json)
-    if result.rejected_count:
-        raise InvalidInputError(f"fix the rejected rows of {file}, and import it again")
+    result = client.import_labels(file)
+    text = (
+        f"Imported {result['imported_count']:,} labels. Skipped {result['duplicate_count']:,} "
+        "whose frame or group is already assigned or labeled."
+    )
+    print_result(result, text, as_json)
 
 
 @labels.command("export")

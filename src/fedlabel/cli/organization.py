@@ -1,5 +1,6 @@
 """`fedlabel site`, `coordinator`, `serve` and `certificates`."""
 
+import contextlib
 import itertools
 from pathlib import Path
 
@@ -139,7 +140,8 @@ def initialize_coordinator(
 def serve(directory: Path, host: str | None) -> None:
     """Run the nodes of this host in the foreground, and restart any that exits."""
     configure_logging("serve")
-    supervise_nodes(Organization(directory), host)
+    with contextlib.suppress(KeyboardInterrupt, SystemExit):  # A requested stop is a success.
+        supervise_nodes(Organization(directory), host)
 
 
 @click.group()

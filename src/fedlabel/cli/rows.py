@@ -1,4 +1,4 @@
-"""Row counts and rejections on the terminal, and result rows in CSV or Parquet files."""
+"""Rejected rows on the terminal, and result rows in CSV or Parquet files."""
 
 from collections.abc import Iterable
 from pathlib import Path
@@ -14,13 +14,6 @@ from fedlabel.tables.frames import IngestResult
 
 _PRINTED_REJECTION_COUNT = 10
 _WRITERS = {".csv": pyarrow.csv.CSVWriter, ".parquet": pyarrow.parquet.ParquetWriter}
-
-
-def format_counts(result: IngestResult) -> str:
-    return (
-        f"{result.accepted_count:,} accepted, {result.duplicate_count:,} duplicate, "
-        f"{result.rejected_count:,} rejected"
-    )
 
 
 def print_rejections(result: IngestResult) -> None:

@@ -37,12 +37,12 @@ def _is_healthy(config: NodeConfig, require_links: bool) -> bool:
             return False
 
 
-def _describe_exit(config: NodeConfig) -> str:
+def _quote_log(config: NodeConfig) -> str:
     log_file = get_log_file(config)
     reason = log_file.read_text(errors="replace").rstrip().rpartition("\n")[2]
     with contextlib.suppress(msgspec.DecodeError):
         reason = msgspec.json.decode(reason, type=_LogLine).message
-    return f"node {config.name} exited during start-up: {reason} (see {log_file})"
+    return f"{reason} (last line of {log_file})"
 
 
 def wait_until_ready(
@@ -57,10 +57,10 @@ def wait_until_ready(
         while not _is_healthy(pending, require_links):
             for config in configs:
                 if find_pid(config.config_file) is None:
-                    raise UnavailableError(_describe_exit(config))
+                    raise UnavailableError(f"node {config.name} exited: {_quote_log(config)}")
             if time.monotonic() > deadline:
                 raise UnavailableError(
-                    f"node {pending.name} is not ready after {timeout_seconds:g} s "
-                    f"(see {get_log_file(pending)})"
+                    f"node {pending.name} is not ready after {timeout_seconds:g} s: "
+                    + _quote_log(pending)
                 )
             time.sleep(_POLL_INTERVAL_SECONDS)

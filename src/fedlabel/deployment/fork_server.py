@@ -99,17 +99,18 @@ def _serve_requests(pids: set[int]) -> bool:
         if isinstance(request, DetachRequest):
             # A caller that captures the owner's standard error waits until every copy is closed.
             os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stderr.fileno())
-            print(flush=True)
+            os.write(sys.stdout.fileno(), b"\n")
             return True
         _fork_nodes(request.nodes, pids)
-        print(flush=True)
+        os.write(sys.stdout.fileno(), b"\n")
 
 
 def main() -> None:
     pids: set[int] = set()
     is_detached = False
     try:
-        is_detached = _serve_requests(pids)
+        with contextlib.suppress(BrokenPipeError):  # The owner exited during a request.
+            is_detached = _serve_requests(pids)
     finally:
         if not is_detached:
             for pid in pids:

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from fedlabel.deployment import fork_server
 from fedlabel.deployment.fork_server import DetachRequest, NodeRequest, StartRequest
@@ -86,33 +87,57 @@ class NodeLauncher:
                 self._process = None
 
 
-def _find_pids(configs: list[NodeConfig]) -> list[int]:
-    return [pid for config in configs if (pid := find_pid(config.config_file)) is not None]
+def _find_processes(configs: list[NodeConfig]) -> list[psutil.Process]:
+    """Return the running nodes and their etcd children."""
+    processes = []
+    for config in configs:
+        if (pid := find_pid(config.config_file)) is not None:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                processes.append(psutil.Process(pid))
+                if config.role in STORE_ROLES:
+                    processes += processes[-1].children()
+    return processes
 
 
-def _wait_for_exit(configs: list[NodeConfig], timeout_seconds: float) -> list[int]:
-    """Return the pids that are still running after `timeout_seconds`."""
+def _has_exited(process: psutil.Process) -> bool:
+    """A dying node loses its pid file lock before its ports, which close with its last thread."""
+    try:
+        is_zombie = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+    except psutil.NoSuchProcess:
+        return True
+    return is_zombie or not process.is_running()
+
+
+def _signal_and_wait(
+    processes: list[psutil.Process], signal_number: int, timeout_seconds: float
+) -> list[psutil.Process]:
+    """Return the processes that are still running after `timeout_seconds`."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+            process.resume()
     deadline = time.monotonic() + timeout_seconds
-    while (pids := _find_pids(configs)) and time.monotonic() < deadline:
+    while True:
+        processes = [process for process in processes if not _has_exited(process)]
+        if not processes or time.monotonic() > deadline:
+            return processes
         time.sleep(_POLL_INTERVAL_SECONDS)
-    return pids
+
+
+def _kill_processes(processes: list[psutil.Process]) -> None:
+    if remaining := _signal_and_wait(processes, signal.SIGKILL, _KILL_TIMEOUT_SECONDS):
+        pids = [process.pid for process in remaining]
+        raise UnavailableError(f"processes {pids} did not exit after SIGKILL")
 
 
 def kill_nodes(configs: list[NodeConfig]) -> None:
-    """Send SIGKILL to the nodes and their children, and wait until the nodes have exited."""
-    for pid in _find_pids(configs):
-        fork_server.signal_process_group(pid, signal.SIGKILL)
-    if pids := _wait_for_exit(configs, _KILL_TIMEOUT_SECONDS):
-        raise UnavailableError(f"processes {pids} did not exit after SIGKILL")
+    """Send SIGKILL to the nodes and their children, and wait until they have exited."""
+    _kill_processes(_find_processes(configs))
 
 
 def stop_nodes(configs: list[NodeConfig]) -> None:
     """Terminate the nodes, stores last, and kill those that do not exit in time."""
     for is_store in (False, True):
         group = [config for config in configs if (config.role in STORE_ROLES) == is_store]
-        for pid in _find_pids(group):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGTERM)
-            fork_server.signal_process_group(pid, signal.SIGCONT)
-        _wait_for_exit(group, _TERMINATE_TIMEOUT_SECONDS)
-        kill_nodes(group)
+        processes = _find_processes(group)
+        _kill_processes(_signal_and_wait(processes, signal.SIGTERM, _TERMINATE_TIMEOUT_SECONDS))

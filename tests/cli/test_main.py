@@ -1,0 +1,18 @@
+import pytest
+from click.testing import CliRunner
+
+from fedlabel.cli.main import COMMANDS, root_command
+from tests.support.commands import run_command
+
+
+@pytest.mark.parametrize("name", COMMANDS)
+def test_command_loads_and_has_help(name):
+    result = CliRunner().invoke(root_command, [name, "--help"], catch_exceptions=False)
+    assert result.exit_code == 0 and "Usage:" in result.stdout
+
+
+def test_operating_system_error_is_one_line(tmp_path):
+    (tmp_path / "file").touch()
+    arguments = ["coordinator", "init", "--host", "localhost", "--directory", tmp_path / "file/a"]
+    (line,) = run_command(*arguments, expected_status=1).stderr.splitlines()
+    assert line.startswith(f"Error: {tmp_path}") and line.endswith("Not a directory")
