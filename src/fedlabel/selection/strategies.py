@@ -3,6 +3,7 @@
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.model.encoder import Encoder
 from fedlabel.model.scorer import Scorer
@@ -42,7 +43,8 @@ class MarginStrategy(RandomStrategy):
 class DefaultStrategy(MarginStrategy):
     def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
         if context.round_index % 2:
-            return super().create_scorer(state, context)
+            # Without jitter, the smallest margins differ by less than the quantization error.
+            return replace(super().create_scorer(state, context), jitter=2.0)
         encoder = read_section(state, Encoder)
         ones = np.ones(1, np.float32)
         weights = np.zeros((encoder.output_count, 1), np.float32)
