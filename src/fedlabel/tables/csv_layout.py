@@ -3,12 +3,15 @@
 import csv
 import io
 import itertools
+import re
 from collections.abc import Collection
 from typing import NamedTuple
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.tables.chunk import normalize_name, select_columns
 from fedlabel.tables.numbers import NumberFormat, detect_number_format, is_number
+
+ZERO_FRACTION = r"[.,]0+$"
 
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINE_COUNT = 50
@@ -22,6 +25,8 @@ class CsvLayout(NamedTuple):
     field_count: int
     column_indices: dict[str, int]
     numeric_columns: frozenset[str]
+    integer_columns: frozenset[str]
+    """Text columns such as `7.0`, which is how pandas writes integers if one is missing."""
     number_format: NumberFormat
 
 
@@ -42,6 +47,11 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         for name, index in column_indices.items()
         if name not in text_columns and _is_numeric([row[index] for row in rows.values()])
     }
+    integer_columns = [
+        name
+        for name, index in column_indices.items()
+        if name in text_columns and _has_only_zero_fractions([row[index] for row in rows.values()])
+    ]
     cells = ((line, row[index]) for line, row in rows.items() for index in numeric_indices.values())
     return CsvLayout(
         delimiter,
@@ -49,6 +59,7 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         len(header),
         column_indices,
         frozenset(numeric_indices),
+        frozenset(integer_columns),
         detect_number_format(cells, delimiter),
     )
 
@@ -70,6 +81,10 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
     if header is None or not lines[header[0]].strip():
         raise InvalidInputError("the file is empty; expected Parquet, or CSV with a header line")
     return header
+
+
+def _has_only_zero_fractions(cells: list[str]) -> bool:
+    return any(cells) and all(re.match(r"-?\d+" + ZERO_FRACTION, cell) for cell in cells if cell)
 
 
 def _is_numeric(cells: list[str]) -> bool:

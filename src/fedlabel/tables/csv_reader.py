@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from fedlabel.tables.chunk import MalformedRow, TableChunk
-from fedlabel.tables.csv_layout import CsvLayout
+from fedlabel.tables.csv_layout import ZERO_FRACTION, CsvLayout
 from fedlabel.tables.numbers import parse_numbers
 
 _BLOCK_BYTES = 8 << 20
@@ -76,6 +76,8 @@ def _convert_batch(batch: pa.RecordBatch, layout: CsvLayout, counter: _RowCounte
         else _trim_texts(batch.column(index))
         for name, index in layout.column_indices.items()
     }
+    for name in layout.integer_columns:
+        columns[name] = pc.replace_substring_regex(columns[name], ZERO_FRACTION, "")
     has_value = functools.reduce(
         np.logical_or,
         (np.asarray(column.is_valid()) for column in columns.values()),

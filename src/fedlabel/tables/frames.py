@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from fedlabel.tables.chunk import TableChunk
 from fedlabel.tables.features import extract_features
@@ -18,6 +19,7 @@ MAX_REPORTED_REJECTIONS = 100
 RESERVED_COLUMNS = frozenset(
     {"frame_id", "group_id", "captured_at", "image_uri", "features", "label"}
 )
+_SUMMARY_ROW_NAMES = ("Total", "TOTAL", "Grand Total", "Sum", "Average")
 _BATCH_VALUE_COUNT = 1 << 23
 
 
@@ -125,6 +127,8 @@ class FrameParser:
         id_column = chunk.get_column("frame_id") if has_ids else pa.array(chunk.row_numbers)
         frame_ids = extract_ids(id_column, "frame_id", errors)
         errors.reject_rows(frame_ids.is_null(), "frame_id is empty")
+        is_summary = pc.is_in(frame_ids, pa.array(_SUMMARY_ROW_NAMES))
+        errors.reject_rows(is_summary, "is a spreadsheet's summary row, not a frame")
         features = extract_features(chunk, self._feature_count, self._reserved_columns, errors)
         group_ids = times = image_uris = None
         if "group_id" in columns:

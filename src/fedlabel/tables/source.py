@@ -5,12 +5,13 @@ import csv
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.tables.chunk import TableChunk, select_columns
+from fedlabel.tables.chunk import TableChunk, normalize_name, select_columns
 from fedlabel.tables.csv_layout import detect_layout
 from fedlabel.tables.csv_reader import read_csv_chunks
 
@@ -19,6 +20,10 @@ TableSource = Path | bytes
 _SAMPLE_BYTES = 1 << 20
 _READ_BUFFER_BYTES = 1 << 20
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+
+
+class _PandasMetadata(msgspec.Struct):
+    index_columns: list[object] = []
 
 
 def read_chunks(
@@ -40,7 +45,7 @@ def read_chunks(
         raise InvalidInputError(
             f"line {line} is not UTF-8 text; save the file as CSV UTF-8 or as Parquet"
         ) from error
-    except (pa.ArrowException, OSError, csv.Error) as error:
+    except (pa.ArrowException, OSError, OverflowError, csv.Error, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read the file: {error}") from error
 
 
@@ -72,5 +77,18 @@ def _read_parquet(source: TableSource, chunk_row_count: int) -> Iterator[TableCh
         first_row = 1
         for batch in batches:
             columns = {name: batch.column(index) for name, index in column_indices.items()}
-            yield TableChunk(columns, np.arange(first_row, first_row + len(batch)))
+            row_numbers = np.arange(first_row, first_row + len(batch))
+            yield TableChunk(_expand_range_index(batch.schema, row_numbers) | columns, row_numbers)
             first_row += len(batch)
+
+
+def _expand_range_index(schema: pa.Schema, row_numbers: np.ndarray) -> dict[str, pa.Array]:
+    """pandas stores an index of evenly spaced frame ids in the metadata, without a column."""
+    metadata = (schema.metadata or {}).get(b"pandas", b"{}")
+    for index in msgspec.json.decode(metadata, type=_PandasMetadata).index_columns:
+        match index:
+            case {"name": str(name), "start": int(start), "step": int(step)} if (
+                normalize_name(name) == "frame_id"
+            ):
+                return {"frame_id": pa.array(start + step * (row_numbers - 1))}
+    return {}

@@ -1,0 +1,113 @@
+"""`simulate` and `demo` as users run them."""
+
+import json
+import os
+
+import numpy as np
+import onnxruntime
+import pandas as pd
+import psutil
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.commands import run_command, run_json_command, start_command
+
+CLASSES = ["normal", "<b>hot</b>"]
+SITE_NUMBERS = (3, 5, 7)
+
+
+@pytest.fixture
+def foreign_scenario(tmp_path):
+    """Another program's scenario: integer ids, CSV, free-form names, extra keys, no test set."""
+    rng = np.random.default_rng(0)
+    truth = pd.DataFrame({"frame_id": np.arange(9000), "label": rng.binomial(1, 0.05, 9000)})
+    truth.to_parquet(tmp_path / "truth.parquet")
+    frames = pd.DataFrame(rng.normal(size=(9000, 3)), columns=["x", "y", "z"])
+    frames = frames.assign(x=frames["x"] + 6 * truth["label"], frame_id=truth["frame_id"])
+    for index, site in enumerate(SITE_NUMBERS):
+        frames[index::3].to_csv(tmp_path / f"{site}.csv", index=False)
+    document = {
+        "description": "an unknown field",
+        "classes": CLASSES,
+        "feature_count": 3,
+        "start_time": "2027-12-31T23:00:00Z",
+        "round_count": 5,
+        "max_labels_per_expert_per_day": 400,
+        "sites": [{"site": n, "name": f"Plant {n}", "expert_count": 4} for n in SITE_NUMBERS],
+        "arrival_schedule": [
+            {"round_index": 0, "site": n, "path": f"{n}.csv"} for n in SITE_NUMBERS
+        ],
+    }
+    (tmp_path / "scenario.json").write_text(json.dumps(document))
+    return tmp_path
+
+
+@pytest.mark.parametrize("engine", ["cluster", "in-process"])
+def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
+    output = foreign_scenario / "output"
+    summary = run_json_command("simulate", foreign_scenario, "--output", output, "--engine", engine)
+
+    assignments = pd.read_parquet(output / "assignments.parquet")
+    assert list(assignments) == ["frame_id", "site", "round_index", "budget_day"]
+    assert len(assignments) == summary["assignment_count"]
+    assert (assignments["site"] == np.take(SITE_NUMBERS, assignments["frame_id"] % 3)).all()
+    expected_days = np.where(assignments["round_index"] < 2, "2027-12-31", "2028-01-01")
+    assert (assignments["budget_day"].astype(str) == expected_days).all()
+
+    labels = pd.read_parquet(output / "labels.parquet")
+    assert list(labels) == ["frame_id", "site", "label", "first_model_version"]
+    truth = pd.read_parquet(foreign_scenario / "truth.parquet")
+    matched = labels.merge(truth, validate="1:1").merge(assignments, validate="1:1")
+    assert len(matched) == len(labels) == summary["label_count"]
+    # Round r publishes version r + 1, so the next round's version is the first possible one.
+    assert (matched["first_model_version"] - matched["round_index"]).min() == 2
+
+    assert sorted(int(path.stem) for path in (output / "models").iterdir()) == [1, 2, 3, 4, 5]
+    session = onnxruntime.InferenceSession(output / "models" / "5.onnx")
+    inputs = {session.get_inputs()[0].name: np.zeros((4, 3), np.float32)}
+    assert session.run(None, inputs)[0].shape == (4, 2)
+
+    events = map(json.loads, (output / "transcript.jsonl").read_text().splitlines())
+    assert {event.get("site") for event in events} == {None, "Plant 3", "Plant 5", "Plant 7"}
+    report = (output / "report.html").read_text("utf-8")
+    assert "&lt;b&gt;hot&lt;/b&gt;" in report
+    assert CLASSES[1] not in report
+
+
+@pytest.mark.parametrize(
+    ("option", "value", "message"),
+    [("--strategy", "best", "'best'"), ("--epsilon", "nan", "epsilon must be between")],
+)
+def test_invalid_option_is_refused_before_any_output(foreign_scenario, option, value, message):
+    output = foreign_scenario / "output"
+    arguments = ("simulate", foreign_scenario, "--output", output, option, value)
+    assert message in run_command(*arguments, expected_status=1).stderr
+    assert not output.exists()
+
+
+def test_report_gives_the_average_precision_of_each_class(tmp_path):
+    sizes = ("--units", 3000, "--test-units", 1000, "--feature-count", 8, "--sites", 3)
+    classes = run_json_command("scenario", "generate", tmp_path, *sizes, "--rounds", 3)["classes"]
+    arguments = ("--output", tmp_path / "output", "--engine", "in-process")
+    summary = run_json_command("simulate", tmp_path, *arguments)
+    report = (tmp_path / "output" / "report.html").read_text("utf-8")
+    assert report.count("<svg") == 3
+    for name in classes:
+        row = report.split(f"<td>{name}</td>")[1].split("</tr>")[0]
+        assert f"{summary['class_average_precision'][name]:.3f}" in row
+
+
+def test_interrupted_demo_leaves_no_process_and_no_file(tmp_path):
+    scratch, log_file = tmp_path / "scratch", tmp_path / "demo.log"
+    scratch.mkdir()
+    environment = os.environ | {"TMPDIR": str(scratch)}
+    with start_command(
+        "demo", "--sites", 3, log_file=log_file, cwd=scratch, env=environment
+    ) as demo:
+        wait_until(lambda: "Round 4/48" in log_file.read_text(), timeout_seconds=300)
+        descendants = psutil.Process(demo.pid).children(recursive=True)
+    assert len(descendants) >= 26
+    assert demo.returncode != 0
+    assert psutil.wait_procs(descendants, timeout=10)[1] == []
+    assert "Traceback" not in log_file.read_text()
+    assert list(scratch.iterdir()) == []

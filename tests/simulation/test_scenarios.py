@@ -1,0 +1,93 @@
+import json
+from collections import Counter
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.federation import Shift
+from fedlabel.simulation.experts import ExpertTeam, LabelOracle
+from fedlabel.simulation.from_table import load_labeled_table, split_table
+from fedlabel.simulation.scenario import ScenarioSite, Truth, load_scenario, load_test_set
+from fedlabel.simulation.scenario_writer import AllianceSettings
+from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+
+
+def read_all_frames(directory):
+    tables = [
+        pd.read_parquet(directory / item.path).assign(site=item.site, round_index=item.round_index)
+        for item in load_scenario(directory).arrival_schedule
+    ]
+    return pd.concat(tables).merge(pd.read_parquet(directory / "truth.parquet"), validate="1:1")
+
+
+@pytest.fixture
+def directory(tmp_path):
+    settings = SyntheticSettings(10_000, 1000, feature_count=4, late_defect_round=20)
+    generate_scenario(tmp_path, settings, AllianceSettings(label_error_rate=0.1))
+    return tmp_path
+
+
+def test_generated_scenario_has_uneven_sites_clips_and_a_late_exclusive_defect(directory):
+    frames = read_all_frames(directory)
+    site_sizes = frames["site"].value_counts()
+    assert site_sizes[0] > 15 * site_sizes[8]
+    assert 2 < len(frames) / frames["group_id"].nunique() < 3
+    assert frames.groupby("group_id")[["site", "label"]].nunique().max(axis=None) == 1
+    assert 0.005 < (frames["label"] > 0).mean() < 0.02
+    rarest = frames[frames["label"] == 5]
+    assert set(rarest["site"]) == {8}
+    assert rarest["round_index"].min() >= 20
+    assert sum(site.expert_count for site in load_scenario(directory).sites) == 120
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"round_count": 0}, r"\$.round_count"),
+        ({"arrival_schedule": [{"round_index": 0, "site": 99, "path": "x"}]}, "unknown site 99"),
+        ({"arrival_schedule": [{"round_index": 0, "site": 0, "path": "x"}]}, "missing file 'x'"),
+    ],
+)
+def test_invalid_scenario_names_the_field(directory, change, message):
+    path = directory / "scenario.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | change))
+    with pytest.raises(InvalidInputError, match=message):
+        load_scenario(directory)
+
+
+def test_table_is_split_by_class_and_keeps_groups_whole(tmp_path):
+    labels = ["crack"] * 4 + ["good"] * 400 + ["dent"] * 40
+    table = pd.DataFrame({"x": range(444), "group_id": np.arange(444) // 2, "Defect Type": labels})
+    table.to_csv(tmp_path / "table.csv.gz")
+    loaded = load_labeled_table(tmp_path / "table.csv.gz", "Defect Type")
+    scenario = split_table(tmp_path / "scenario", loaded, AllianceSettings())
+    test_set = load_test_set(tmp_path / "scenario", scenario)
+    pool_rows = np.concatenate(read_all_frames(tmp_path / "scenario")["features"])
+    assert scenario.classes == ("good", "dent", "crack")
+    assert np.bincount(test_set.labels).tolist() == [120, 12, 2]
+    assert sorted([*pool_rows, *test_set.features[:, 0]]) == list(range(444))
+    assert set(pool_rows // 2).isdisjoint(test_set.features[:, 0] // 2)
+    with pytest.raises(InvalidInputError, match="contains other files"):
+        split_table(tmp_path, loaded, AllianceSettings())
+
+
+def test_experts_err_at_the_scenario_rate(directory):
+    truth = Truth(directory, class_count=6)
+    oracle = LabelOracle(load_scenario(directory), truth, seed=0)
+    frame_ids = pd.read_parquet(directory / "truth.parquet")["frame_id"][:5000]
+    errors = [oracle.get_label(frame_id) != truth.get_label(frame_id) for frame_id in frame_ids]
+    assert np.mean(errors) == pytest.approx(0.1, abs=0.015)
+
+
+def test_experts_work_only_in_their_shifts_and_up_to_the_daily_limit():
+    team = ExpertTeam(ScenarioSite(0, "site", 2, (Shift(22, 8, 1), Shift(6, 4, 1))), 40)
+    daily_counts, hours = Counter(), [set(), set()]
+    for hour in range(48):
+        for expert_index in team.iterate_turns(3600 * hour, 3600):
+            team.record_label(expert_index)
+            daily_counts[hour // 24, expert_index] += 1
+            hours[expert_index].add(hour % 24)
+    assert list(daily_counts.values()) == [40] * 4
+    assert hours == [{22, 23, 0, 1, 2, 3, 4, 5}, {6, 7, 8, 9}]
