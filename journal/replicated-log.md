@@ -36,9 +36,10 @@ Only the third was built. The first two were rejected on the figures given here.
   would exclude units that the first histogram had counted.
 - **Commit effects precede the commit record.** Assignments and label stamps exceed one
   transaction. They are idempotent and the alliance has already committed, so a crash repeats them.
-- **A roster change restarts the day's count.** The reservation sums the day's total over the current
+- **A departure restarts the day's count.** The reservation sums the day's total over the current
   members. A site that left at noon would take its assignments out of that sum, and the day could
-  exceed the budget. Carrying the public bound over costs one extra pad on that day.
+  exceed the budget. Carrying the public bound over costs one extra pad on that day. The first
+  version did not tell pacing about the carried pad, and 12 reservations in a row were refused.
 - **Site quotas are an exact local top-k.** A private search for a quota of about 5 would be all
   noise, and an unfair baseline. The exact version is outside the privacy argument, so deployments
   refuse it.

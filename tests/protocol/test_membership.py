@@ -36,7 +36,8 @@ async def test_joining_site_contributes_and_appears_in_the_lineage():
     set_members(alliance, "abcd")
     site = alliance.sites["d"] = InProcessSite("d", alliance)
     upload_frames(site, 3000, seed=9)
-    await alliance.run_next_round()
+    for _ in range(3):
+        await alliance.run_next_round()
     assert (await site.models.get_lineage(2)).members == tuple("abcd")
     assert await label_queue(site)
 

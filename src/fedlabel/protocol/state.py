@@ -108,9 +108,9 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
     return _open_round(state, entry.opening) if entry.opening else state
 
 
-def changes_roster(state: PublicState, opening: Opening) -> bool:
+def removes_member(state: PublicState, opening: Opening) -> bool:
     old, new = state.federation, opening.federation
-    return old is not None and new is not None and old.site_names != new.site_names
+    return bool(old and new and set(old.site_names) - set(new.site_names))
 
 
 def find_first_statistics_round(state: PublicState, query: CountQuery | PoolQuery) -> int:
@@ -142,9 +142,14 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         leaving_sites=opening.leaving_sites,
         first_candidate_round=cohorts.find_first_round(Purpose.BROAD_SEARCH, max_spent_charge),
     )
-    if changes_roster(state, opening):
+    if removes_member(state, opening):
         # A site that leaves stops reporting its assignments, so all sites count again from zero.
-        state = replace(state, earlier_rosters_bound=state.budget.upper_bound)
+        bound = state.budget.upper_bound
+        budget = replace(state.budget, estimate=float(bound), estimate_variance=0.0)
+        estimate = context.assigned_estimate - bound
+        state = replace(
+            state, earlier_rosters_bound=bound, budget=budget, earlier_days_estimate=estimate
+        )
     departed_sites = state.departed_sites if opening.leaving_sites else ()
     return replace(
         state,

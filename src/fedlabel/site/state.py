@@ -10,7 +10,7 @@ from fedlabel.pool.interface import Frame, PoolView
 from fedlabel.privacy.accounting import Purpose, compute_budgets
 from fedlabel.protocol.cohorts import COHORT_PURPOSES
 from fedlabel.protocol.entries import Closing, Query, ReservationQuery, Step
-from fedlabel.protocol.state import PublicState, apply_entry, apply_results, changes_roster
+from fedlabel.protocol.state import PublicState, apply_entry, apply_results, removes_member
 from fedlabel.selection.capacity import CapacityState
 from fedlabel.selection.threshold import compute_round_allowances
 from fedlabel.site.ledger import LabelLedger, PinnedSequences, SearchLedger, UnitCharges
@@ -102,7 +102,7 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     public = apply_results(state.public, record.entry)
     if record.pin is None:
         return replace(state, public=public)
-    if record.entry.opening and changes_roster(state.public, record.entry.opening):
+    if record.entry.opening and removes_member(state.public, record.entry.opening):
         state = replace(state, budget_day=replace(state.budget_day, assigned_count=0))
     first_round_index, round_index = map(int, public.cohorts.round_indexes[[0, -1]])
     return replace(
