@@ -137,11 +137,12 @@ def initialize_coordinator(
 @click.command()
 @organization_option
 @click.option("--host", help="This machine, if the organization has several.")
-def serve(directory: Path, host: str | None) -> None:
+@click.option("--without-servers", is_flag=True, help="Run no site server, as a restore requires.")
+def serve(directory: Path, host: str | None, without_servers: bool) -> None:
     """Run the nodes of this host in the foreground, and restart any that exits."""
     configure_logging("serve")
     with contextlib.suppress(KeyboardInterrupt, SystemExit):  # A requested stop is a success.
-        supervise_nodes(Organization(directory), host)
+        supervise_nodes(Organization(directory), host, without_servers=without_servers)
 
 
 @click.group()

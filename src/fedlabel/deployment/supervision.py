@@ -7,7 +7,7 @@ from typing import NoReturn
 from fedlabel.deployment.organization import Organization
 from fedlabel.deployment.processes import NodeLauncher, stop_nodes
 from fedlabel.errors import InvalidInputError
-from fedlabel.node.config import NodeConfig
+from fedlabel.node.config import NodeConfig, Role
 from fedlabel.node.federation_file import read_federation
 
 _RESTART_INTERVAL_SECONDS = 1.0
@@ -25,7 +25,9 @@ def _read_host_configs(organization: Organization, host: str | None) -> list[Nod
     return [config for config in configs if config.host == host]
 
 
-def supervise_nodes(organization: Organization, host: str | None) -> NoReturn:
+def supervise_nodes(
+    organization: Organization, host: str | None, *, without_servers: bool = False
+) -> NoReturn:
     """Start the nodes of `host`, restart those that exit, and follow additions and removals."""
     configs = _read_host_configs(organization, host)
     if not organization.federation_file.exists():
@@ -33,10 +35,11 @@ def supervise_nodes(organization: Organization, host: str | None) -> NoReturn:
             f"{organization.federation_file} is missing; run `fedlabel federation install` first"
         )
     read_federation(organization.federation_file)
+    skipped_role = Role.SITE_SERVER if without_servers else None
     launcher = NodeLauncher(use_log_files=False)
     try:
         while True:
-            launcher.start_nodes(configs)
+            launcher.start_nodes(config for config in configs if config.role != skipped_role)
             time.sleep(_RESTART_INTERVAL_SECONDS)
             try:
                 current_configs = _read_host_configs(organization, host)
