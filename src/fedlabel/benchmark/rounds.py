@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import random
 import statistics
@@ -40,6 +41,9 @@ class BenchmarkSettings:
     warmup_round_count: int = 4
     """The first rounds learn the encoder and encode the pool. They are reported separately."""
     kill_role: Role | None = None
+    kill_fraction: float | None = None
+    """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
+    workers_per_site: int | None = None
     has_reply_delays: bool = True
     directory: Path | None = None
     cache_directory: Path | None = None
@@ -89,7 +93,11 @@ def run_benchmark(
 def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
     frames_per_worker = _FRAMES_PER_WORKER * 64 / max(64, workload.feature_count)
     sites = [
-        SiteSpec(f"site_{index}", worker_count=max(2, round(frame_count / frames_per_worker)))
+        SiteSpec(
+            f"site_{index}",
+            worker_count=settings.workers_per_site
+            or max(2, round(frame_count / frames_per_worker)),
+        )
         for index, frame_count in enumerate(workload.list_site_frame_counts())
     ]
     # A generous deadline makes a slow scan show as time, not as partial coverage.
@@ -158,7 +166,7 @@ class _RoundRunner:
         await asyncio.to_thread(wait_for_idle_workers, self._cluster)
         usage = {0: measure_usage(self._cluster)}
         for count in range(1, settings.round_count + 1):
-            await self._run_round(settings.kill_role)
+            await self._run_round(settings.kill_role, settings.kill_fraction)
             if count * _USAGE_SAMPLE_COUNT >= len(usage) * settings.round_count:
                 usage[count] = measure_usage(self._cluster)
 
@@ -187,13 +195,13 @@ class _RoundRunner:
             usage=usage,
         )
 
-    async def _run_round(self, kill_role: Role | None) -> None:
+    async def _run_round(self, kill_role: Role | None, kill_fraction: float | None = None) -> None:
         index = len(self._seconds)
         round_time = _START_TIME + index * TimingSettings().round_seconds
         self._cluster.set_clock(ClockSetting(fixed_time=round_time))
         timed_round = asyncio.create_task(asyncio.to_thread(self._time_round))
         if kill_role is not None:
-            await self._kill_node(kill_role, timed_round)
+            await self._kill_nodes(kill_role, kill_fraction, timed_round)
         self._seconds.append(await timed_round)
         queues = await asyncio.gather(
             *(asyncio.to_thread(_label_queue, expert) for expert in self._experts)
@@ -214,15 +222,21 @@ class _RoundRunner:
             raise FedlabelError(f"round {summary['round_index']} was {summary['state']}")
         return time.perf_counter() - start_time
 
-    async def _kill_node(self, role: Role, timed_round: asyncio.Task[float]) -> None:
+    async def _kill_nodes(
+        self, role: Role, fraction: float | None, timed_round: asyncio.Task[float]
+    ) -> None:
         """Kill a node of the largest site or of the alliance, and restart it after the round.
 
         Nodes take turns, so that the replica that took over in one round is killed in the next.
         """
         cluster, index = self._cluster, len(self._seconds)
         names = cluster.find_nodes(role, next(iter(self._stores))) or cluster.find_nodes(role)
+        killed = [names[index % len(names)]]
+        if fraction is not None:
+            names = cluster.find_nodes(role)
+            killed = random.Random(index).sample(names, math.ceil(fraction * len(names)))
         await asyncio.sleep(random.Random(index).uniform(0.05, 0.8) * min(self._seconds))
-        await asyncio.to_thread(cluster.kill, [names[index % len(names)]])
+        await asyncio.to_thread(cluster.kill, killed)
         self._kill_count += not timed_round.done()
         await timed_round
         await asyncio.to_thread(cluster.start)

@@ -68,6 +68,17 @@ def benchmark() -> None:
     help="Kill one node of this role during every timed round.",
 )
 @click.option(
+    "--kill-fraction",
+    type=click.FloatRange(0, 0.5, min_open=True),
+    help="Kill this fraction of all nodes of the --kill role instead of one.",
+)
+@click.option(
+    "--workers",
+    "workers_per_site",
+    type=click.IntRange(2),
+    help="Workers at each site [default: by the site's frame count].",
+)
+@click.option(
     "--reply-delays/--no-reply-delays",
     "has_reply_delays",
     default=True,

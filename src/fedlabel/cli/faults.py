@@ -25,6 +25,7 @@ def faults() -> None:
 @click.option("--faults", "fault_count", type=click.IntRange(0), default=len(FAULT_NAMES))
 @click.option("--sites", "site_count", type=click.IntRange(3, 32), default=3)
 @click.option("--experts", "expert_count", type=click.IntRange(1, 1000), default=120)
+@click.option("--workers", "worker_count", type=click.IntRange(2), default=2, help="At each site.")
 @click.option(
     "--kind",
     "kinds",
@@ -49,6 +50,7 @@ def run_faults(
     fault_count: int,
     site_count: int,
     expert_count: int,
+    worker_count: int,
     kinds: tuple[str, ...],
     seed: int,
     directory: Path | None,
@@ -58,7 +60,7 @@ def run_faults(
     """Inject faults into a local cluster under load. Exits with status 1 after a violation."""
     cluster_directory = directory or Path(tempfile.mkdtemp(prefix="fedlabel-faults-"))
     print_progress(f"Starting the cluster in {cluster_directory}")
-    cluster = open_cluster(cluster_directory, site_count, expert_count)
+    cluster = open_cluster(cluster_directory, site_count, expert_count, worker_count)
     history = HistoryFile(history_path or cluster_directory / "history.jsonl")
     runner = FaultRunner(cluster, history, seed, print_progress)
     evidence = runner.run_faults(plan_faults(kinds or FAULT_NAMES, fault_count, seed))

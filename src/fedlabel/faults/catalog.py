@@ -1,5 +1,6 @@
 """The kinds of fault that a run draws from."""
 
+import math
 import random
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
@@ -40,6 +41,12 @@ def _choose_organization(cluster: LocalCluster, generator: random.Random) -> lis
     return _choose_site(cluster, generator)
 
 
+def _choose_workers(cluster: LocalCluster, generator: random.Random) -> list[str]:
+    """Return 5% of all workers, rounded up."""
+    workers = cluster.find_nodes(Role.WORKER)
+    return generator.sample(workers, math.ceil(len(workers) / 20))
+
+
 def _choose_everything(cluster: LocalCluster, _: random.Random) -> list[str]:
     return cluster.find_nodes()
 
@@ -63,7 +70,7 @@ FAULT_KINDS = {
     "kill-coordinator": _create_single_node_kind(_choose_coordinator, injection.kill_nodes),
     "kill-site-server": _create_single_node_kind(_choose_server, injection.kill_nodes),
     "kill-store": _create_single_node_kind(_choose_member, injection.kill_nodes),
-    "kill-worker": _create_single_node_kind(_choose_worker, injection.kill_nodes),
+    "kill-worker": _create_single_node_kind(_choose_workers, injection.kill_nodes),
     "kill-organization": _create_overlapping_kind(_choose_organization, injection.kill_nodes),
     "kill-everything": FaultKind(_choose_everything, injection.kill_nodes),
     "pause-coordinator": _create_single_node_kind(_choose_coordinator, injection.pause_nodes),

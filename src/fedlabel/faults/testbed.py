@@ -24,14 +24,16 @@ from fedlabel.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
 _ROUND_SECONDS = 5400
 
 
-def _create_cluster(directory: Path, site_count: int, expert_count: int) -> LocalCluster:
+def _create_cluster(
+    directory: Path, site_count: int, expert_count: int, worker_count: int
+) -> LocalCluster:
     """Write a cluster of very uneven sites, each with at least two experts, behind proxies."""
     weights = [get_site_weight(index) for index in range(site_count)]
     spare_count = max(0, expert_count - 2 * site_count)
     counts = [2 + int(spare_count * weight / sum(weights)) for weight in weights]
     counts[0] += max(0, expert_count - sum(counts))
     sites = [
-        SiteSpec(f"site_{index}", worker_count=2 if index else 3, expert_count=count)
+        SiteSpec(f"site_{index}", worker_count=worker_count + (index == 0), expert_count=count)
         for index, count in enumerate(counts)
     ]
     timing = TimingSettings(round_seconds=_ROUND_SECONDS, manual_rounds=True)
@@ -43,7 +45,9 @@ def _create_cluster(directory: Path, site_count: int, expert_count: int) -> Loca
     return cluster
 
 
-def open_cluster(directory: Path, site_count: int, expert_count: int) -> LocalCluster:
+def open_cluster(
+    directory: Path, site_count: int, expert_count: int, worker_count: int = 2
+) -> LocalCluster:
     """Create a cluster, or open that of an earlier run. Faults erase data, so no other is used."""
     if sys.platform != "linux":
         raise InvalidInputError(f"fault runs need Linux, not {sys.platform}")
@@ -51,7 +55,7 @@ def open_cluster(directory: Path, site_count: int, expert_count: int) -> LocalCl
         return LocalCluster(directory)
     if any(directory.glob("*")):
         raise InvalidInputError(f"{directory} must be empty, or hold an earlier fault run")
-    return _create_cluster(directory, site_count, expert_count)
+    return _create_cluster(directory, site_count, expert_count, worker_count)
 
 
 def read_sent_messages(cluster: LocalCluster) -> Iterator[SentMessage]:
