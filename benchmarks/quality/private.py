@@ -1,4 +1,4 @@
-"""Runs of the product on the in-process engine."""
+"""Runs of the product."""
 
 import asyncio
 from pathlib import Path
@@ -10,6 +10,7 @@ from benchmarks.quality.measurement import LABEL_COUNTS, Measurement, Operations
 from benchmarks.quality.recall import CentralPool, ScanRecorder, compute_round_recalls
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Allocation, PrivacySettings
+from fedlabel.simulation.cluster_engine import open_cluster_engine
 from fedlabel.simulation.curve import evaluate_version
 from fedlabel.simulation.driver import Simulation
 from fedlabel.simulation.engine import DEFAULT_PRIVACY, SimulationOptions
@@ -21,6 +22,8 @@ RECALL_ROUND_INTERVAL = 7
 
 
 class PrivateMethod(NamedTuple):
+    """A configuration on the in-process engine."""
+
     strategy: str = "default"
     allocation: Allocation = "global"
     epsilon: float = DEFAULT_PRIVACY.epsilon
@@ -31,10 +34,6 @@ class PrivateMethod(NamedTuple):
             "in-process", None, seed, self.strategy, self.allocation, privacy
         )
         result, recorder = run_recorded_simulation(directory, directory / "output", options)
-        test_set = load_test_set(directory, result.scenario)
-        versions = [_find_version(result, label_count) for label_count in LABEL_COUNTS]
-        points = {version: evaluate_version(result, version, test_set) for version in set(versions)}
-        curve = [points[version].class_average_precision[1:] for version in versions]
         pool = CentralPool(directory, result.scenario)
         recalls = compute_round_recalls(pool, result, recorder, RECALL_ROUND_INTERVAL)
         operations = Operations(
@@ -43,9 +42,23 @@ class PrivateMethod(NamedTuple):
             pool.count_redundant_frames([row.frame_id for row in result.assignments]),
             float(np.mean(list(recalls.values()) or [0])),
             max(site.privacy.epsilon_spent for site in result.sites),
-            versions,
+            [_find_version(result, label_count) for label_count in LABEL_COUNTS],
         )
-        return Measurement({"default": curve}, operations)
+        return Measurement({"default": _compute_curve(directory, result)}, operations)
+
+
+class ClusterMethod:
+    """The default configuration on real processes, with exact noise that no seed controls."""
+
+    def measure_quality(self, directory: Path, seed: int) -> Measurement:
+        simulation = Simulation(directory, SimulationOptions(seed=seed))
+        transcript_path = directory / "transcript.jsonl"
+        with open_cluster_engine(
+            simulation.scenario, simulation.options, transcript_path
+        ) as engine:
+            simulation.run_rounds(engine)
+            result = simulation.save_result(engine, directory / "output")
+        return Measurement({"default": _compute_curve(directory, result)})
 
 
 def run_recorded_simulation(
@@ -76,6 +89,13 @@ def compute_labeled_within_day_fraction(result: SimulationResult) -> float:
         if row.round_index + rounds_per_day <= len(result.round_seconds)
     ]
     return float(np.mean(np.array(delays) < rounds_per_day))
+
+
+def _compute_curve(directory: Path, result: SimulationResult) -> list[list[float]]:
+    test_set = load_test_set(directory, result.scenario)
+    versions = [_find_version(result, label_count) for label_count in LABEL_COUNTS]
+    points = {version: evaluate_version(result, version, test_set) for version in set(versions)}
+    return [points[version].class_average_precision[1:] for version in versions]
 
 
 def _find_version(result: SimulationResult, max_label_count: int) -> int:

@@ -13,7 +13,7 @@ import msgspec
 
 from benchmarks.quality.central import CentralMethod
 from benchmarks.quality.measurement import Job
-from benchmarks.quality.private import PrivateMethod
+from benchmarks.quality.private import ClusterMethod, PrivateMethod
 from benchmarks.quality.suite import SCENARIOS, write_benchmark_scenario
 
 METHODS = {
@@ -27,7 +27,9 @@ METHODS = {
     "central_margin": CentralMethod(uses_margin=True, uses_kernel=False),
     "kernel_random": CentralMethod(uses_margin=False, uses_kernel=True),
     "kernel_margin": CentralMethod(uses_margin=True, uses_kernel=True),
+    "cluster": ClusterMethod(),
 }
+DEFAULT_METHODS = [name for name in METHODS if name != "cluster"]
 
 
 def run_job(job: Job, data_directory: Path, result_directory: Path) -> float:
@@ -44,7 +46,9 @@ def run_job(job: Job, data_directory: Path, result_directory: Path) -> float:
 @click.argument("data_directory", type=click.Path(exists=True, path_type=Path))
 @click.argument("result_directory", type=click.Path(path_type=Path))
 @click.option("--scenario", "scenarios", multiple=True, type=click.Choice(list(SCENARIOS)))
-@click.option("--method", "methods", multiple=True, type=click.Choice(list(METHODS)))
+@click.option(
+    "--method", "methods", multiple=True, type=click.Choice(list(METHODS)), default=DEFAULT_METHODS
+)
 @click.option("--held-out", is_flag=True, help="Include the held-out scenarios.")
 @click.option("--seeds", "seed_count", default=5)
 @click.option("--processes", "process_count", default=os.cpu_count())
@@ -59,7 +63,7 @@ def main(
 ) -> None:
     result_directory.mkdir(parents=True, exist_ok=True)
     names = [name for name in scenarios or SCENARIOS if held_out or not SCENARIOS[name].is_held_out]
-    jobs = itertools.starmap(Job, itertools.product(names, methods or METHODS, range(seed_count)))
+    jobs = itertools.starmap(Job, itertools.product(names, methods, range(seed_count)))
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(process_count, context, max_tasks_per_child=1) as executor:
