@@ -112,7 +112,8 @@ async def test_expired_units_are_not_picked_even_if_uploaded_again():
     for index, site in enumerate(alliance.sites.values()):
         upload_frames(site, 1500, seed=index)
         upload_frames(site, 500, seed=10 + index)
-    await alliance.run_next_round()
-    picks = [item for item in await list_assignments(alliance) if item.round_index == 1]
+    for _ in range(4):
+        await alliance.run_next_round()
+    picks = [item for item in await list_assignments(alliance) if item.round_index > 0]
     assert picks
     assert {item.frame.frame_id.partition("-")[0] for item in picks} <= {"10", "11", "12"}
