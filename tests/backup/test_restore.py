@@ -125,14 +125,19 @@ def test_units_that_survive_on_workers_are_retired(scenario: BackupScenario) -> 
     assert scenario.upload_frames(1)["duplicate_count"] == ROW_COUNT
 
 
-def test_restore_without_a_missed_round_keeps_the_candidates(scenario: BackupScenario) -> None:
+def test_restore_after_a_lost_shard_keeps_the_other_candidates(scenario: BackupScenario) -> None:
     scenario.run_until_assigned(0)
     run_command("backup", *scenario.arguments)
     scenario.cluster.stop(scenario.servers)
-    next(scenario.directory.glob("backup/segments/*")).write_bytes(b"corrupt")
+    lost_name = next(scenario.directory.glob("backup/segments/*")).name
+    for path in list(scenario.directory.rglob(lost_name)):
+        path.unlink()
+        path.write_bytes(b"corrupt")
     assert "corrupt" in run_command("restore", *scenario.arguments, expected_status=1).stderr
 
-    run_command("backup", *scenario.arguments)
-    run_command("restore", *scenario.arguments)
+    assert "1 shards" in run_command("backup", *scenario.arguments, expected_status=1).stderr
+    run_command("backup", *scenario.arguments, "--skip-lost-shards")
+    assert 0 < run_json_command("restore", *scenario.arguments)["frame_count"] < ROW_COUNT
     scenario.cluster.start()
+    assert scenario.upload_frames(1, time.time() + 1)["accepted_count"] == ROW_COUNT
     assert scenario.run_until_assigned(0)

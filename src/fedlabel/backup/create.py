@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedlabel.backup.archive import SNAPSHOT_FILE_NAME, Snapshot, read_snapshot, write_snapshot
 from fedlabel.clock import create_clock
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
@@ -16,8 +18,15 @@ from fedlabel.worker.pool_client import open_worker_links
 from fedlabel.worker.storage import SegmentStorage
 
 
-async def create_backup(config: NodeConfig, directory: Path) -> Snapshot:
-    """Back up the site of the server `config`. An interruption keeps the previous backup valid."""
+async def create_backup(
+    config: NodeConfig, directory: Path, *, skips_lost_shards: bool = False
+) -> Snapshot:
+    """Back up the site of the server `config`. An interruption keeps the previous backup valid.
+
+    `skips_lost_shards` gives a restorable backup of a site that has lost both replicas of a shard.
+    It is off because it also drops the frames of workers that are merely down. See
+    journal/backup-and-restore.md.
+    """
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     storage = SegmentStorage(directory)
     async with open_store(config) as store, open_worker_links(config) as links:
@@ -28,7 +37,15 @@ async def create_backup(config: NodeConfig, directory: Path) -> Snapshot:
         items = [
             item for item in await store.read_snapshot() if not item.key.startswith(KEY_PREFIX)
         ]
-        manifest = await _copy_pool(manifests, links, storage)
+        manifest, lost_indexes = await _copy_pool(manifests, links, storage)
+    if lost_indexes and not skips_lost_shards:
+        raise UnavailableError(
+            f"{len(lost_indexes)} shards have no reachable, complete replica; start the site's "
+            "workers, or pass --skip-lost-shards if their disks are lost"
+        )
+    for index in lost_indexes:
+        manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
+        manifest = replace(manifest, min_captured_at=created_at)
     snapshot = Snapshot(config.site, created_at, items, manifest)
     write_snapshot(directory, snapshot)
     for name in set(storage.list_names()) - manifest.locate_files().keys():
@@ -48,23 +65,19 @@ def _check_succession(previous: Snapshot, current: Manifest) -> None:
 
 async def _copy_pool(
     manifests: ManifestStore, links: WorkerLinks, storage: SegmentStorage
-) -> Manifest:
-    """Copy files until one manifest is complete. Compaction may delete files meanwhile."""
+) -> tuple[Manifest, list[int]]:
+    """Copy the files of one manifest. Return it, and the indexes of its incomplete shards."""
     manifest = await manifests.read()
     while True:
-        failed = {
-            name: replicas
-            for name, replicas in manifest.locate_files().items()
-            if not await _copy_file(links, storage, name, replicas)
-        }
-        if not failed:
-            return manifest
-        manifest = await manifests.read()
-        if unreachable := failed.items() & manifest.locate_files().items():
-            raise UnavailableError(
-                f"{len(unreachable)} segments have no reachable replica; "
-                "start the site's workers and repeat the backup"
-            )
+        failed_indexes = set()
+        for index, shard in enumerate(manifest.shards):
+            for name in manifest.list_file_names(shard.segments):
+                if not await _copy_file(links, storage, name, shard.replicas):
+                    failed_indexes.add(index)
+        # A merge or a move may have deleted the files meanwhile.
+        copied, manifest = manifest, await manifests.read()
+        if all(copied.shards[index] == manifest.shards[index] for index in failed_indexes):
+            return copied, sorted(failed_indexes)
 
 
 async def _copy_file(

@@ -43,12 +43,21 @@ def _format_time(unix_time: float) -> str:
 @click.argument("output_directory", type=DIRECTORY)
 @organization_option
 @_site_option
+@click.option(
+    "--skip-lost-shards",
+    is_flag=True,
+    help="Leave out the frames of shards that have no reachable replica.",
+)
 @json_option
-def backup(output_directory: Path, directory: Path, site: str | None, as_json: bool) -> None:
+def backup(
+    output_directory: Path, directory: Path, site: str | None, skip_lost_shards: bool, as_json: bool
+) -> None:
     """Back up a running site. A second run into OUTPUT_DIRECTORY copies only new segments."""
     config = _find_site_server(directory, site)
     print_progress(f"Backing up {config.site}")
-    snapshot = asyncio.run(create_backup(config, output_directory))
+    snapshot = asyncio.run(
+        create_backup(config, output_directory, skips_lost_shards=skip_lost_shards)
+    )
     frame_count, key_count = snapshot.manifest.count_frames(), len(snapshot.items)
     print_result(
         {"site": snapshot.site, "frame_count": frame_count, "key_count": key_count},

@@ -54,7 +54,9 @@ class Compactor:
         for half in (0, 1):
             request = replace(request, shard=(2 * index + half, 2 * manifest.shard_count))
             written = await self._writer.merge_segments(manifest, index, request)
-            outputs.append(written._replace(entry=replace(written.entry, half=half)))
+            # Empty segments of different shards would share one file name.
+            if written.entry.row_count or written.entry.hash_count:
+                outputs.append(written._replace(entry=replace(written.entry, half=half)))
         return outputs
 
     async def _commit_outputs(

@@ -32,6 +32,8 @@ class SegmentEntry(msgspec.Struct, frozen=True, array_like=True):
     digest: bytes
     byte_count: int
     row_count: int
+    hash_count: int
+    """Fingerprints and expired units."""
     min_unit_sequence: int
     max_unit_sequence: int
     half: int | None = None
@@ -126,6 +128,7 @@ def describe_segment(segment: Segment, epoch: int, half: int | None = None) -> S
         bytes.fromhex(segment.digest),
         segment.byte_count,
         segment.row_count,
+        len(segment.fingerprints) + len(segment.expired.units),
         segment.min_unit_sequence,
         segment.max_unit_sequence,
         half,

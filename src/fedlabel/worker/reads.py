@@ -1,6 +1,7 @@
 """Reads one result for each shard: one request per worker, with failover and hedging."""
 
 import asyncio
+import math
 import statistics
 import time
 from collections import Counter, defaultdict
@@ -12,12 +13,19 @@ from typing import Generic, NamedTuple, TypeVar, cast
 from fedlabel.errors import UnavailableError
 from fedlabel.worker.links import WorkerLinks
 from fedlabel.worker.manifest import Manifest, ManifestStore
-from fedlabel.worker.messages import READ_PATH, Query, ReadRequest, ScanReference, ShardTask
+from fedlabel.worker.messages import (
+    READ_PATH,
+    ProbeQuery,
+    Query,
+    ReadRequest,
+    ScanReference,
+    ShardTask,
+)
 
 READ_TIMEOUT_SECONDS = 60.0
 MIN_HEDGE_DELAY_SECONDS = 0.15
 HEDGE_DELAY_FACTOR = 2.0
-"""A request is hedged once it has taken this multiple of the median of the finished ones."""
+"""A request is hedged once it has taken this multiple of the median of the other ones."""
 MAX_REPLY_MARGIN_SECONDS = 0.25
 """Workers stop this long before the deadline, so that their partial replies arrive in time."""
 
@@ -105,7 +113,8 @@ class _Attempt(Generic[T]):
 
     def _dispatch_requests(self) -> None:
         """Request each shard that has no pending request, or only overdue ones."""
-        median = statistics.median(self._durations or [0.0])
+        durations = self._durations + [math.inf] * (len(self._pending) - 1)
+        median = statistics.median_low(durations or [0.0])
         overdue_time = time.monotonic() - max(MIN_HEDGE_DELAY_SECONDS, HEDGE_DELAY_FACTOR * median)
         busy_workers = {request.worker for request in self._pending.values()}
         latest = {index: request for request in self._pending.values() for index in request.indexes}
@@ -147,8 +156,13 @@ class _Attempt(Generic[T]):
             return [None] * len(indexes)
 
     def _create_task(self, index: int) -> ShardTask:
-        file_names = self._manifest.list_file_names(self._shards[index].segments)
-        return ShardTask(index, file_names, self._read.queries[index])
+        query = self._read.queries[index]
+        # Segments without rows accumulate over the years, and only deduplication reads them.
+        needs_hashes = isinstance(query, ProbeQuery)
+        entries = [
+            entry for entry in self._shards[index].segments if entry.row_count or needs_hashes
+        ]
+        return ShardTask(index, self._manifest.list_file_names(entries), query)
 
     def _record_reply(self, request: _Request, results: list[T | None]) -> None:
         if all(result is not None for result in results):
@@ -171,7 +185,7 @@ class ShardReader:
         if unanswered := read.list_unanswered():
             raise UnavailableError(
                 f"{len(unanswered)} of {read.shard_count} shards have no reachable, complete "
-                "replica; start the site's workers and retry"
+                "replica; start the site's workers, or restore the site if their disks are lost"
             )
         return results
 
