@@ -51,6 +51,7 @@ class _Proxy:
         self._next_setting: asyncio.Future[Setting] = asyncio.Future()
         self._port_lists: dict[frozenset[int], tuple[float, set[tuple[int, int]]]] = {}
         self._lookup_lock = asyncio.Lock()
+        self._tasks: set[asyncio.Task[None]] = set()
 
     def apply_setting(self, setting: Setting) -> None:
         self._next_setting.set_result(setting)
@@ -84,7 +85,14 @@ class _Proxy:
         if delay_seconds := sum(rule.delay_seconds for rule in rules):
             await asyncio.sleep(delay_seconds)
 
-    async def forward_connection(
+    def accept_connection(
+        self, target_port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        task = asyncio.create_task(self._forward_connection(target_port, reader, writer))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _forward_connection(
         self, target_port: int, client_reader: asyncio.StreamReader, client: asyncio.StreamWriter
     ) -> None:
         connect_time = time.monotonic()
@@ -114,7 +122,7 @@ async def _serve_proxies() -> None:
     proxy = _Proxy()
     target_ports = msgspec.json.decode(sys.stdin.readline(), type=dict[int, int])
     for port, target_port in target_ports.items():
-        forward = functools.partial(proxy.forward_connection, target_port)
+        forward = functools.partial(proxy.accept_connection, target_port)
         await asyncio.start_server(forward, LOOPBACK_HOST, port, backlog=1024)
     print(flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):

@@ -152,7 +152,11 @@ class FaultRunner:
 
     def _read_stores(self, read: Callable[[Store, Mapping[str, Store]], Awaitable[object]]) -> None:
         async def open_and_read() -> None:
-            configs = {config.site: config for config in self._cluster.configs.values()}
+            configs = {
+                config.site: config
+                for config in self._cluster.configs.values()
+                if config.store_members
+            }
             async with contextlib.AsyncExitStack() as stack:
                 stores = {
                     site: await stack.enter_async_context(open_store(config))
