@@ -43,7 +43,9 @@ def test_up_restarts_only_dead_nodes_and_down_keeps_data(tmp_path, find_processe
     assert {entry.laddr.ip for entry in connections if entry.status == "LISTEN"} == {"127.0.0.1"}
     frames = write_frames(tmp_path / "frames.csv", 500, seed=0)
     assert cluster.create_site_client("site_0").upload_frames(frames)["accepted_count"] == 500
-    assert cluster.create_coordinator_client().run_round()["state"] == "committed"
+    assert (
+        cluster.create_coordinator_client().run_round(timeout_seconds=180)["state"] == "committed"
+    )
 
     pids = {node["name"]: node["pid"] for node in description["nodes"]}
     killed_names = {"site_0-store-1", "site_1-worker-0", "alliance-server-0"}
@@ -62,7 +64,11 @@ def test_up_restarts_only_dead_nodes_and_down_keeps_data(tmp_path, find_processe
     wait_until(lambda: not find_processes())
     run_command("cluster", "up", "--directory", directory)
     assert cluster.create_site_client("site_0").upload_frames(frames)["duplicate_count"] == 500
-    assert cluster.create_coordinator_client().run_round()["round_index"] == 1
+    assert cluster.create_coordinator_client().run_round(timeout_seconds=180)["round_index"] == 1
+
+    directory.rename(tmp_path / "deleted")
+    wait_until(lambda: not find_processes())
+    (tmp_path / "deleted").rename(directory)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

@@ -81,7 +81,11 @@ class _Uploader:
         with tqdm(
             desc=path.name, total=size, unit="B", unit_scale=True, leave=False, disable=None
         ) as bar:
-            reply = self._client.upload_frames(path, lambda sent: bar.update(sent - bar.n))
+
+            def show_progress(sent_byte_count: int) -> None:
+                bar.update(sent_byte_count - bar.n)
+
+            reply = self._client.upload_frames(path, show_progress)
         return msgspec.convert(reply, IngestResult)
 
     def upload_file(self, path: Path) -> None:

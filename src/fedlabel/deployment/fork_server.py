@@ -2,7 +2,7 @@
 
 It reads one JSON request per line from standard input and acknowledges each on standard output.
 End of input means that its owner has exited, and then it kills the nodes unless it was detached.
-It exits after its last node. See journal/local-cluster.md.
+Detached nodes are killed when their directory is deleted. See journal/local-cluster.md.
 """
 
 import contextlib
@@ -11,6 +11,7 @@ import os
 import select
 import signal
 import sys
+import time
 import traceback
 from pathlib import Path
 from typing import NoReturn
@@ -22,6 +23,9 @@ from fedlabel.node.config import Role, read_node_config
 from fedlabel.node.pid_file import lock_pid_file
 
 _REAP_INTERVAL_SECONDS = 0.05
+
+Children = dict[int, Path]
+"""The configuration file of each running node, by pid."""
 
 
 class NodeRequest(msgspec.Struct, frozen=True):
@@ -63,8 +67,8 @@ def _run_child(node: NodeRequest, started_descriptor: int) -> NoReturn:
         os._exit(exit_status)
 
 
-def _fork_nodes(nodes: list[NodeRequest], pids: set[int]) -> None:
-    """Add the new pids to `pids`, and return when each child has locked its pid file or exited."""
+def _fork_nodes(nodes: list[NodeRequest], children: Children) -> None:
+    """Add the nodes to `children`, and return when each has locked its pid file or exited."""
     read_descriptor, write_descriptor = os.pipe()
     for node in nodes:
         load_entry_point(node.role)
@@ -74,22 +78,22 @@ def _fork_nodes(nodes: list[NodeRequest], pids: set[int]) -> None:
         if pid == 0:
             os.close(read_descriptor)
             _run_child(node, write_descriptor)
-        pids.add(pid)
+        children[pid] = Path(node.config_file)
     os.close(write_descriptor)
     os.read(read_descriptor, 1)
     os.close(read_descriptor)
 
 
-def _reap_children(pids: set[int], wait_options: int) -> None:
-    while pids and (pid := os.waitpid(-1, wait_options)[0]):
-        pids.discard(pid)
+def _reap_children(children: Children, wait_options: int) -> None:
+    while children and (pid := os.waitpid(-1, wait_options)[0]):
+        children.pop(pid, None)
         signal_process_group(pid, signal.SIGKILL)
 
 
-def _serve_requests(pids: set[int]) -> bool:
+def _serve_requests(children: Children) -> bool:
     """Return whether the owner detached before it exited."""
     while True:
-        _reap_children(pids, os.WNOHANG)
+        _reap_children(children, os.WNOHANG)
         if not select.select([sys.stdin], [], [], _REAP_INTERVAL_SECONDS)[0]:
             continue
         line = sys.stdin.readline()
@@ -101,21 +105,27 @@ def _serve_requests(pids: set[int]) -> bool:
             os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stderr.fileno())
             os.write(sys.stdout.fileno(), b"\n")
             return True
-        _fork_nodes(request.nodes, pids)
+        _fork_nodes(request.nodes, children)
         os.write(sys.stdout.fileno(), b"\n")
 
 
+def _monitor_detached_nodes(children: Children) -> None:
+    """Return when the nodes have exited, or when no command can find them any more."""
+    while any(config_file.exists() for config_file in children.values()):
+        time.sleep(_REAP_INTERVAL_SECONDS)
+        _reap_children(children, os.WNOHANG)
+
+
 def main() -> None:
-    pids: set[int] = set()
-    is_detached = False
+    children: Children = {}
     try:
         with contextlib.suppress(BrokenPipeError):  # The owner exited during a request.
-            is_detached = _serve_requests(pids)
+            if _serve_requests(children):
+                _monitor_detached_nodes(children)
     finally:
-        if not is_detached:
-            for pid in pids:
-                os.kill(pid, signal.SIGKILL)
-        _reap_children(pids, 0)
+        for pid in children:
+            os.kill(pid, signal.SIGKILL)
+        _reap_children(children, 0)
 
 
 if __name__ == "__main__":
