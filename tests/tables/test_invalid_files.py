@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.tables import csv_reader
+from fedlabel.tables import csv_reader, labeled
 from fedlabel.tables.frames import MAX_REPORTED_REJECTIONS, IngestResult, read_frame_batches
 from fedlabel.tables.labeled import read_labeled_frames
 
@@ -96,6 +96,12 @@ def test_bad_file_is_refused_with_its_cause(data, message):
 def test_unknown_label_is_refused(label, classes):
     with pytest.raises(InvalidInputError, match=f"label '{label}' is not one of"):
         read_labeled_frames(f"frame_id,a,label\nx,1,{label}\n".encode(), 1, classes)
+
+
+def test_oversized_labeled_file_is_refused(monkeypatch):
+    monkeypatch.setattr(labeled, "MAX_TABLE_BYTES", 1000)
+    with pytest.raises(InvalidInputError, match="may hold 1,000 bytes"):
+        labeled.read_table(b"a,label\n" + b"1,normal\n" * 200)
 
 
 @settings(derandomize=True, deadline=None, max_examples=200)

@@ -13,6 +13,7 @@ from fedlabel.tables.numbers import is_number
 from fedlabel.tables.source import TableSource, read_chunks
 from fedlabel.tables.texts import convert_to_texts
 
+MAX_TABLE_BYTES = 2 << 30
 _EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version"}
 
 
@@ -26,9 +27,14 @@ def read_table(
     """Return the frames that have a label, and the labels as text."""
     label_column = normalize_name(label_column)
     reserved_columns = RESERVED_COLUMNS | _EXPORT_COLUMNS | {label_column}
-    chunks = [
-        _drop_unlabeled_rows(chunk, label_column) for chunk in read_chunks(source, reserved_columns)
-    ]
+    chunks, byte_count = [], 0
+    for chunk in read_chunks(source, reserved_columns):
+        chunks.append(_drop_unlabeled_rows(chunk, label_column))
+        byte_count += sum(column.nbytes for column in chunk.columns.values())
+        if byte_count > MAX_TABLE_BYTES:
+            raise InvalidInputError(
+                f"a labeled file may hold {MAX_TABLE_BYTES:,} bytes uncompressed; split it"
+            )
     first_chunk = next((chunk for chunk in chunks if len(chunk.row_numbers)), None)
     if first_chunk is None:
         raise InvalidInputError(f"no complete row has a value in column {label_column!r}")
