@@ -1,6 +1,6 @@
 """Loopback ports for local clusters.
 
-Ports are below every common ephemeral range, so no outbound connection takes the port of a node
+Ports are below the system's ephemeral range, so no outbound connection takes the port of a node
 that is down. A cursor shared by the user's processes hands out blocks in rotation, so concurrent
 clusters get different ports before either has bound any, and a stopped cluster keeps its ports
 until the cursor wraps around.
@@ -10,6 +10,7 @@ import fcntl
 import secrets
 import socket
 from collections.abc import Iterator
+from pathlib import Path
 
 import platformdirs
 
@@ -17,8 +18,19 @@ from fedlabel.deployment.topology import LOOPBACK_HOST
 from fedlabel.errors import UnavailableError
 
 FIRST_PORT = 10_240
-PORT_LIMIT = 32_768
+_MIN_PORT_LIMIT = 12_288
+_MAX_PORT_LIMIT = 32_768
 _BLOCK_SIZE = 32
+
+
+def _read_port_limit() -> int:
+    """Return the start of Linux's ephemeral range, unless that leaves too few ports."""
+    path = Path("/proc/sys/net/ipv4/ip_local_port_range")
+    limit = int(path.read_text().split()[0]) if path.exists() else _MAX_PORT_LIMIT
+    return limit if _MIN_PORT_LIMIT <= limit < _MAX_PORT_LIMIT else _MAX_PORT_LIMIT
+
+
+PORT_LIMIT = _read_port_limit()
 _BLOCK_COUNT = (PORT_LIMIT - FIRST_PORT) // _BLOCK_SIZE
 
 
