@@ -13,6 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedlabel.simulation import scenario_writer, synthetic
+from fedlabel.simulation.from_table import load_labeled_table
+
 
 class Dataset(NamedTuple):
     """One frame per unit. `test_weights` restore the pool's class frequencies in the test set."""
@@ -73,8 +76,6 @@ def generate_clusters(_, rng, unit_count, defect_rate, severity, tail, glitch_ra
 
 def generate_product_scenario(_, rng, round_count=48, **settings):
     """The generator of `fedlabel scenario generate`."""
-    from fedlabel.simulation import scenario_writer, synthetic
-
     generator = synthetic._Generator(
         synthetic.SyntheticSettings(
             mean_clip_length=1, duplicate_rate=0, test_unit_count=150_000, **settings
@@ -121,6 +122,12 @@ def load_fashion(directory, rng):
     return split_rows(features, labels, rng, 0.01)
 
 
+def load_embeddings(directory, rng):
+    table = load_labeled_table(directory / "fashion.parquet", "label")
+    return split_rows(table.features, merge_classes(table.labels, 4, rng), rng, 0.007)
+
+
+LABEL_ERROR_RATES = {"noisy": 0.1}
 BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "gaussian": partial(
         generate_clusters, unit_count=300_000, defect_rate=0.01, severity=5.5, tail=0.03
@@ -149,6 +156,9 @@ BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "letter": partial(load_table, name="letter"),
     "letter-rare": partial(load_table, name="letter", defect_count=6, defect_rate=0.008),
     "fashion": load_fashion,
+    "resnet": load_embeddings,
+    "satellite": partial(load_table, name="satellite"),
+    "noisy": partial(generate_product_scenario, unit_count=100_000, glitch_rate=0.02),
 }
 
 

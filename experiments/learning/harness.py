@@ -14,7 +14,7 @@ from itertools import product
 from pathlib import Path
 
 import numpy as np
-from datasets import BUILDERS, load_dataset
+from datasets import BUILDERS, LABEL_ERROR_RATES, load_dataset
 
 from fedlabel.model.classifier import predict_probabilities
 from tests.support.central_run import CentralRun
@@ -46,6 +46,7 @@ def run_case(options, case):
         seed,
         statistics_rho=options.statistics_rho,
         training_rho=options.training_rho,
+        label_error_rate=LABEL_ERROR_RATES.get(name, 0.02),
     )
     checkpoints = (48, 96, 144) if options.daily else CHECKPOINT_ROUNDS
     curve = []
@@ -71,7 +72,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--strategy", default="default")
     parser.add_argument("--statistics-rho", type=float, default=0.12)
-    parser.add_argument("--training-rho", type=float, default=0.64)
+    parser.add_argument("--training-rho", type=float, default=0.72)
     parser.add_argument("--daily", action="store_true", help="train once in 48 rounds")
     parser.add_argument("--verbose", action="store_true")
     parser.add_argument("--set", nargs="*", default=[], metavar="MODULE.CONSTANT=VALUE")
@@ -83,7 +84,7 @@ def main():
         if not hasattr(module, constant):
             parser.error(f"{module_name} has no constant {constant}")
         setattr(module, constant, ast.literal_eval(value))
-    with ProcessPoolExecutor(3) as executor:
+    with ProcessPoolExecutor(4) as executor:
         cases = product(options.datasets, range(options.seeds))
         results = list(executor.map(partial(run_case, options), cases))
     curves = np.reshape(results, (len(options.datasets), options.seeds, -1)).mean(axis=1)

@@ -130,7 +130,8 @@ def test_corrupt_cache_files_are_recomputed(pool, tmp_path, content):
 def test_cache_keeps_one_encoder_of_retained_segments(pool, tmp_path):
     cache = EncodedCache(tmp_path / "missing")
     scan_keys(pool, cache=cache)
-    changed = create_scorer(9, encoder=msgspec.structs.replace(SCORER.encoder, radius=1.0))
+    embedding = msgspec.structs.replace(SCORER.encoder.embedding, scales=np.ones(9, np.float32))
+    changed = create_scorer(9, encoder=msgspec.structs.replace(SCORER.encoder, embedding=embedding))
     assert scan_keys(pool, changed, cache) == scan_keys(pool, changed) != scan_keys(pool)
     assert len(list(tmp_path.glob("*/*"))) == len(pool.segments)
     cache.retain({pool.segments[0].digest})

@@ -18,8 +18,6 @@ from fedlabel.training.interface import (
 )
 from fedlabel.training.registry import create_learner
 
-LABEL_ERROR_RATE = 0.02
-
 
 def sum_blocks(blocks: list[OuterProduct]) -> tuple[np.ndarray, np.ndarray]:
     """Return the sum of all rows' vectors, and the rho that each row pays."""
@@ -41,7 +39,8 @@ class CentralRun:
         strategy: str = "default",
         seed: int = 0,
         statistics_rho: float = 0.12,
-        training_rho: float = 0.64,
+        training_rho: float = 0.72,
+        label_error_rate: float = 0.02,
     ) -> None:
         self.rng = rng = np.random.default_rng([seed, 1])
         row_count, feature_count = features.shape
@@ -54,7 +53,7 @@ class CentralRun:
         self.state = self.learner.create_state()
         self.features = features
         errors = rng.integers(1, class_count, row_count) * (
-            rng.random(row_count) < LABEL_ERROR_RATE
+            rng.random(row_count) < label_error_rate
         )
         self.labels = (labels + errors) % class_count
         self.statistics_rho = np.full(row_count, statistics_rho)
@@ -129,8 +128,8 @@ class CentralRun:
 
     def _select_rows(self, context: RoundContext, pool_size: int, pick_count: int) -> None:
         scorer = self.strategy.create_scorer(self.state, context)
-        if scorer.encoder.projection is not self._encoded_projection:
-            self._encoded_projection = scorer.encoder.projection
+        if scorer.encoder.embedding.projection is not self._encoded_projection:
+            self._encoded_projection = scorer.encoder.embedding.projection
             self._encoded = encode_features(scorer.encoder, self.features)
         scores = score_encoded(scorer, self._encoded[:pool_size])
         assert np.isfinite(scores).all()

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from fedlabel.model.encoder import Encoder
+from fedlabel.model.encoder import create_initial_encoder
 from fedlabel.model.scorer import Scorer
 from fedlabel.pool.interface import PoolView, ScanRequest
 from fedlabel.tables.frames import FrameBatch
@@ -32,17 +32,14 @@ def draw_features(row_count: int, feature_count: int, seed: int = 0) -> np.ndarr
 def create_scorer(
     feature_count: int, head_sizes: Sequence[int] = (3, 1, 5), **changes: Any
 ) -> Scorer:
-    zeros = np.zeros(feature_count, np.float32)
-    identity = np.eye(feature_count, dtype=np.float32)
-    outputs = draw_features(feature_count + 1, sum(head_sizes), seed=101)
-    norm_weights, head_weights = draw_features(2, len(head_sizes), seed=102)
+    encoder = create_initial_encoder(feature_count)
+    outputs = draw_features(encoder.output_count + 1, sum(head_sizes), seed=101)
+    [head_weights] = draw_features(1, len(head_sizes), seed=102)
     scorer = Scorer(
-        encoder=Encoder(zeros, zeros + 1, identity, zeros, radius=feature_count**0.5),
-        series="test",
+        encoder=encoder,
         weights=outputs[1:],
         biases=outputs[0],
         head_sizes=np.array(head_sizes, np.int64),
-        norm_weights=norm_weights,
         head_weights=head_weights,
         margin_weight=0.5 if len(head_sizes) > 1 else 0.0,
     )

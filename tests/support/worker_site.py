@@ -14,8 +14,6 @@ from msgspec.structs import replace
 
 from fedlabel import codec
 from fedlabel.cluster.local import LocalCluster
-from fedlabel.model.encoder import Encoder
-from fedlabel.model.scorer import Scorer
 from fedlabel.node.config import Peer, Role
 from fedlabel.pool.interface import PoolView, Scan, ScanRequest
 from fedlabel.pool.memory import MemoryPool
@@ -24,6 +22,7 @@ from fedlabel.tables.frames import FrameBatch
 from fedlabel.worker.manifest import Manifest, ManifestStore
 from fedlabel.worker.pool_client import WorkerPool, open_worker_pool
 from tests.support.cluster import FEATURE_COUNT
+from tests.support.pools import create_scorer
 
 SITE = "site_0"
 
@@ -40,11 +39,7 @@ def create_batch(seed: int, row_count: int = 2000, group_count: int = 5000) -> F
 
 
 def create_scan_request(view: PoolView, deadline_seconds: float = 60.0) -> ScanRequest:
-    zeros, ones = np.zeros(FEATURE_COUNT, np.float32), np.ones(FEATURE_COUNT, np.float32)
-    identity = np.eye(FEATURE_COUNT, dtype=np.float32)
-    encoder = Encoder(zeros, ones, identity, zeros, 3.0)
-    head_sizes = np.array([FEATURE_COUNT])
-    scorer = Scorer(encoder, "test", identity, zeros, head_sizes, zeros[:1], ones[:1])
+    scorer = create_scorer(FEATURE_COUNT)
     return ScanRequest(view, scorer, 7, np.empty(0, np.uint64), 1.0, deadline_seconds)
 
 

@@ -1,50 +1,55 @@
-"""The public transform from raw features to the coordinates that models and scorers use."""
+"""The public transform from raw features to the columns that workers store and score."""
 
 import msgspec
 import numpy as np
 
-MAX_STANDARDIZED = 1e12
-"""Standardized values are clipped to this magnitude, so that every finite input stays finite."""
+from fedlabel.model.codebook import Codebook, compute_novelty
+from fedlabel.model.embedding import (
+    Embedding,
+    compress_features,
+    compute_columns,
+    whiten_compressed,
+)
+
+NOVELTY_OFFSET = 4.0
+NOVELTY_SCALE = 16.0
+"""Novelty is `NOVELTY_SCALE * column + NOVELTY_OFFSET`, so the column quantizes like the others."""
 
 
 class Encoder(msgspec.Struct, frozen=True):
-    """Whitens raw features and maps them into the unit ball. All arrays are float32.
+    """Its outputs are the columns of the embedding, then one novelty column.
 
     Workers encode their pool again whenever the encoder changes.
     """
 
-    centers: np.ndarray
-    scales: np.ndarray
-    projection: np.ndarray
-    offsets: np.ndarray
-    radius: float
-    """A whitened frame of this norm has a squared norm of 0.5 after encoding."""
+    embedding: Embedding
+    codebook: Codebook
 
     @property
     def feature_count(self) -> int:
-        return len(self.centers)
+        return self.embedding.feature_count
 
     @property
     def output_count(self) -> int:
-        return len(self.offsets)
+        return self.embedding.output_count + 1
 
 
-def whiten_features(encoder: Encoder, raw: np.ndarray) -> np.ndarray:
-    """Return `asinh((raw - centers) / scales) @ projection + offsets` as float32.
+def create_initial_encoder(feature_count: int) -> Encoder:
+    """Return the encoder that is used until the pool is large enough to learn one from.
 
-    `asinh` is linear near zero and logarithmic far from it, so outliers keep their order without
-    dominating distances.
+    It suits standardized features, and stays finite for all others.
     """
-    with np.errstate(over="ignore"):
-        values = (np.asarray(raw, np.float32) - encoder.centers) / encoder.scales
-    np.clip(values, -MAX_STANDARDIZED, MAX_STANDARDIZED, out=values)
-    whitened: np.ndarray = np.arcsinh(values, out=values) @ encoder.projection
-    whitened += encoder.offsets
-    return whitened
+    zeros = np.zeros(feature_count, np.float32)
+    projection = np.eye(feature_count, dtype=np.float32) * (4 * feature_count**-0.5)
+    pole = np.eye(feature_count + 1, 1, -feature_count, dtype=np.float32)
+    knots = np.array([[-1, 0.7], [0, 4]], np.float32)
+    codebook = Codebook(pole, zeros[:1], knots, np.array([[0, 8], [0, 8]], np.float32))
+    return Encoder(Embedding(zeros, zeros + 4, projection, zeros), codebook)
 
 
 def encode_features(encoder: Encoder, raw: np.ndarray) -> np.ndarray:
     """Map `[row_count, feature_count]` raw features to `[row_count, output_count]` float32."""
-    values = whiten_features(encoder, raw)
-    values /= np.sqrt(np.einsum("ij,ij->i", values, values) + encoder.radius**2)[:, None]
-    return values
+    compressed = compress_features(encoder.embedding, raw)
+    whitened = whiten_compressed(encoder.embedding, compressed)
+    novelty = (compute_novelty(encoder.codebook, whitened) - NOVELTY_OFFSET) / NOVELTY_SCALE
+    return np.column_stack([*compute_columns(encoder.embedding, compressed, whitened), novelty])

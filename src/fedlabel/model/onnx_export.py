@@ -4,7 +4,14 @@ import numpy as np
 from onnx import NodeProto, TensorProto, helper, numpy_helper
 
 from fedlabel.model.classifier import Classifier
-from fedlabel.model.encoder import MAX_STANDARDIZED, Encoder
+from fedlabel.model.embedding import (
+    DIRECTION_GAIN,
+    MAX_STANDARDIZED,
+    NORM_OFFSET,
+    OUTLIER_GAIN,
+    SQUARED_RADIUS,
+    Embedding,
+)
 
 INPUT_NAME = "features"
 OUTPUT_NAME = "probabilities"
@@ -33,29 +40,37 @@ class _GraphBuilder:
         return name
 
 
-def _add_encoder(graph: _GraphBuilder, encoder: Encoder) -> str:
+def _add_embedding(graph: _GraphBuilder, embedding: Embedding) -> str:
     add_node = graph.add_node
-    standardized = add_node("Div", add_node("Sub", INPUT_NAME, encoder.centers), encoder.scales)
+    standardized = add_node("Div", add_node("Sub", INPUT_NAME, embedding.centers), embedding.scales)
     clipped = add_node("Clip", standardized, -MAX_STANDARDIZED, MAX_STANDARDIZED)
-    projected = add_node("MatMul", add_node("Asinh", clipped), encoder.projection)
-    whitened = add_node("Add", projected, encoder.offsets)
-    squared_norms = add_node("ReduceSumSquare", whitened, axes=[1])
-    return add_node(
-        "Div", whitened, add_node("Sqrt", add_node("Add", squared_norms, encoder.radius**2))
-    )
+    compressed = add_node("Asinh", clipped)
+    projected = add_node("MatMul", compressed, embedding.projection)
+    whitened = add_node("Add", projected, embedding.offsets)
+    squares = add_node("Add", add_node("ReduceSumSquare", whitened, axes=[1]), SQUARED_RADIUS)
+    columns = [
+        add_node("Mul", whitened, add_node("Div", DIRECTION_GAIN, add_node("Sqrt", squares))),
+    ]
+    for threshold in embedding.outlier_thresholds:
+        excess = add_node("Mul", add_node("Sub", compressed, threshold), np.sign(threshold))
+        columns.append(add_node("Mul", add_node("Tanh", add_node("Relu", excess)), OUTLIER_GAIN))
+    columns.append(add_node("Sub", NORM_OFFSET, add_node("Div", SQUARED_RADIUS, squares)))
+    return add_node("Concat", *columns, axis=1)
 
 
-def _add_logits(graph: _GraphBuilder, classifier: Classifier, encoded: str) -> str:
+def _add_probabilities(graph: _GraphBuilder, classifier: Classifier, embedded: str) -> str:
     add_node = graph.add_node
-    return add_node("Add", add_node("MatMul", encoded, classifier.weights), classifier.biases)
+    products = add_node("MatMul", embedded, np.pad(classifier.weights, ((0, 0), (1, 0))))
+    softmax = add_node("Softmax", add_node("Add", products, np.append(0, classifier.biases)))
+    return add_node("Min", add_node("MatMul", softmax, classifier.create_class_indicators()), 1.0)
 
 
 def export_onnx(classifier: Classifier) -> bytes:
     """Return a model from float32 `[N, feature_count]` to `[N, class_count]` probabilities."""
     builder = _GraphBuilder()
-    logits = _add_logits(builder, classifier, _add_encoder(builder, classifier.encoder))
+    output = _add_probabilities(builder, classifier, _add_embedding(builder, classifier.embedding))
     graph = helper.make_graph(
-        [*builder.nodes, helper.make_node("Softmax", [logits], [OUTPUT_NAME], axis=1)],
+        [*builder.nodes, helper.make_node("Identity", [output], [OUTPUT_NAME])],
         "fedlabel",
         [
             helper.make_tensor_value_info(

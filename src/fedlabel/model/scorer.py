@@ -1,5 +1,7 @@
 """The one functional form in which every selection strategy ranks frames."""
 
+import math
+
 import msgspec
 import numpy as np
 
@@ -10,18 +12,16 @@ class Scorer(msgspec.Struct, frozen=True):
     """A maxout network over encoded features; `score_encoded` defines it. Higher is better."""
 
     encoder: Encoder
-    series: str
-    """Rounds of one series have similar thresholds, so the search starts from the last one."""
     weights: np.ndarray
     """Float32 `[encoder.output_count, output_count]`."""
     biases: np.ndarray
     head_sizes: np.ndarray
     """Positive int64 lengths of the consecutive runs of outputs that form the heads."""
-    norm_weights: np.ndarray
-    """The weight of the squared norm of the encoded frame in each head."""
     head_weights: np.ndarray
     margin_weight: float = 0.0
     """The penalty for each unit of difference between the two largest heads."""
+    max_score: float = math.inf
+    """Higher scores are lowered to this one, so that only the jitter ranks them."""
     jitter: float = 0.0
     """The weight of a per-unit uniform value in [0, 1) that the pool adds to the score."""
 
@@ -32,9 +32,8 @@ def score_encoded(scorer: Scorer, encoded: np.ndarray) -> np.ndarray:
         return np.zeros(len(encoded), np.float32)
     outputs = encoded @ scorer.weights + scorer.biases
     heads = np.maximum.reduceat(outputs, np.cumsum(scorer.head_sizes) - scorer.head_sizes, axis=1)
-    heads += np.outer(np.einsum("ij,ij->i", encoded, encoded), scorer.norm_weights)
     scores: np.ndarray = heads @ scorer.head_weights
     if scorer.margin_weight:
         largest = np.partition(heads, -2, axis=1)
         scores -= scorer.margin_weight * (largest[:, -1] - largest[:, -2])
-    return scores.astype(np.float32)
+    return np.asarray(np.minimum(scores, scorer.max_score), np.float32)

@@ -1,54 +1,102 @@
-"""Selection strategies turn the learner's public state into the scorer of one round."""
+"""Selection strategies turn the default learner's public state into the scorer of one round."""
 
+from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedlabel.model.encoder import Encoder
 from fedlabel.model.scorer import Scorer
+from fedlabel.selection import scorers
+from fedlabel.training.components import Components, compute_confidences
 from fedlabel.training.interface import LearnerSettings, LearnerState, RoundContext
-from fedlabel.training.learner import DefaultLearner
 from fedlabel.training.plugins import Factory, find_factory
 from fedlabel.training.state import read_section
+from fedlabel.training.yields import BAND_EDGES, Yields, estimate_yields
+
+EXPLORATION_WEIGHTS = (0.6, 0.18)
+MARGIN_WEIGHTS = (0.0, 0.6)
+"""Relative frequencies of such rounds, at a mean confidence of 0 and of 1."""
+LATER_COMPONENT_WEIGHT = 0.3
+NOVELTY_WEIGHT = 2.0
+IDLE_PENALTY = 0.5
+CONFIDENCE_EXPONENTS = (0.5, 2.0)
+_SEQUENCE_STEPS = np.array([(5**0.5 - 1) / 2, 2**0.5 - 1])
 
 
 class Strategy(Protocol):
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer: ...
+    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
+        """Every site calls this with the same arguments, and must get the same result."""
 
 
+@dataclass(frozen=True)
 class RandomStrategy:
-    def __init__(self, settings: LearnerSettings) -> None:
-        self._learner = DefaultLearner(settings)
+    """Every unit is equally likely."""
+
+    settings: LearnerSettings
 
     def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        encoder = read_section(state, Encoder)
-        empty = np.zeros(0, np.float32)
-        weights = np.zeros((encoder.output_count, 0), np.float32)
-        return Scorer(
-            encoder, "random", weights, empty, np.zeros(0, np.int64), empty, empty, jitter=1.0
+        return scorers.assemble_scorer(read_section(state, Encoder), [], [])
+
+
+@dataclass(frozen=True)
+class MarginStrategy:
+    """Uncertainty sampling. It is random until a class has been trained."""
+
+    settings: LearnerSettings
+
+    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
+        encoder, components = read_section(state, Encoder), read_section(state, Components)
+        if not components.information.any():
+            return scorers.assemble_scorer(encoder, [], [])
+        return scorers.create_margin_scorer(encoder, components)
+
+
+@dataclass(frozen=True)
+class DefaultStrategy:
+    """Each round explores a novelty band, samples the margin, or seeks examples of one component.
+
+    A round has one purpose because it has one threshold, and scores of different purposes are not
+    comparable. Rounds follow a low-discrepancy sequence, so any few of them have the intended mix.
+    """
+
+    settings: LearnerSettings
+
+    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
+        encoder, components = read_section(state, Encoder), read_section(state, Components)
+        confidences = compute_confidences(components, self.settings.feature_count)
+        yields = estimate_yields(read_section(state, Yields))
+        purpose_position, band_position = (context.round_index + 1) * _SEQUENCE_STEPS % 1
+        index = _choose_index(self._compute_weights(components, confidences), purpose_position)
+        if index < len(confidences):
+            # While a component's weights are mostly noise, novelty is the better evidence.
+            novelty = BAND_EDGES[1 + yields[1:].argmax()] + np.log(2)
+            weight = NOVELTY_WEIGHT * (1 - confidences[index])
+            return scorers.create_example_scorer(encoder, components, index, novelty, weight)
+        if index == len(confidences):
+            return scorers.create_margin_scorer(encoder, components)
+        band = _choose_index(yields**2, band_position)
+        return scorers.create_exploration_scorer(encoder, components, band)
+
+    def _compute_weights(self, components: Components, confidences: np.ndarray) -> np.ndarray:
+        """Return the frequency of each component's rounds, of margin and of exploration."""
+        defect_count = self.settings.class_count - 1
+        # Examples can be found once there is some confidence, and are needed until it is high.
+        needs = (
+            confidences ** CONFIDENCE_EXPONENTS[0] * (1 - confidences) ** CONFIDENCE_EXPONENTS[1]
         )
+        needs /= 1 + IDLE_PENALTY * components.idle_epochs
+        needs[defect_count:] *= LATER_COMPONENT_WEIGHT
+        mean_confidence = confidences[:defect_count].mean()
+        mixture = [1 - mean_confidence, mean_confidence]
+        others = np.array([MARGIN_WEIGHTS, EXPLORATION_WEIGHTS]) @ mixture
+        return np.append(needs / (needs.sum() + 0.5), others)
 
 
-class MarginStrategy(RandomStrategy):
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        model = self._learner.export_classifier(state)
-        zeros = np.zeros(model.class_count, np.float32)
-        sizes = np.ones(model.class_count, np.int64)
-        return Scorer(
-            model.encoder, "margin", model.weights, model.biases, sizes, zeros, zeros, 1.0, 0.01
-        )
-
-
-class DefaultStrategy(MarginStrategy):
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        if context.round_index % 2:
-            # Without jitter, the smallest margins differ by less than the quantization error.
-            return replace(super().create_scorer(state, context), jitter=2.0)
-        encoder = read_section(state, Encoder)
-        ones = np.ones(1, np.float32)
-        weights = np.zeros((encoder.output_count, 1), np.float32)
-        return Scorer(encoder, "novelty", weights, 0 * ones, np.ones(1, np.int64), 20 * ones, ones)
+def _choose_index(weights: np.ndarray, position: float) -> int:
+    """Map `position` in [0, 1) to an index, in proportion to `weights`."""
+    bounds = np.cumsum(weights)
+    return int(np.searchsorted(bounds[:-1], position * bounds[-1], side="right"))
 
 
 _STRATEGIES: dict[str, Factory[Strategy]] = {

@@ -1,13 +1,21 @@
-"""The default learner: a private survey of the pool, then private class sums."""
+"""The default learner. docs/learning.md describes the algorithm.
 
-import math
+A round runs, in this order and each only if it is due: a survey of the pool, the intake of new
+labels, and an epoch, which starts by measuring the yields of exploration.
+"""
+
+from enum import IntEnum
 
 import msgspec
 import numpy as np
 
-from fedlabel.model.classifier import Classifier, compute_softmax
-from fedlabel.model.encoder import Encoder, encode_features
+from fedlabel.model.classifier import Classifier
+from fedlabel.model.encoder import Encoder
 from fedlabel.privacy.contribution import OuterProduct
+from fedlabel.training import epoch, intake, survey, yields
+from fedlabel.training.components import Components, create_components, transfer_components
+from fedlabel.training.epoch import Epoch
+from fedlabel.training.intake import Intake
 from fedlabel.training.interface import (
     CountQuery,
     LabelBatch,
@@ -19,68 +27,143 @@ from fedlabel.training.interface import (
     RoundContext,
 )
 from fedlabel.training.state import read_section, write_sections
-from fedlabel.training.survey import Surveyor, create_encoder, create_survey
+from fedlabel.training.survey import Survey
+from fedlabel.training.yields import Yields
 
-STEP_COUNT = 8
+RETIREMENT_AGE = 100
+"""In queries: about 4 epochs. Labels retire only at the end of an epoch, so none misses one."""
+_UNLIMITED_AGE = 30_000
+
+
+class Phase(IntEnum):
+    INTAKE = 0
+    YIELDS = 1
+    GRADIENT = 2
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    phase: Phase = Phase.INTAKE
+    """The kind of the next label query, once the round's new labels have been counted."""
 
 
 class DefaultLearner:
+    """Implements `fedlabel.training.interface.Learner`."""
+
     def __init__(self, settings: LearnerSettings) -> None:
         self._settings = settings
-        self._surveyor = Surveyor(settings)
 
     def create_state(self) -> LearnerState:
-        survey = create_survey(self._settings.feature_count)
-        draft = create_encoder(survey.ranges)
-        weights = np.zeros((draft.output_count + 1, self._settings.class_count), np.float32)
-        encoder = Encoder(*msgspec.structs.astuple(draft))
-        return write_sections(survey, draft, encoder) | {"weights": weights}
+        first_survey = survey.create_survey(self._settings.feature_count)
+        encoder = first_survey.draft
+        components = create_components(encoder.embedding, np.arange(1, self._settings.class_count))
+        return write_sections(first_survey, encoder, components, Intake(), Yields(), Schedule())
 
     def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
-        if query := self._surveyor.plan_query(state, context):
+        if query := survey.plan_survey_query(read_section(state, Survey), self._settings, context):
             return query
-        round_index, step_index = state.get("progress", (-1, 0))
-        step_count = 2 if context.rounds_since_training < 4 else STEP_COUNT
-        if not context.is_training_round or (
-            round_index == context.round_index and step_index >= step_count
-        ):
+        if not context.is_training_round:
             return None
-        return LabelQuery("gradient", state["weights"].size, STEP_COUNT)
+        row_count, component_count = read_section(state, Components).weights.shape
+        if read_section(state, Intake).round_index != context.round_index:
+            return _create_label_query(Phase.INTAKE, row_count * component_count + 2)
+        match read_section(state, Schedule).phase:
+            case Phase.INTAKE:
+                return None
+            case Phase.YIELDS:
+                return _create_label_query(Phase.YIELDS, 2 * yields.BAND_COUNT)
+            case Phase.GRADIENT:
+                is_last = read_section(state, Epoch).step_index + 1 == epoch.STEP_COUNT
+                max_age = RETIREMENT_AGE if is_last else _UNLIMITED_AGE
+                length = (row_count + 2) * component_count
+                return _create_label_query(Phase.GRADIENT, length, max_age)
 
     def compute_pool_vectors(
         self, state: LearnerState, query: PoolQuery, features: np.ndarray
     ) -> list[OuterProduct]:
-        return self._surveyor.compute_vectors(state, query, features)
+        return survey.compute_survey_vectors(read_section(state, Survey), query.rho, features)
 
     def compute_label_vectors(
         self, state: LearnerState, query: LabelQuery, batch: LabelBatch
     ) -> list[OuterProduct]:
-        classifier = self.export_classifier(state)
-        encoded = encode_features(classifier.encoder, batch.features)
-        residuals = np.eye(classifier.class_count)[batch.labels] - compute_softmax(
-            encoded @ classifier.weights + classifier.biases
-        )
-        residuals /= np.maximum(np.linalg.norm(residuals, axis=1, keepdims=True), 0.3)
-        basis = np.column_stack([encoded, np.full(len(encoded), 0.25)])
-        basis /= np.linalg.norm(basis, axis=1, keepdims=True)
-        norm = 0.999 * math.sqrt(2 * self._settings.training_rho / STEP_COUNT)
-        return [OuterProduct(basis, norm * residuals)]
+        encoder, components = read_section(state, Encoder), read_section(state, Components)
+        embedding, settings = encoder.embedding, self._settings
+        match Phase[query.name.upper()]:
+            case Phase.INTAKE:
+                return intake.compute_intake_vectors(embedding, components, settings, batch)
+            case Phase.YIELDS:
+                max_age, rho = read_section(state, Intake).query_count, settings.training_rho
+                return yields.compute_yield_vectors(encoder, components, batch, max_age, rho)
+            case Phase.GRADIENT:
+                running = read_section(state, Epoch)
+                return epoch.compute_gradient_vectors(running, embedding, components.classes, batch)
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
     ) -> LearnerState:
-        if isinstance(query, CountQuery):
-            return self._surveyor.apply_count(state, context, query, total)
-        if isinstance(query, PoolQuery):
-            return self._surveyor.apply_sum(state, context, query, total)
-        round_index, step_index = state.get("progress", (-1, 0))
-        step_index = step_index + 1 if round_index == context.round_index else 1
-        weights = state["weights"] + 0.3 * total.reshape(state["weights"].shape)
-        return {
-            "weights": weights.astype(np.float32),
-            "progress": np.array([context.round_index, step_index]),
-        }
+        if not isinstance(query, LabelQuery):
+            arrays = self._apply_pool_sum(state, context, query, total)
+        elif Phase[query.name.upper()] == Phase.INTAKE:
+            arrays = self._apply_intake_sum(state, context, total)
+        elif Phase[query.name.upper()] == Phase.YIELDS:
+            arrays = self._start_epoch(state, context, total)
+        else:
+            arrays = self._apply_gradient_sum(state, total)
+        return {name: array for name, array in arrays.items() if array is not state.get(name)}
 
     def export_classifier(self, state: LearnerState) -> Classifier:
-        weights = state["weights"]
-        return Classifier(read_section(state, Encoder), weights[:-1], weights[-1] / np.float32(4))
+        embedding, trained = read_section(state, Encoder).embedding, read_section(state, Components)
+        return Classifier(embedding, trained.weights, trained.biases, trained.classes)
+
+    def _apply_pool_sum(
+        self,
+        state: LearnerState,
+        context: RoundContext,
+        query: CountQuery | PoolQuery,
+        total: np.ndarray,
+    ) -> LearnerState:
+        current, settings = read_section(state, Survey), self._settings
+        if isinstance(query, CountQuery):
+            return write_sections(
+                survey.apply_unit_count(current, settings, context, query.rho, total.item())
+            )
+        current = survey.apply_survey_sum(current, context, query.rho, total / settings.noise_std)
+        if current.is_running:
+            return write_sections(current)
+        old, new = read_section(state, Encoder).embedding, current.draft.embedding
+        components = transfer_components(read_section(state, Components), old, new)
+        # An epoch that an aborted round left unfinished is in the old embedding, so it is dropped.
+        return write_sections(current, current.draft, components, Schedule())
+
+    def _apply_intake_sum(
+        self, state: LearnerState, context: RoundContext, total: np.ndarray
+    ) -> LearnerState:
+        counts, components = read_section(state, Intake), read_section(state, Components)
+        counts, components = intake.apply_intake_sum(
+            counts, components, self._settings, context, total
+        )
+        schedule = read_section(state, Schedule)
+        if schedule.phase == Phase.INTAKE and intake.is_epoch_due(counts, context):
+            schedule = Schedule(Phase.YIELDS)
+        return write_sections(counts, components, schedule)
+
+    def _start_epoch(
+        self, state: LearnerState, context: RoundContext, total: np.ndarray
+    ) -> LearnerState:
+        return write_sections(
+            yields.apply_yield_sum(read_section(state, Yields), self._settings.training_rho, total),
+            intake.record_epoch(read_section(state, Intake), context),
+            epoch.start_epoch(read_section(state, Components)),
+            Schedule(Phase.GRADIENT),
+        )
+
+    def _apply_gradient_sum(self, state: LearnerState, total: np.ndarray) -> LearnerState:
+        running, components = read_section(state, Epoch), read_section(state, Components)
+        running = epoch.apply_gradient_sum(running, components, self._settings.feature_count, total)
+        if running.step_index < epoch.STEP_COUNT:
+            return write_sections(running)
+        embedding = read_section(state, Encoder).embedding
+        return write_sections(epoch.finish_epoch(running, components, embedding), Schedule())
+
+
+def _create_label_query(phase: Phase, length: int, max_age: int = _UNLIMITED_AGE) -> LabelQuery:
+    return LabelQuery(phase.name.lower(), length, max_age)

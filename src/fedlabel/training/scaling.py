@@ -4,13 +4,22 @@ The first histogram has logarithmic bins. Each later one divides the range in wh
 one found the central mass, until every feature's mass covers several bins.
 """
 
+import math
+
 import numpy as np
+
+from fedlabel.model.embedding import Embedding
+from fedlabel.privacy.contribution import OuterProduct
 
 LINEAR_BIN_COUNT = 14
 MIN_RESOLVED_BINS = 3
 TAIL_FRACTION = 0.05
 SIGNIFICANCE = 5.0
 """Bins whose count is below this many noise standard deviations are treated as empty."""
+
+MAX_OUTLIER_COLUMNS = 48
+OUTLIER_THRESHOLDS = (4.0, -4.0, 2.0, -2.0)
+"""As many pairs are used as fit in `MAX_OUTLIER_COLUMNS`, so wide embeddings get none."""
 
 _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
 
@@ -26,10 +35,21 @@ def create_linear_edges(ranges: np.ndarray) -> np.ndarray:
     return edges
 
 
-def find_bins(edges: np.ndarray, features: np.ndarray) -> np.ndarray:
-    """Return each value's bin index. The outer bins also hold the values beyond them."""
-    columns = zip(edges, features.T, strict=True)
-    return np.column_stack([np.searchsorted(row[1:-1], column) for row, column in columns])
+def compute_histogram_vectors(edges: np.ndarray, values: np.ndarray) -> list[OuterProduct]:
+    """Return unit-norm bin indicators. The outer bins also hold the values beyond them."""
+    # An indicator is the outer product of two shorter ones, which take less memory.
+    bin_count = edges.shape[1] - 1
+    width = max(size for size in range(1, math.isqrt(bin_count) + 1) if bin_count % size == 0)
+    coarse = np.eye(width, dtype=np.float32) * len(edges) ** -0.5
+    fine = np.eye(bin_count // width, dtype=np.float32)
+    bins = map(np.searchsorted, edges[:, 1:-1], values.T)
+    return [OuterProduct(coarse[row // len(fine)], fine[row % len(fine)]) for row in bins]
+
+
+def pool_sparse_counts(counts: np.ndarray) -> np.ndarray:
+    """Replace each histogram that has no significant bin by the sum of all histograms."""
+    is_significant = counts.max(axis=1, keepdims=True) > SIGNIFICANCE
+    return np.where(is_significant, counts, counts.sum(axis=0) / math.sqrt(len(counts)))
 
 
 def narrow_ranges(
@@ -48,12 +68,21 @@ def narrow_ranges(
     return np.where(totals > 0, narrowed, ranges), is_resolved
 
 
-def widen_constant_ranges(ranges: np.ndarray, is_resolved: np.ndarray) -> np.ndarray:
-    """Give features that are constant in most frames the median width of the other features."""
+def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
+    """Return an embedding whose compression is nearly linear within `ranges`.
+
+    A feature that is constant in most frames gets the median width of the other features.
+    """
+    size = len(ranges)
     centers, widths = ranges.mean(axis=1), np.ptp(ranges, axis=1)
-    is_varying = is_resolved & (widths > np.abs(centers) * np.finfo(np.float32).eps)
-    default_width = np.median(widths[is_varying]) if is_varying.any() else 1.0
-    widened: np.ndarray = centers[:, None] + np.outer(
-        np.where(is_varying, widths, default_width), [-0.5, 0.5]
+    is_varying = is_resolved & (
+        widths > np.abs(centers) * np.finfo(np.float32).eps + _MAGNITUDES[1]
     )
-    return widened
+    default_width = np.median(widths[is_varying]) if is_varying.any() else 1.0
+    return Embedding(
+        centers=centers.astype(np.float32),
+        scales=np.where(is_varying, widths, np.maximum(widths, default_width)).astype(np.float32),
+        projection=4 * np.eye(size, dtype=np.float32),
+        offsets=np.zeros(size, np.float32),
+        outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],
+    )

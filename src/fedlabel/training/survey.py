@@ -5,188 +5,143 @@ previous survey, so each unit pays for one survey in its life.
 """
 
 import math
-from enum import IntEnum
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.model.encoder import Encoder, whiten_features
+from fedlabel.model.encoder import Encoder, create_initial_encoder
 from fedlabel.privacy.contribution import OuterProduct
-from fedlabel.training import scaling, whitening
-from fedlabel.training.interface import (
-    CountQuery,
-    LearnerSettings,
-    LearnerState,
-    PoolQuery,
-    RoundContext,
-)
-from fedlabel.training.state import read_section, write_sections
+from fedlabel.training import scaling
+from fedlabel.training.interface import CountQuery, LearnerSettings, PoolQuery, RoundContext
+from fedlabel.training.survey_steps import STEP_SHARES, apply_step_sum, compute_step_vectors
 
-MAX_SAMPLE_VALUES = 64 * 200_000
-MAX_SAMPLE_SIZE = 200_000
-MIN_SAMPLE_LIMIT = 50_000
-GROWTH_FACTOR = 3
+GROWTH_FACTOR = 2
 """A survey is repeated once this many times its number of units have arrived."""
 REFRESH_ROUNDS = 1000
-"""After this many rounds, a survey is repeated with as many units as before, to follow drift."""
-MAX_COUNT_INTERVAL = 48
+"""After this many rounds, half as many new units as before suffice, so that drift is followed."""
+SURVEY_SHARE = 0.9
 COUNT_SHARE = 0.002
-SURVEY_SHARE = 0.88
-"""The rest of the statistics budget pays for 60 counts."""
+"""A unit can pay for 50 counts before the survey that includes it."""
+MAX_COUNT_INTERVAL = 96
 MAX_RANGE_QUERIES = 9
-COVARIANCE_QUERIES = 3
-
-
-class Stage(IntEnum):
-    IDLE = 0
-    RANGE = 1
-    VARIANCE = 2
-    COVARIANCE = 3
-
-
-class DraftEncoder(Encoder, frozen=True):
-    """The encoder that the running survey refines."""
+_RANGE_SIGNAL = 100
+"""A range histogram needs no larger total than this, in noise standard deviations."""
+_MAX_SAMPLE_VALUES = 64 * 200_000
+_MAX_RANGE_VALUES = 64 * 50_000
 
 
 class Survey(msgspec.Struct, frozen=True):
+    """The state of the running or last survey."""
+
+    draft: Encoder
     ranges: np.ndarray
-    stage: int = Stage.IDLE
-    iteration: int = 0
-    """The number of completed queries of `stage`."""
-    remaining_rho: float = 0.0
+    is_running: bool = False
+    is_range_final: bool = False
+    step_index: int = 0
+    """It counts the range queries, then restarts as an index into `STEP_SHARES`."""
+    rho: float = 0.0
+    """The survey's budget, less the cost of its range queries."""
     unit_count: float = 0.0
-    """The noisy number of units in the running or last survey."""
+    """A noisy count of the units that the survey reads."""
     first_round_index: int = 0
     """Units that arrived in this round or later have not paid for a completed survey."""
     count_round_index: int = 0
-    """The round of the next count."""
-
-
-def create_encoder(ranges: np.ndarray) -> DraftEncoder:
-    """Return an encoder whose compression is nearly linear within `ranges`."""
-    size = len(ranges)
-    return DraftEncoder(
-        centers=ranges.mean(axis=1).astype(np.float32),
-        scales=np.ptp(ranges, axis=1).astype(np.float32),
-        projection=np.eye(size, dtype=np.float32) * np.float32(4),
-        offsets=np.zeros(size, np.float32),
-        radius=math.sqrt(max(size, 16)),
-    )
+    """The round of the next count of those units."""
 
 
 def create_survey(feature_count: int) -> Survey:
-    return Survey(ranges=np.tile([-2.0, 2.0], (feature_count, 1)))
+    return Survey(create_initial_encoder(feature_count), np.tile([-2.0, 2.0], (feature_count, 1)))
 
 
-def _get_edges(survey: Survey) -> np.ndarray:
-    if survey.iteration == 0:
+def _get_sample_limit(settings: LearnerSettings) -> int:
+    return min(200_000, max(50_000, _MAX_SAMPLE_VALUES // settings.feature_count))
+
+
+def _get_range_edges(survey: Survey) -> np.ndarray:
+    if survey.step_index == 0:
         return scaling.create_logarithmic_edges(len(survey.ranges))
     return scaling.create_linear_edges(survey.ranges)
 
 
-class Surveyor:
-    """Plans, computes and applies the queries of surveys."""
+def compute_survey_vectors(survey: Survey, rho: float, features: np.ndarray) -> list[OuterProduct]:
+    """Return the vectors of the running survey's next query. Each costs at most `rho`."""
+    if survey.is_range_final:
+        blocks = compute_step_vectors(STEP_SHARES[survey.step_index][0], survey.draft, features)
+    else:
+        blocks = scaling.compute_histogram_vectors(_get_range_edges(survey), features)
+    return [OuterProduct(left * math.sqrt(2 * rho), right) for left, right in blocks]
 
-    def __init__(self, settings: LearnerSettings) -> None:
-        self._settings = settings
-        self._sample_limit = min(
-            MAX_SAMPLE_SIZE, max(MIN_SAMPLE_LIMIT, MAX_SAMPLE_VALUES // settings.feature_count)
+
+def plan_survey_query(
+    survey: Survey, settings: LearnerSettings, context: RoundContext
+) -> CountQuery | PoolQuery | None:
+    if not survey.is_running:
+        if context.round_index < survey.count_round_index:
+            return None
+        rho = COUNT_SHARE * settings.statistics_rho
+        return CountQuery("new_units", rho, survey.first_round_index)
+    blocks = compute_survey_vectors(survey, 0, np.zeros((0, settings.feature_count), np.float32))
+    length = sum(left.shape[1] * right.shape[1] for left, right in blocks)
+    sample_size = min(survey.unit_count, _get_sample_limit(settings))
+    if survey.is_range_final:
+        step, share = STEP_SHARES[survey.step_index]
+        name, rho = step.value, share * survey.rho
+    else:
+        sample_size = min(sample_size, _MAX_RANGE_VALUES / settings.feature_count)
+        sufficient_rho = settings.feature_count * (_RANGE_SIGNAL / sample_size) ** 2 / 2
+        name, rho = "ranges", min(0.1 * survey.rho, sufficient_rho)
+    return PoolQuery(name, length, rho, sample_size / survey.unit_count, survey.first_round_index)
+
+
+def apply_unit_count(
+    survey: Survey, settings: LearnerSettings, context: RoundContext, rho: float, total: float
+) -> Survey:
+    """Start a survey if enough units have arrived, or else schedule the next count."""
+    age = context.round_index - survey.first_round_index
+    unit_count = total / math.sqrt(2 * rho)
+    sample_limit = _get_sample_limit(settings)
+    if age >= REFRESH_ROUNDS:
+        required_count = min(survey.unit_count, sample_limit) / 2
+    elif survey.unit_count < sample_limit / 2:
+        required_count = GROWTH_FACTOR * survey.unit_count
+    else:
+        required_count = math.inf
+    if total > scaling.SIGNIFICANCE * settings.noise_std and unit_count >= required_count:
+        return replace(
+            create_survey(settings.feature_count),
+            is_running=True,
+            rho=SURVEY_SHARE * settings.statistics_rho,
+            unit_count=unit_count,
+            first_round_index=survey.first_round_index,
         )
+    interval = min(1 + age // 4, MAX_COUNT_INTERVAL) if survey.unit_count else 1
+    return replace(survey, count_round_index=context.round_index + interval)
 
-    def plan_query(
-        self, state: LearnerState, context: RoundContext
-    ) -> CountQuery | PoolQuery | None:
-        survey = read_section(state, Survey)
-        if survey.stage == Stage.IDLE:
-            if context.round_index < survey.count_round_index:
-                return None
-            rho = COUNT_SHARE * self._settings.statistics_rho
-            return CountQuery("new units", rho, survey.first_round_index)
-        size = self._settings.feature_count
-        sample_size = min(survey.unit_count, self._sample_limit)
-        if survey.stage == Stage.RANGE:
-            length = _get_edges(survey)[:, 1:].size
-            sample_size = min(sample_size, 2 * MAX_SAMPLE_VALUES / length)
-            rho = min(0.2 * survey.remaining_rho, size * (150 / sample_size) ** 2 / 2)
-        elif survey.stage == Stage.VARIANCE:
-            length, rho = 2 * size + 1, 0.1 * survey.remaining_rho
-        else:
-            length = (size + 1) ** 2
-            rho = survey.remaining_rho / (COVARIANCE_QUERIES - survey.iteration) ** 1.5
-        name = Stage(survey.stage).name.lower()
-        sample_rate = sample_size / survey.unit_count
-        return PoolQuery(name, length, rho, sample_rate, survey.first_round_index)
 
-    def compute_vectors(
-        self, state: LearnerState, query: PoolQuery, features: np.ndarray
-    ) -> list[OuterProduct]:
-        survey = read_section(state, Survey)
-        norms = np.full((len(features), 1), math.sqrt(2 * query.rho))
-        if survey.stage == Stage.RANGE:
-            edges = _get_edges(survey)
-            indicators = np.eye(edges.shape[1] - 1, dtype=np.float32)
-            weights = norms / math.sqrt(len(edges))
-            bins = scaling.find_bins(edges, features)
-            return [OuterProduct(weights, indicators[column]) for column in bins.T]
-        whitened = whiten_features(read_section(state, DraftEncoder), features)
-        if survey.stage == Stage.VARIANCE:
-            return [OuterProduct(norms, whitening.compute_diagonal_rows(whitened))]
-        rows = whitening.append_weight_column(whitened)
-        return [OuterProduct(norms * rows, rows)]
+def _apply_range_sum(survey: Survey, rho: float, total: np.ndarray) -> Survey:
+    counts = total.reshape(len(survey.ranges), -1)
+    if survey.step_index == 0:
+        counts = scaling.pool_sparse_counts(counts)
+    ranges, is_resolved = scaling.narrow_ranges(survey.ranges, _get_range_edges(survey), counts)
+    survey = replace(survey, ranges=ranges, step_index=survey.step_index + 1, rho=survey.rho - rho)
+    if survey.step_index == MAX_RANGE_QUERIES or (survey.step_index > 1 and is_resolved.all()):
+        draft = replace(survey.draft, embedding=scaling.create_embedding(ranges, is_resolved))
+        return replace(survey, draft=draft, is_range_final=True, step_index=0)
+    return survey
 
-    def apply_count(
-        self, state: LearnerState, context: RoundContext, query: CountQuery, total: np.ndarray
-    ) -> LearnerState:
-        """Start a survey if enough units have arrived, or else schedule the next count."""
-        survey = read_section(state, Survey)
-        age = context.round_index - survey.first_round_index
-        unit_count = float(total[0]) / math.sqrt(2 * query.rho)
-        if age >= REFRESH_ROUNDS:
-            required_count = min(survey.unit_count, self._sample_limit)
-        elif survey.unit_count < self._sample_limit / 2:
-            required_count = GROWTH_FACTOR * survey.unit_count
-        else:
-            required_count = math.inf
-        if total[0] > 4 * self._settings.noise_std and unit_count >= required_count:
-            started = replace(
-                create_survey(self._settings.feature_count),
-                stage=Stage.RANGE,
-                remaining_rho=SURVEY_SHARE * self._settings.statistics_rho,
-                unit_count=unit_count,
-                first_round_index=survey.first_round_index,
-            )
-            return write_sections(started)
-        interval = min(1 + age // 4, MAX_COUNT_INTERVAL) if survey.unit_count else 1
-        return write_sections(replace(survey, count_round_index=context.round_index + interval))
 
-    def apply_sum(
-        self, state: LearnerState, context: RoundContext, query: PoolQuery, total: np.ndarray
-    ) -> LearnerState:
-        survey, draft = read_section(state, Survey), read_section(state, DraftEncoder)
-        total = total / self._settings.noise_std
-        if survey.stage == Stage.RANGE:
-            counts = total.reshape(len(survey.ranges), -1)
-            ranges, is_resolved = scaling.narrow_ranges(survey.ranges, _get_edges(survey), counts)
-            is_last = survey.iteration + 1 == MAX_RANGE_QUERIES
-            is_stage_complete = is_last or bool(survey.iteration > 0 and is_resolved.all())
-            if is_stage_complete:
-                draft = create_encoder(scaling.widen_constant_ranges(ranges, is_resolved))
-            survey = replace(survey, ranges=ranges)
-        elif survey.stage == Stage.VARIANCE:
-            draft, is_stage_complete = whitening.standardize_encoder(draft, total), True
-        else:
-            draft = whitening.whiten_encoder(draft, total)
-            is_stage_complete = survey.iteration + 1 == COVARIANCE_QUERIES
-        survey = replace(
-            survey, iteration=survey.iteration + 1, remaining_rho=survey.remaining_rho - query.rho
-        )
-        if is_stage_complete:
-            survey = replace(survey, stage=(survey.stage + 1) % len(Stage), iteration=0)
-        if survey.stage != Stage.IDLE:
-            return write_sections(survey, draft)
-        next_round_index = context.round_index + 1
-        survey = replace(
-            survey, first_round_index=next_round_index, count_round_index=next_round_index
-        )
-        return write_sections(survey, Encoder(*msgspec.structs.astuple(draft)))
+def apply_survey_sum(
+    survey: Survey, context: RoundContext, rho: float, total: np.ndarray
+) -> Survey:
+    """`total` is in noise standard deviations. When the survey stops, its draft is final."""
+    if not survey.is_range_final:
+        return _apply_range_sum(survey, rho, total)
+    draft = apply_step_sum(STEP_SHARES[survey.step_index][0], survey.draft, total)
+    survey = replace(survey, draft=draft, step_index=survey.step_index + 1)
+    if survey.step_index < len(STEP_SHARES):
+        return survey
+    next_index = context.round_index + 1
+    return replace(
+        survey, is_running=False, first_round_index=next_index, count_round_index=next_index
+    )

@@ -1,0 +1,143 @@
+"""An epoch: a few private gradient steps over all active labels at once.
+
+The noise of a sum does not depend on its number of labels, so n labels in one sum give n times the
+information that they give in n sums. Labels therefore keep their budget until an epoch. Each
+component's step size is a Kalman gain, computed from the noisy mass of its labels, so a component
+without new labels takes almost none of the noise.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.model.classifier import compute_softmax
+from fedlabel.model.embedding import Embedding, embed_features
+from fedlabel.privacy.contribution import OuterProduct
+from fedlabel.training.components import (
+    Components,
+    compute_prior_biases,
+    get_prior_information,
+    grow_components,
+)
+from fedlabel.training.interface import LabelBatch
+
+STEP_COUNT = 8
+BUDGET_SHARE = 0.6
+"""A misclassified label spends this share of its remaining budget in an epoch."""
+LEARNING_RATE = 40.0
+MAX_WEIGHT_NORM = 60.0
+WIDTH_EXPONENT = 0.4
+"""The two values above hold at 64 features, and scale with this power of the feature count."""
+MASS_WEIGHT = 0.35
+DEFECT_SATURATION = 0.15
+NORMAL_SATURATION = 0.5
+"""A label whose residual is below its saturation spends less, in proportion to the square."""
+LABEL_ERROR_PROBABILITY = 0.001
+"""A defect label to which the model gives less than this is more likely wrong than right."""
+FORGETTING = 0.2
+"""The share of a component's information that an epoch with many labels replaces."""
+INFORMATION_DECAY = 0.95
+SAMPLING_VARIANCE = 1.0
+BIAS_DAMPING = 32.0
+BIAS_RATE = 1.0
+MIN_BIAS_OFFSET = -4.0
+SIGNIFICANT_MASS = 8.0
+IDLE_EPOCH_RANGE = (6, 20)
+"""Over this range of idle epochs, up to `SIGNIFICANT_MASS` is attributed to noise."""
+
+
+class Epoch(msgspec.Struct, frozen=True):
+    """The running sums of an epoch. The published components change only when it ends."""
+
+    weights: np.ndarray
+    biases: np.ndarray
+    gradient_sum: np.ndarray
+    mass_sum: np.ndarray
+    step_index: int = 0
+
+
+def start_epoch(components: Components) -> Epoch:
+    weights, biases = components.weights, components.biases
+    return Epoch(weights, biases, np.zeros_like(weights), np.zeros(len(biases)))
+
+
+def get_step_share(epoch: Epoch) -> float:
+    """Return the share of a label's remaining budget that makes all steps cost the same."""
+    return BUDGET_SHARE / (STEP_COUNT - BUDGET_SHARE * epoch.step_index)
+
+
+def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarray) -> np.ndarray:
+    """Return the log-likelihood's gradient by the logits, rescaled to a norm of at most 1."""
+    is_defect = labels[:, None] > 0
+    probabilities = compute_softmax(np.clip(logits, -100, 100, dtype=np.float64))[:, 1:]
+    own = probabilities * (labels[:, None] == classes)
+    own_total = np.where(is_defect, own.sum(axis=1, keepdims=True), 1)
+    residuals: np.ndarray = (own - own_total * probabilities) / (
+        own_total + LABEL_ERROR_PROBABILITY
+    )
+    saturations = np.where(is_defect, DEFECT_SATURATION, NORMAL_SATURATION)
+    residuals /= np.maximum(np.linalg.norm(residuals, axis=1, keepdims=True), saturations)
+    return residuals
+
+
+def compute_gradient_vectors(
+    epoch: Epoch, embedding: Embedding, classes: np.ndarray, batch: LabelBatch
+) -> list[OuterProduct]:
+    """Return each label's gradient, then the positive and the negative part of its residuals."""
+    embedded = embed_features(embedding, batch.features)
+    residuals = compute_residuals(embedded @ epoch.weights + epoch.biases, classes, batch.labels)
+    squared_norms = np.sum(embedded**2, axis=1) + MASS_WEIGHT**2
+    residuals *= np.sqrt(2 * get_step_share(epoch) * batch.remaining_rho / squared_norms)[:, None]
+    masses = np.maximum(np.hstack([residuals, -residuals]), 0)
+    return [
+        OuterProduct(embedded, residuals),
+        OuterProduct(np.full((len(masses), 1), MASS_WEIGHT), masses),
+    ]
+
+
+def _compute_gains(
+    epoch: Epoch, components: Components, feature_count: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return each component's Kalman gain, and its information after the epoch."""
+    noise_floors = np.interp(components.idle_epochs, IDLE_EPOCH_RANGE, (0, SIGNIFICANT_MASS))
+    masses = np.maximum(epoch.mass_sum * math.sqrt(STEP_COUNT) / epoch.step_index - noise_floors, 0)
+    # Beyond about `feature_count` labels, sampling error exceeds the privacy noise.
+    reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (feature_count + 1))
+    prior, added = get_prior_information(feature_count), masses * reliable_masses
+    retention = INFORMATION_DECAY - FORGETTING * added / (added + prior)
+    information = retention * components.information + added
+    return reliable_masses / (information + prior), information
+
+
+def apply_gradient_sum(
+    epoch: Epoch, components: Components, feature_count: int, total: np.ndarray
+) -> Epoch:
+    """Take one step. The gain is applied to all steps so far, since its estimate improves."""
+    rows = total.reshape(-1, len(epoch.biases))
+    positive, negative = rows[-2:] / MASS_WEIGHT
+    prior_biases, bias_derivatives = compute_prior_biases(epoch.weights, feature_count)
+    gradient = (rows[:-2] + (positive - negative) * bias_derivatives) / math.sqrt(STEP_COUNT)
+    epoch = replace(
+        epoch,
+        gradient_sum=(epoch.gradient_sum + gradient).astype(np.float32),
+        mass_sum=epoch.mass_sum + positive,
+        step_index=epoch.step_index + 1,
+    )
+    scale = (feature_count / 64) ** WIDTH_EXPONENT
+    gains, _ = _compute_gains(epoch, components, feature_count)
+    weights = components.weights + scale * LEARNING_RATE * gains * epoch.gradient_sum
+    weights /= np.maximum(np.linalg.norm(weights, axis=0) / (scale * MAX_WEIGHT_NORM), 1)
+    bias_steps = BIAS_RATE * (positive - negative) / (abs(positive) + abs(negative) + BIAS_DAMPING)
+    offsets = np.maximum(epoch.biases - prior_biases + bias_steps, MIN_BIAS_OFFSET)
+    biases = compute_prior_biases(weights, feature_count)[0] + offsets
+    return replace(epoch, weights=weights.astype(np.float32), biases=biases.astype(np.float32))
+
+
+def finish_epoch(epoch: Epoch, components: Components, embedding: Embedding) -> Components:
+    _, information = _compute_gains(epoch, components, embedding.feature_count)
+    is_idle = epoch.mass_sum / math.sqrt(STEP_COUNT) < SIGNIFICANT_MASS
+    idle_epochs = (components.idle_epochs + 1) * is_idle
+    trained = Components(components.classes, epoch.weights, epoch.biases, information, idle_epochs)
+    return grow_components(trained, embedding)

@@ -1,0 +1,37 @@
+"""Small labeled pools for the learner's tests."""
+
+import numpy as np
+
+from fedlabel.model.classifier import predict_probabilities
+from fedlabel.model.metrics import compute_class_average_precision
+from tests.support.central_run import CentralRun
+
+
+def draw_defects(
+    row_count: int,
+    feature_count: int = 24,
+    class_count: int = 3,
+    defect_rate: float = 0.01,
+    is_symmetric: bool = False,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return unscaled features and labels. `defect_rate` is the share of each defect class."""
+    rng = np.random.default_rng(0)
+    rates = np.full(class_count - 1, defect_rate)
+    labels = rng.choice(class_count, row_count, p=[1 - rates.sum(), *rates])
+    shifts = rng.normal(size=(class_count, feature_count))
+    shifts *= 6.5 / np.linalg.norm(shifts, axis=1, keepdims=True)
+    signs = rng.choice([-1, 1] if is_symmetric else [1], row_count) * (labels > 0)
+    features = rng.normal(size=(row_count, feature_count)) + signs[:, None] * shifts[labels]
+    features = (features + rng.normal(0, 100, feature_count)) * np.logspace(-4, 4, feature_count)
+    return features.astype(np.float32), labels
+
+
+def run_rounds(run: CentralRun, round_count: int, pick_count: int = 42) -> None:
+    for _ in range(round_count):
+        run.run_round(len(run.features), pick_count)
+
+
+def measure_precisions(run: CentralRun, labels: np.ndarray) -> np.ndarray:
+    """Return each defect class's average precision over the whole pool."""
+    probabilities = predict_probabilities(run.get_classifier(), run.features)
+    return compute_class_average_precision(labels, probabilities)[1:]
