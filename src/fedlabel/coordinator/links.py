@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 
 from aiohttp import web
 
@@ -110,10 +110,12 @@ class WebSocketSiteLink:
         get_members: Callable[[], Sequence[Member]],
         read_latest_version: Callable[[], Awaitable[int | None]],
         is_paused: Callable[[], bool],
+        check_site: Callable[[str], Coroutine[None, None, None]],
     ) -> None:
         self._get_members = get_members
         self._latest_version = CoalescedRead(read_latest_version)
         self._is_paused = is_paused
+        self._check_site = check_site
         self._connections: list[_Connection] = []
         self._preferred_servers: dict[str, str] = {}
 
@@ -199,11 +201,13 @@ class WebSocketSiteLink:
         description = f"server {connection.server_name!r} of site {site_name!r}"
         self._connections.append(connection)
         logger.info("%s connected", description)
+        check_task = asyncio.create_task(self._check_site(site_name))
         try:
             await connection.exchange_messages(self._latest_version, create_ping)
         except* (OSError, ForbiddenError, FormatError) as errors:
             logger.warning("%s disconnected: %r", description, errors.exceptions[0])
         finally:
+            check_task.cancel()
             self._connections.remove(connection)
             if request.transport is not None:
                 request.transport.abort()

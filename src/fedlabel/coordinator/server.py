@@ -35,12 +35,15 @@ class _Coordinator:
         self._get_federation = get_federation = watch_federation(config)
         rounds, models = RoundRegistry(store), ModelRegistry(store)
         self._link = WebSocketSiteLink(
-            self._get_members, models.get_latest_version, lambda: self._scheduler.is_paused
+            self._get_members,
+            models.get_latest_version,
+            lambda: self._scheduler.is_paused,
+            lambda site_name: self._driver.check_site(site_name),
         )
         link: SiteLink = self._link
         if transcript is not None:
             link = RecordingLink(link, lambda line: transcript.write(line + "\n"))
-        self._driver = RoundDriver(get_federation, store, link)
+        self._driver: RoundDriver = RoundDriver(get_federation, store, link)
         clock = create_clock(config.clock_file)
         self._scheduler: Scheduler = Scheduler(get_federation, rounds, clock, self._driver.wake)
         api = CoordinatorApi(

@@ -3,7 +3,7 @@
 // Input is accepted only while a frame is on screen and no request is running, so an answer cannot
 // apply to a frame that the expert has not seen. An unacknowledged answer is resent after a reload.
 
-import { callApi, storage } from "./api.js";
+import { ApiError, callApi, sleep, storage } from "./api.js";
 import { createBadge, createElement, formatTime, getElement } from "./dom.js";
 import { createPicture } from "./picture.js";
 import { startSession } from "./session.js";
@@ -142,4 +142,12 @@ addEventListener("beforeunload", (event) => {
 });
 
 if (storage.get("pendingAnswer")) await saveAnswer(storage.get("pendingAnswer"));
-for (;;) await labelNextFrame();
+for (;;) {
+  try {
+    await labelNextFrame();
+  } catch (error) {
+    if (!(error instanceof ApiError)) throw error;
+    showSaveState("bad", `Cannot load the next frame: ${error.message}`);
+    await sleep(POLL_INTERVAL_MS);
+  }
+}

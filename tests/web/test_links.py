@@ -1,0 +1,108 @@
+"""Both ends of the site link over real mutual TLS sockets, with scripted participants."""
+
+import asyncio
+import functools
+
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.coordinator.links import WebSocketSiteLink
+from fedlabel.errors import UnavailableError
+from fedlabel.node.config import Role
+from fedlabel.node.tls import create_uplink_server_context
+from fedlabel.protocol.messages import Reply, SyncRequest
+from fedlabel.site.uplink import Uplink
+from fedlabel.web.application import serve_application
+from fedlabel.web.link_messages import Pong
+
+REQUEST = SyncRequest(b"")
+
+
+class LinkedSite:
+    """One coordinator and the two servers of `site_0`. A reply's `time` is its server's index."""
+
+    def __init__(self, cluster):
+        federation = cluster.federation
+        self.members, self.version, self.statuses = federation.members, None, ["ok", "ok"]
+        self.link = WebSocketSiteLink(lambda: self.members, self._read_version, lambda: False)
+        self.coordinator = cluster.configs[cluster.find_nodes(Role.COORDINATOR)[0]]
+        self.uplinks = []
+        for index, name in enumerate(cluster.find_nodes(Role.SITE_SERVER, "site_0")):
+            config = replace(
+                cluster.configs[name], coordinator_urls=(self.coordinator.peer_listen_address.url,)
+            )
+            config.data_directory.mkdir(parents=True, exist_ok=True)
+            handle_request = functools.partial(self._handle_request, index)
+            self.uplinks.append(Uplink(config, lambda: federation, handle_request))
+
+    async def _read_version(self):
+        version = self.version
+        await asyncio.sleep(0.1)
+        return version
+
+    async def _handle_request(self, index, _):
+        return Reply(self.statuses[index], next_index=0, time=index)
+
+
+async def wait_for_condition(is_true):
+    async with asyncio.timeout(60):
+        while not is_true():
+            await asyncio.sleep(0.01)
+
+
+@pytest.fixture
+async def site(stopped_cluster):
+    site = LinkedSite(stopped_cluster)
+    tls_context = create_uplink_server_context(site.coordinator.tls, lambda: site.members)
+    address = site.coordinator.peer_listen_address
+    async with serve_application(site.link.create_application(), address, tls_context):
+        tasks = [asyncio.create_task(uplink.maintain_links()) for uplink in site.uplinks]
+        await wait_for_condition(
+            lambda: all(uplink.get_link_states()[address.url] for uplink in site.uplinks)
+        )
+        yield site
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
+async def test_requests_stay_with_one_server_until_it_fails(site):
+    server_indexes = []
+    for site.statuses in (["ok", "ok"], ["unavailable", "ok"], ["ok", "ok"], ["ok", "unavailable"]):
+        server_indexes.append((await site.link.call("site_0", REQUEST)).time)
+    assert server_indexes == [0, 1, 1, 0]
+    site.statuses = ["unavailable", "unavailable"]
+    with pytest.raises(UnavailableError, match="is available"):
+        await site.link.call("site_0", REQUEST)
+    with pytest.raises(UnavailableError, match="is connected"):
+        await site.link.call("site_1", REQUEST)
+
+
+async def test_a_read_that_started_before_the_query_does_not_confirm_it(site):
+    for version in range(1, 7):
+        # The offsets cover the heartbeat period, so some commits overlap a read in flight.
+        await asyncio.sleep(0.03 * version)
+        site.version = version
+        assert await site.uplinks[0].confirm_latest_version() == version
+
+
+async def test_version_queries_cause_no_outbound_message(site, monkeypatch):
+    uplink, sent_messages = site.uplinks[0], []
+    send_message = uplink._send_message
+
+    async def record_message(socket, message):
+        sent_messages.append(message)
+        await send_message(socket, message)
+
+    monkeypatch.setattr(uplink, "_send_message", record_message)
+    await asyncio.gather(*(uplink.confirm_latest_version() for _ in range(500)))
+    first_sequence = sent_messages[0].sequence
+    assert len(sent_messages) < 50
+    assert sent_messages == [Pong(first_sequence + index) for index in range(len(sent_messages))]
+
+
+async def test_a_removed_member_is_disconnected(site):
+    site.members = site.members[1:]
+    await wait_for_condition(lambda: not site.link.is_site_connected("site_0"))
+    with pytest.raises(UnavailableError):
+        await site.uplinks[0].confirm_latest_version()
