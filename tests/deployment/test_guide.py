@@ -63,7 +63,7 @@ class Trial:
         lines = read_shell_lines(REPOSITORY / "docs/deployment.md")
         self._commands = [" ".join(words[1:]) for words in filter(is_fedlabel_command, lines)]
         self.unused_commands = set(self._commands)
-        self.servers = {}
+        self._servers = {}
         for name, hosts in self._hosts.items():
             for index in range(len(hosts)):
                 self.get_home(name, index).mkdir()
@@ -132,7 +132,11 @@ class Trial:
                 log_file=self.get_home(name, index) / "serve.log",
                 **self._get_options(name, index),
             )
-            self.servers[name, index] = self._cleanup.enter_context(command)
+            self._servers[name, index] = self._cleanup.enter_context(command)
+
+    def stop_host(self, name, host_index):
+        self._servers[name, host_index].terminate()
+        assert self._servers[name, host_index].wait() == 0
 
     def fetch_certificate(self, name, config):
         """Return the certificate that a node of organization `name` presents now."""
@@ -210,8 +214,7 @@ def change_members(trial):
     trial.run_command("south", "labels", "export", labels_file, "--directory", "south")
     versions = pyarrow.parquet.read_table(labels_file)["first_model_version"]
     assert (len(versions), versions.null_count) == (20, 0)
-    trial.servers["south", 0].terminate()
-    trial.servers["south", 0].wait()
+    trial.stop_host("south", 0)
 
 
 def wait_for_new_rounds(trial):
@@ -254,5 +257,7 @@ def test_deployment_guide(trial):
     renew_certificates(trial)
     replace_worker(trial)
     kill_nodes(trial)
+    trial.stop_host("west", 1)
+    wait_for_new_rounds(trial)
     trial.run_guide_command("north", "expert remove")
     assert trial.unused_commands == set()
