@@ -24,7 +24,9 @@ class LinkedSite:
     def __init__(self, cluster):
         federation = cluster.federation
         self.members, self.version, self.statuses = federation.members, None, ["ok", "ok"]
-        self.link = WebSocketSiteLink(lambda: self.members, self._read_version, lambda: False)
+        self.link = WebSocketSiteLink(
+            lambda: self.members, self._read_version, lambda: False, lambda _: asyncio.sleep(0)
+        )
         self.coordinator = cluster.configs[cluster.find_nodes(Role.COORDINATOR)[0]]
         self.uplinks = []
         for index, name in enumerate(cluster.find_nodes(Role.SITE_SERVER, "site_0")):

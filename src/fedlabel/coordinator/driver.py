@@ -101,6 +101,18 @@ class RoundDriver:
             except Exception:
                 _logger.exception("the round failed and will be retried")
 
+    async def check_site(self, site_name: str) -> None:
+        """Let a site that connects between rounds learn at once whether its store has regressed."""
+        with contextlib.suppress(UnavailableError):
+            state = await self.log.refresh()
+            if (
+                state.round is None
+                and state.federation
+                and site_name in state.federation.site_names
+            ):
+                request = SyncRequest(state.head_digest)
+                await Exchange(self._link, self.log, state, [], request).call_site(site_name)
+
     async def get_round(self, round_index: int, wait_seconds: float = 0.0) -> RoundSummary:
         """Return a round, waiting up to `wait_seconds` for it to end.
 

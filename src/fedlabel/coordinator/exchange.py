@@ -55,7 +55,7 @@ class Exchange:
         delay_seconds = _FIRST_RETRY_SECONDS
         while True:
             try:
-                reply = await self._call_site(site_name)
+                reply = await self.call_site(site_name)
                 if reply.status == "ok" and reply.vector.shape == (self._get_reply_length(),):
                     del self.waiting_for[site_name]
                     return reply
@@ -65,7 +65,7 @@ class Exchange:
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
 
-    async def _call_site(self, site_name: str) -> Reply:
+    async def call_site(self, site_name: str) -> Reply:
         request = self._request
         reply = await self._link.call(site_name, request)
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):

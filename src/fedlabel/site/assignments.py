@@ -22,6 +22,8 @@ UNPUBLISHED_PREFIX = "labeling/unpublished/"
 DISCARDED_PREFIX = "labeling/discarded/"
 CUTOFF_KEY = "labeling/cutoff"
 """Labels written before this key's revision belong to a round and cannot be replaced."""
+REGRESSION_KEY = "labeling/regression"
+"""Exists if the store has lost writes, so that its queue may hold frames that were delivered."""
 
 # An update writes at most 3 keys for each assignment, and a transaction holds 128.
 _BATCH_SIZE = 40

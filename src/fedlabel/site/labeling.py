@@ -16,6 +16,7 @@ from fedlabel.site.assignments import (
     CUTOFF_KEY,
     DISCARDED_PREFIX,
     QUEUE_PREFIX,
+    REGRESSION_KEY,
     UNPUBLISHED_PREFIX,
     Assignment,
     AssignmentState,
@@ -50,10 +51,11 @@ class LabelingQueue:
         """Return the expert's open assignment, or else bind a queued one to the expert."""
         claim_key = CLAIM_PREFIX + expert
         while True:
-            claim, queued = await asyncio.gather(
-                self._store.get(claim_key),
+            (claim, regression), queued = await asyncio.gather(
+                self._store.get_many([claim_key, REGRESSION_KEY]),
                 self._store.list_items(QUEUE_PREFIX, limit=_CLAIM_WINDOW_SIZE),
             )
+            _check_regression(regression)
             if not claim and not queued:
                 return None
             index_item = claim or min(
@@ -75,9 +77,10 @@ class LabelingQueue:
     ) -> Assignment:
         """Durably store `label`, where `None` means that the frame cannot be labeled."""
         while True:
-            found, cutoff = await self._store.get_many(
-                [ASSIGNMENT_PREFIX + assignment_id, CUTOFF_KEY]
+            found, cutoff, regression = await self._store.get_many(
+                [ASSIGNMENT_PREFIX + assignment_id, CUTOFF_KEY, REGRESSION_KEY]
             )
+            _check_regression(regression)
             item = _require_item(found)
             old = codec.decode(item.value, Assignment)
             expected = {item.key: item.revision}
@@ -148,6 +151,14 @@ def _require_item(item: Item | None) -> Item:
     if item is None:
         raise NotFoundError("the assignment does not exist at this site")
     return item
+
+
+def _check_regression(regression: Item | None) -> None:
+    if regression:
+        raise ConflictError(
+            "this site's store is older than the alliance's log; "
+            "the operator must run `fedlabel restore` before labeling can continue"
+        )
 
 
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from typing import NoReturn
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from fedlabel.protocol.messages import Reply, Request, Status, StepRequest, Sync
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.protocol.state import PublicState
 from fedlabel.secagg.masks import MaskingKey
-from fedlabel.site.assignments import UNPUBLISHED_PREFIX
+from fedlabel.site.assignments import REGRESSION_KEY, UNPUBLISHED_PREFIX
 from fedlabel.site.contributions import BlockingRunner, Contributor
 from fedlabel.site.records import AdoptionRecord, EntryRecord, RoundPin, SiteRecord
 from fedlabel.site.reply_delay import get_reply_interval, wait_for_reply_time
@@ -130,7 +131,7 @@ class Participant:
         if state.restored_sequence is not None:
             return self._create_reply("restored")
         if entry.index > state.public.next_index:
-            return self._create_reply("behind")
+            await self._refuse_regression(state, entry.index)
         if entry.index == state.public.next_index:
             state = await self._apply_entry(state, entry, answers_step=True)
         elif codec.compute_digest(entry) != state.public.head_digest:
@@ -145,18 +146,32 @@ class Participant:
         elif entries and entries[0].index == state.public.next_index:
             if is_restored and request.public_state is None:
                 return "restored"
+            if any(isinstance(entry.action, Step) for entry in entries) and len(entries[-1].total):
+                # The sum was opened, so this site has answered the step and lost its record.
+                await self._refuse_regression(state, entries[-1].index + 1)
             for entry in entries:
                 state = await self._apply_entry(state, entry, answers_step=False)
         if state.public.head_digest != request.head_digest:
             if request.public_state is None:
                 return "restored" if is_restored else "behind"
-            raise RefusalError("diverged_log", "the site store or the alliance store has regressed")
+            await self._refuse_regression(state, request.public_state.next_index)
         if state.restored_sequence is not None:
             await self._append_record(state, AdoptionRecord(None))
         approved = map(codec.compute_digest, [self._get_federation(), state.public.federation])
         if request.federation_digest and request.federation_digest not in approved:
             raise RefusalError("unapproved_federation", "the coordinator's federation file differs")
         return "ok"
+
+    async def _refuse_regression(self, state: SiteState, alliance_entry_count: int) -> NoReturn:
+        """Refuse the request, and stop labeling too if this site's store is the one behind."""
+        entry_count = state.public.next_index
+        if entry_count < alliance_entry_count and not await self._store.get(REGRESSION_KEY):
+            await self._store.commit({}, {REGRESSION_KEY: codec.encode(alliance_entry_count)})
+        raise RefusalError(
+            "diverged_log",
+            f"a store has regressed: this site has {entry_count} log entries, "
+            f"and the alliance has {alliance_entry_count}",
+        )
 
     def _must_adopt(self, state: SiteState, public: PublicState, entries: list[Entry]) -> bool:
         """Return whether this site is joining, or was restored and may have lost a step."""

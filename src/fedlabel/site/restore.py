@@ -3,7 +3,13 @@
 from msgspec.structs import replace
 
 from fedlabel import codec
-from fedlabel.site.assignments import CLAIM_PREFIX, QUEUE_PREFIX, Assignment, update_assignments
+from fedlabel.site.assignments import (
+    CLAIM_PREFIX,
+    QUEUE_PREFIX,
+    REGRESSION_KEY,
+    Assignment,
+    update_assignments,
+)
 from fedlabel.site.records import RestoreRecord
 from fedlabel.site.state import open_site_log
 from fedlabel.store.interface import Store, iterate_items
@@ -25,6 +31,7 @@ async def mark_restored(store: Store, pool_sequence: int) -> None:
         async for item in iterate_items(store, prefix)
     ]
     await update_assignments(store, assignment_ids, _cancel_assignment)
+    await store.commit({}, {REGRESSION_KEY: None})
 
 
 def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
