@@ -32,7 +32,12 @@ class ModelApi:
 
         Gives 404 before the first version, and 503 while the site is cut off from the alliance.
         """
+        stored_version = await self._models.get_latest_version()
         version = await self._uplink.confirm_latest_version()
+        if (version or 0) < (stored_version or 0):
+            raise UnavailableError(
+                f"the alliance store has regressed: it lacks model version {stored_version}"
+            )
         if version is None:
             raise NotFoundError("no round has published a model version yet")
         for _ in range(_DELIVERY_POLL_COUNT):
