@@ -37,12 +37,12 @@ class Purpose(enum.StrEnum):
 
 
 BUDGET_PERCENTAGES = {
-    Purpose.STATISTICS: 4,
+    Purpose.STATISTICS: 12,
     Purpose.BROAD_SEARCH: 2,
     Purpose.NARROW_SEARCH: 10,
-    Purpose.BUDGET: 5,
+    Purpose.BUDGET: 4,
     Purpose.CAPACITY: 2,
-    Purpose.TRAINING: 77,
+    Purpose.TRAINING: 70,
 }
 
 

@@ -20,14 +20,17 @@ from fedlabel.privacy.pads import (
     compute_pad_mean,
     compute_pad_variance,
 )
+from fedlabel.selection.threshold import compute_min_noise_std
 
-_MIN_TARGET_COUNT = 12
+_MIN_TARGET_STDS = 2.7
 """The threshold search cannot resolve fewer units, so small budgets select in fewer rounds."""
+_MIN_LAST_TARGET_COUNT = 8
 _MAX_CATCH_UP_FACTOR = 4
-_TAPER_ROUND_COUNT = 2
-_MARGIN_STDS = 4.0
+_MAX_CONSECUTIVE_REFUSALS = 3
+"""A refused pick pays for its count, so this many refusals end the day's selection."""
+_MARGIN_STDS = 3.5
 """The margin between the expected padded total and the budget, while it is affordable."""
-_FINAL_MARGIN_STDS = 1.75
+_FINAL_MARGIN_STDS = 1.5
 """The same margin in the last round of the day."""
 _PAD_LEVELS = range(MAX_PAD_LEVEL + 1)
 
@@ -40,25 +43,27 @@ class BudgetState(msgspec.Struct, frozen=True):
     estimate: float = 0.0
     spent_charge: int = 0
     estimate_variance: float = 0.0
+    refusal_count: int = 0
+    """Since the last accepted reservation."""
 
 
 def plan_target(state: BudgetState, federation: Federation, time: float, is_scheduled: bool) -> int:
     """Return the number of picks that the round at `time` aims at, or 0 for no selection."""
-    round_seconds = federation.timing.round_seconds
     share = _compute_round_share(federation)
     available = _compute_available_count(state, federation)
-    if available < (_MIN_TARGET_COUNT / 2 if state.upper_bound else 1):
+    if available < _MIN_LAST_TARGET_COUNT or state.refusal_count >= _MAX_CONSECUTIVE_REFUSALS:
         return 0
     if not is_scheduled:
-        return round(min(share, available, max(_MIN_TARGET_COUNT, available / 2)))
-    remaining_seconds = (state.day + 1) * SECONDS_PER_DAY - time
-    round_count = max(1, math.ceil(min(remaining_seconds, SECONDS_PER_DAY) / round_seconds))
-    if available / round_count >= _MIN_TARGET_COUNT:
-        # The last rounds take half of what is left each, because a small target has a small error.
-        divisor = max(round_count - _TAPER_ROUND_COUNT, min(round_count, 2))
-        return round(min(available / divisor, _MAX_CATCH_UP_FACTOR * share))
-    is_due = available / (available + state.estimate) >= min(1, remaining_seconds / SECONDS_PER_DAY)
-    return round(min(_MIN_TARGET_COUNT, available)) if is_due else 0
+        return round(min(share, available))
+    remaining_seconds = min((state.day + 1) * SECONDS_PER_DAY - time, SECONDS_PER_DAY)
+    round_count = math.ceil(remaining_seconds / federation.timing.round_seconds)
+    # The last round is the likeliest to be refused, so it gets only half a share.
+    even_count = available / max(1, round_count - 0.5)
+    if even_count >= _compute_min_target(federation):
+        return round(min(even_count, _MAX_CATCH_UP_FACTOR * share))
+    later_fraction = (round_count - 1) * federation.timing.round_seconds / SECONDS_PER_DAY
+    is_due = available > later_fraction * (available + state.estimate)
+    return round(min(_compute_min_target(federation), available)) if is_due else 0
 
 
 def plan_pad_level(state: BudgetState, federation: Federation, pick_count: float) -> int | None:
@@ -70,7 +75,7 @@ def plan_pad_level(state: BudgetState, federation: Federation, pick_count: float
     if min_level is None:
         return None
     slack = federation.daily_label_budget - state.estimate - pick_count
-    variance = state.estimate_variance + _compute_pick_variance(pick_count)
+    variance = state.estimate_variance + _compute_pick_variance(pick_count, federation)
     fitting_count = bisect.bisect_right(
         _PAD_LEVELS,
         slack,
@@ -92,12 +97,13 @@ def apply_reservation(
     The estimate is a Kalman filter over `pick_count`, the threshold search's estimate of the new
     picks, and the opened `padded_total`.
     """
-    pick_variance = _compute_pick_variance(pick_count)
+    pick_variance = _compute_pick_variance(pick_count, federation)
     residual = padded_total - compute_pad_mean(pad_level, federation) - state.estimate - pick_count
     residual_variance = (
         state.estimate_variance + pick_variance + compute_pad_variance(pad_level, federation)
     )
     is_accepted = padded_total <= federation.daily_label_budget
+    state = replace(state, refusal_count=0 if is_accepted else state.refusal_count + 1)
     if is_accepted:
         state = replace(
             state,
@@ -113,14 +119,18 @@ def apply_reservation(
     return replace(state, estimate=estimate, estimate_variance=variance), is_accepted
 
 
+def _compute_min_target(federation: Federation) -> float:
+    return _MIN_TARGET_STDS * compute_min_noise_std(federation)
+
+
 def _compute_round_share(federation: Federation) -> float:
     share = federation.daily_label_budget * federation.timing.round_seconds / SECONDS_PER_DAY
-    return max(_MIN_TARGET_COUNT, share)
+    return max(_compute_min_target(federation), share)
 
 
-def _compute_pick_variance(pick_count: float) -> float:
+def _compute_pick_variance(pick_count: float, federation: Federation) -> float:
     """Return the approximate variance of the threshold search's result."""
-    return 40 + 9 * pick_count + (0.15 * pick_count) ** 2
+    return (1.1 * compute_min_noise_std(federation)) ** 2 + (0.2 * pick_count) ** 2
 
 
 def _compute_charge(pad_level: int, federation: Federation) -> int:
@@ -136,13 +146,19 @@ def _compute_headroom(
 
 
 def _find_min_level(state: BudgetState, federation: Federation) -> int | None:
-    """Return the lowest level that costs at most a fifth of the day's remaining pad budget."""
-    remaining_charge = compute_budgets(federation.privacy)[Purpose.BUDGET] - state.spent_charge
-    level = bisect.bisect_left(
-        _PAD_LEVELS,
-        True,
-        key=lambda level: 5 * _compute_charge(level, federation) <= remaining_charge,
-    )
+    """Return the level of the day's last pad, or `None` if no level is affordable any more."""
+    budget_charge = compute_budgets(federation.privacy)[Purpose.BUDGET]
+
+    def is_sufficient(level: int) -> bool:
+        charge, mean = _compute_charge(level, federation), compute_pad_mean(level, federation)
+        # A charge falls with the square of the pad, and each earlier pad is larger by about half a
+        # round's share. This factor approximates the sum of that series.
+        day_charge = charge * (1.3 + 2 * mean / _compute_round_share(federation))
+        is_large = 2 * mean > federation.daily_label_budget
+        is_affordable = state.spent_charge + charge <= budget_charge
+        return is_affordable and (day_charge <= budget_charge or is_large)
+
+    level = bisect.bisect_left(_PAD_LEVELS, True, key=is_sufficient)
     return level if level <= MAX_PAD_LEVEL else None
 
 
@@ -152,7 +168,7 @@ def _compute_available_count(state: BudgetState, federation: Federation) -> floa
     if level is None:
         return 0
     budget = federation.daily_label_budget
-    variance = _compute_pick_variance(_MIN_TARGET_COUNT)
+    variance = 1.5 * _compute_pick_variance(_compute_round_share(federation) / 2, federation)
     headroom = _compute_headroom(level, federation, variance, _FINAL_MARGIN_STDS)
     # A budget near the size of the pad accepts more refusals, instead of assigning nothing.
     pad_mean = compute_pad_mean(level, federation)

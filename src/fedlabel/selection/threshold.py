@@ -6,47 +6,41 @@ units are picked, never their order, so the search uses as much noise as pacing 
 that exhausts its budget can no longer be picked. See journal/threshold-search.md.
 """
 
+import functools
 import math
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation
 from fedlabel.privacy.accounting import NOISE_STD, Purpose, compute_budgets
-from fedlabel.selection.tail_curve import (
-    MAX_COORDINATE,
-    MAX_DENSE_BIN_COUNT,
-    TailCurve,
-    convert_to_coordinates,
-    convert_to_keys,
-    find_knot,
-    has_single_peak,
-    interpolate_coordinates,
-    update_curve,
+from fedlabel.selection.coordinates import MAX_COORDINATE, convert_to_coordinates, convert_to_keys
+from fedlabel.selection.posterior import (
+    Histogram,
+    Posterior,
+    compute_noise_bound,
+    create_prior,
+    find_occupied_edge,
+    restart_posterior,
+    update_posterior,
 )
 
-MAX_HISTOGRAM_COUNT = 14
-
-# Noise: a narrow histogram's standard deviation is a fraction of the units that it covers, down to
-# a final value that depends on the target and on the narrow budget.
-_COUNT_TO_NOISE_RATIO = 16
-_TARGET_TO_NOISE_RATIO = 8
-_FINAL_VARIANCE_PER_PICK = 4
-_FINEST_STEPS_PER_LIFETIME = 32
-_FINEST_STEPS_PER_ROUND = 3
-
-# Edges: a histogram covers the target plus this many standard deviations of the previous one.
-_COVERAGE_STDS = 2.5
-_EDGE_COUNT_RATIO = 1.8
-"""Of the expected counts above consecutive edges."""
+MAX_HISTOGRAM_COUNT = 16
+_COUNT_TO_NOISE_RATIO = 12
+"""Of the units that a narrow histogram covers to the standard deviation of its noise."""
+_SUBDIVISION_COUNT_TO_NOISE_RATIO = 40
+_FINEST_STEPS_PER_LIFETIME = 16
+_FINEST_STEPS_PER_ROUND = 4
+_MAX_NOISE_REDUCTION = 5
 _CROWDED_FACTOR = 12
-"""An interval with this many times the required units is subdivided evenly."""
-_SUBDIVISION_BIN_COUNTS = (64, 64, 128, 512)
-"""By `SearchState.single_peak_count`: tied scores need about 20 more bits of resolution."""
-
-_MAX_OVERSHOOT_FACTOR = 8
+"""A cell with this many times the units that the next histogram needs is subdivided evenly."""
+_SUBDIVISION_BIN_COUNT = 96
+_MAX_REFINEMENT_BIN_COUNT = 5
+_MAX_OVERSHOOT_FACTOR = 12
+_MAX_ERROR_STDS = 1.3
+_VERIFIABLE_STDS = 2.4
+"""A smaller target, in standard deviations of the finest histogram, is lost in the noise."""
 
 
 class HistogramQuery(msgspec.Struct, frozen=True, tag="histogram"):
@@ -57,26 +51,24 @@ class HistogramQuery(msgspec.Struct, frozen=True, tag="histogram"):
     is_broad: bool
 
 
-def _create_prior_curve() -> TailCurve:
-    """Return the guess for a pool that is too small to show in a broad histogram."""
-    return TailCurve(
-        np.array([-MAX_COORDINATE, -4.0, 4.0, 8.0]), np.array([2400.0, 1800.0, 150.0, 0.1])
-    )
+class Observation(msgspec.Struct, frozen=True, array_like=True):
+    """An opened histogram in a compact, hashable form."""
+
+    edges: bytes
+    """Little-endian uint64 keys. Empty for the first histogram, whose edges are constant."""
+    counts: bytes
+    """Little-endian float32."""
+    noise_std: float
 
 
 class SearchState(msgspec.Struct, frozen=True):
     """The public state of one round's search."""
 
     target_count: int = 0
-    curve: TailCurve = msgspec.field(default_factory=_create_prior_curve)
-    histogram_count: int = 0
+    observations: tuple[Observation, ...] = ()
     broad_charge: int = 0
     narrow_charge: int = 0
-    noise_std: float = 0.0
-    """Of a bin of the last histogram."""
-    single_peak_count: int = 0
-    """The number of consecutive histograms with all units in one bin, which suggests ties."""
-    is_converged: bool = False
+    min_noise_std: float = 0.0
 
 
 def compute_round_allowances(federation: Federation) -> tuple[int, int]:
@@ -84,8 +76,13 @@ def compute_round_allowances(federation: Federation) -> tuple[int, int]:
     budgets = compute_budgets(federation.privacy)
     lifetime_seconds = max(1, federation.privacy.unit_lifetime_days) * SECONDS_PER_DAY
     round_count = math.ceil(lifetime_seconds / federation.timing.round_seconds)
-    finest_charge = budgets[Purpose.NARROW_SEARCH] // _FINEST_STEPS_PER_LIFETIME
-    return budgets[Purpose.BROAD_SEARCH] // round_count, finest_charge * _FINEST_STEPS_PER_ROUND
+    narrow_allowance = _compute_max_weight(federation) ** 2 * _FINEST_STEPS_PER_ROUND
+    return budgets[Purpose.BROAD_SEARCH] // round_count, narrow_allowance
+
+
+def compute_min_noise_std(federation: Federation) -> float:
+    """Return the noise, in units, of a bin of the finest histogram that the budget allows."""
+    return _compute_total_noise_std(federation) / _compute_max_weight(federation)
 
 
 def start_search(target_count: int) -> SearchState:
@@ -94,20 +91,25 @@ def start_search(target_count: int) -> SearchState:
 
 def plan_histogram(state: SearchState, federation: Federation) -> HistogramQuery | None:
     """Return the next histogram, or `None` if the search has ended."""
-    if state.is_converged or state.histogram_count >= MAX_HISTOGRAM_COUNT:
-        return None
     broad_allowance, narrow_allowance = compute_round_allowances(federation)
     broad_weight = math.isqrt((broad_allowance - state.broad_charge) * 3 // 5)
-    if state.histogram_count == 0:
+    if not state.observations:
         return HistogramQuery(_INITIAL_EDGES, broad_weight, is_broad=True)
-
-    edges, unit_count = _choose_edges(state, federation)
-    is_subdivision = len(edges) > MAX_DENSE_BIN_COUNT
-    noise_std = _choose_noise_std(state, unit_count, federation)
-    weight = max(1, int(_compute_total_noise_std(federation) / noise_std))
-    if is_subdivision and weight <= broad_weight:
-        # The units may spread over all bins, so spend more than a narrow histogram would.
-        return HistogramQuery(edges, min(broad_weight, len(edges) * weight), True)
+    total_std = _compute_total_noise_std(federation)
+    max_weight = _compute_max_weight(federation)
+    if len(state.observations) >= MAX_HISTOGRAM_COUNT or _is_precise(state):
+        return None
+    subdivision = _plan_subdivision(state)
+    coordinates, unit_count = subdivision or _plan_bisection(state) or _plan_refinement(state)
+    edges = np.unique(convert_to_keys(coordinates))
+    ratio = _SUBDIVISION_COUNT_TO_NOISE_RATIO if subdivision else _COUNT_TO_NOISE_RATIO
+    weight = min(max_weight, math.ceil(total_std * ratio / max(1, unit_count)))
+    # A wrong posterior must not cause a large charge to many units.
+    weight = min(
+        weight, math.ceil(_MAX_NOISE_REDUCTION * total_std / state.observations[-1].noise_std)
+    )
+    if weight <= broad_weight:
+        return HistogramQuery(edges, min(broad_weight, len(edges) * weight), is_broad=True)
     if state.narrow_charge + weight**2 > narrow_allowance:
         return None
     return HistogramQuery(edges, weight, is_broad=False)
@@ -117,102 +119,155 @@ def apply_histogram(
     state: SearchState, query: HistogramQuery, noisy_counts: np.ndarray, federation: Federation
 ) -> SearchState:
     """Return the state after `noisy_counts`: the opened sum divided by `query.weight`."""
-    noise_std = _compute_total_noise_std(federation) / query.weight
-    edges = convert_to_coordinates(query.edges)
-    is_concentrated = has_single_peak(noisy_counts, noise_std)
-    state = replace(
-        state,
-        curve=update_curve(state.curve, edges, noisy_counts, noise_std),
-        histogram_count=state.histogram_count + 1,
-        broad_charge=state.broad_charge + query.is_broad * query.weight**2,
-        narrow_charge=state.narrow_charge + (not query.is_broad) * query.weight**2,
-        noise_std=noise_std,
-        single_peak_count=state.single_peak_count + 1 if is_concentrated else 0,
+    observation = Observation(
+        query.edges.astype("<u8").tobytes() if state.observations else b"",
+        noisy_counts.astype("<f4").tobytes(),
+        _compute_total_noise_std(federation) / query.weight,
     )
-    is_precise = noise_std <= 1.3 * _choose_noise_std(state, 0, federation)
-    is_dense = len(edges) <= MAX_DENSE_BIN_COUNT
-    return replace(
-        state, is_converged=is_precise and is_dense and _is_target_resolved(state, edges)
+    return SearchState(
+        state.target_count,
+        (*state.observations, observation),
+        state.broad_charge + query.is_broad * query.weight**2,
+        state.narrow_charge + (not query.is_broad) * query.weight**2,
+        compute_min_noise_std(federation),
     )
 
 
 def get_threshold(state: SearchState) -> int | None:
-    """Return the lowest key to pick, or `None` if the search failed."""
-    bracket_count = state.curve.counts[find_knot(state.curve, state.target_count)]
-    max_count = _MAX_OVERSHOOT_FACTOR * state.target_count
-    if not state.is_converged and bracket_count + state.noise_std > max_count:
+    """Return the lowest key to pick, or `None` if it might pick far too many units."""
+    coordinate, counts = _choose_threshold(state)
+    if counts.mean() > _MAX_OVERSHOOT_FACTOR * state.target_count:
         return None
-    coordinates = interpolate_coordinates(state.curve, np.array([state.target_count]))
-    return int(convert_to_keys(coordinates)[0])
+    return int(convert_to_keys(np.array([coordinate]))[0])
 
 
 def estimate_pick_count(state: SearchState) -> int:
     """Return the expected number of units at or above the threshold."""
-    return min(state.target_count, int(state.curve.counts[0]))
+    return round(float(_choose_threshold(state)[1].mean()))
 
 
-def _is_target_resolved(state: SearchState, edges: np.ndarray) -> bool:
-    """Return whether interpolation between the last histogram's `edges` can find the target."""
-    counts = state.curve.counts[np.searchsorted(state.curve.coordinates, edges)]
-    if np.abs(counts - state.target_count).min() <= 0.8 * state.noise_std:
-        return True
-    if counts[0] < state.target_count:
-        return bool(edges[0] <= -MAX_COORDINATE)
-    # An edge with no units above it says nothing about where the scores end.
-    return bool(np.any((counts < state.target_count) & (counts > state.noise_std)))
+def _compute_max_weight(federation: Federation) -> int:
+    budget = compute_budgets(federation.privacy)[Purpose.NARROW_SEARCH]
+    return math.isqrt(min(budget // _FINEST_STEPS_PER_LIFETIME, NOISE_STD**2 // 25))
 
 
 def _compute_total_noise_std(federation: Federation) -> float:
     return NOISE_STD * math.sqrt(len(federation.members) / federation.honest_site_count)
 
 
-def _choose_noise_std(state: SearchState, unit_count: float, federation: Federation) -> float:
-    """Return the noise, in units, of a narrow histogram that covers `unit_count` units."""
-    _, narrow_allowance = compute_round_allowances(federation)
-    max_weight = math.isqrt(narrow_allowance // _FINEST_STEPS_PER_ROUND)
-    return max(
-        _compute_total_noise_std(federation) / max_weight,
-        math.sqrt(_FINAL_VARIANCE_PER_PICK * state.target_count),
-        state.target_count / _TARGET_TO_NOISE_RATIO,
-        unit_count / _COUNT_TO_NOISE_RATIO,
-    )
+@functools.lru_cache(maxsize=MAX_HISTOGRAM_COUNT)
+def _decode_histogram(observation: Observation) -> Histogram:
+    keys = np.frombuffer(observation.edges, "<u8") if observation.edges else _INITIAL_EDGES
+    counts = np.frombuffer(observation.counts, "<f4").astype(np.float64)
+    return Histogram(convert_to_coordinates(keys), counts, observation.noise_std)
 
 
-def _choose_edges(state: SearchState, federation: Federation) -> tuple[np.ndarray, float]:
-    """Return the edges of the next histogram, and the number of units that it should cover."""
-    curve = state.curve
-    required_count = state.target_count + _COVERAGE_STDS * state.noise_std
-    start = find_knot(curve, required_count)
-    unit_count = float(curve.counts[start])
-    is_crowded = unit_count > _CROWDED_FACTOR * required_count
-    if is_crowded or state.single_peak_count > 1:
-        index = start + int(np.diff(curve.counts[start:], append=0).argmin())
-        interval = curve.coordinates[index : index + 2]
-        bin_count = _SUBDIVISION_BIN_COUNTS[min(state.single_peak_count, 3)]
-        coordinates = np.linspace(interval[0], interval[-1], bin_count)
-    else:
-        # Start between the measured knot and the interpolated position of `required_count`.
-        unit_count = min(unit_count, required_count * (unit_count / required_count) ** 0.4)
-        noise_std = _choose_noise_std(state, unit_count, federation)
-        top_count = min(max(state.target_count, 1.3 * noise_std), unit_count / 2)
-        bin_count = 1 + math.ceil(math.log(unit_count / top_count, _EDGE_COUNT_RATIO))
-        coordinates = interpolate_coordinates(curve, np.geomspace(unit_count, top_count, bin_count))
-    return np.unique(convert_to_keys(coordinates)), unit_count
+@functools.lru_cache(maxsize=4)
+def _compute_posterior(observations: tuple[Observation, ...], target_count: int) -> Posterior:
+    histogram = _decode_histogram(observations[-1])
+    generator = np.random.default_rng(len(observations))
+    prior = _compute_posterior(observations[:-1], target_count) if observations[:-1] else None
+    if prior and len(histogram.edges) <= _MAX_REFINEMENT_BIN_COUNT:
+        return update_posterior(prior, histogram, generator)
+    posterior = restart_posterior(prior, histogram, 4 * target_count, generator)
+    return posterior or prior or create_prior(40 * histogram.noise_std, generator)
+
+
+def _find_highest_occupied_edge(state: SearchState) -> float:
+    return max(find_occupied_edge(_decode_histogram(item)) for item in state.observations)
+
+
+def _compute_losses(counts: np.ndarray, target_count: int) -> np.ndarray:
+    """Return the mean Poisson deviance over particles: about half the squared relative error."""
+    ratios = (counts + 0.1) / target_count
+    losses: np.ndarray = (ratios - 1 - np.log(ratios)).mean(axis=0)
+    return losses
+
+
+@functools.lru_cache(maxsize=1)
+def _choose_threshold(state: SearchState) -> tuple[float, np.ndarray]:
+    """Return the coordinate of least expected loss, and each particle's count above it."""
+    posterior = _compute_posterior(state.observations, state.target_count)
+    thresholds = np.sort(posterior.find_coordinates(state.target_count))
+    candidates = thresholds[:: len(thresholds) // 16]
+    if state.target_count >= _VERIFIABLE_STDS * state.min_noise_std:
+        # No particle may have guessed where the scores end, so stay where units were observed.
+        candidates = np.minimum(candidates, _find_highest_occupied_edge(state))
+    counts = posterior.count_above(candidates)
+    index = _compute_losses(counts, state.target_count).argmin()
+    return float(candidates[index]), counts[:, index]
+
+
+def _is_precise(state: SearchState) -> bool:
+    """Return whether another histogram could barely reduce the error in the number of picks."""
+    coordinate, counts = _choose_threshold(state)
+    expected_count: float = state.target_count
+    if coordinate <= -MAX_COORDINATE:
+        expected_count = min(expected_count, counts.mean())
+    error = math.sqrt(np.mean((counts - expected_count) ** 2))
+    return error <= max(_MAX_ERROR_STDS * state.min_noise_std, state.target_count / 8)
+
+
+def _has_single_peak(observation: Observation, target_count: int) -> bool:
+    """Return whether one bin holds all units, and clearly more than `target_count`."""
+    histogram = _decode_histogram(observation)
+    counts = histogram.counts[histogram.counts > compute_noise_bound(histogram)]
+    return len(counts) == 1 and bool(counts[0] > target_count + 6 * histogram.noise_std)
+
+
+def _plan_subdivision(state: SearchState) -> tuple[np.ndarray, float] | None:
+    """Return even edges over a crowded cell at the top, and the units that they cover."""
+    posterior = _compute_posterior(state.observations, state.target_count)
+    last = _decode_histogram(state.observations[-1])
+    if last.counts.max() < 2 * compute_noise_bound(last):
+        return None
+    required_count = state.target_count + 3 * last.noise_std
+    tails = np.cumsum(posterior.masses.mean(axis=0)[::-1])[::-1]
+    cell = np.count_nonzero(tails > required_count) - 1
+    is_tied = all(_has_single_peak(item, state.target_count) for item in state.observations[-2:])
+    if cell < 0 or not (is_tied or tails[cell] > _CROWDED_FACTOR * required_count):
+        return None
+    start, end = np.append(posterior.edges, MAX_COORDINATE)[cell : cell + 2]
+    coordinates = np.linspace(start, end, _SUBDIVISION_BIN_COUNT)
+    if start <= 0 < end:
+        coordinates = np.append(coordinates, _ZERO_SCORE_INTERVAL)
+    return coordinates, float(tails[cell])
+
+
+def _plan_bisection(state: SearchState) -> tuple[np.ndarray, float] | None:
+    """After two histograms that missed all units, divide the gap between them and known units."""
+    start = _find_highest_occupied_edge(state)
+    end = min(_decode_histogram(item).edges[0] for item in state.observations[-2:])
+    if not -MAX_COORDINATE < start < end:
+        return None
+    coordinates = np.linspace(start, end, _MAX_REFINEMENT_BIN_COUNT, endpoint=False)
+    posterior = _compute_posterior(state.observations, state.target_count)
+    return coordinates, float(posterior.count_above(coordinates[:1]).mean())
+
+
+def _plan_refinement(state: SearchState) -> tuple[np.ndarray, float]:
+    """Return a few edges around the likely threshold, and the units that they cover."""
+    posterior = _compute_posterior(state.observations, state.target_count)
+
+    def find_quantiles(count: float, quantiles: tuple[float, ...]) -> np.ndarray:
+        coordinates = np.sort(posterior.find_coordinates(count))
+        return coordinates[(np.array(quantiles) * len(coordinates)).astype(int)]
+
+    lowest = find_quantiles(state.target_count + 1.2 * state.observations[-1].noise_std, (0.15,))
+    unit_count = float(np.sqrt(np.mean(posterior.count_above(lowest) ** 2)))
+    top_count = max(state.target_count, 1.3 * unit_count / _COUNT_TO_NOISE_RATIO)
+    coordinates = [lowest, find_quantiles(top_count, (0.4, 0.85))]
+    if unit_count > 4 * top_count:
+        coordinates.append(find_quantiles(math.sqrt(unit_count * top_count), (0.5,)))
+    return np.maximum(np.concatenate(coordinates), lowest), unit_count
 
 
 def _create_initial_edges() -> np.ndarray:
     """Return edges that are fine for scores within +-100, and isolate ties at a score of 0."""
-    smallest_score = float(np.finfo(np.float32).smallest_subnormal)
-    magnitudes = np.concatenate(
-        [
-            np.geomspace(1e-36, 1e-9, 10),
-            np.geomspace(1e-7, 0.02, 10),
-            np.linspace(0.06, 5.3, 88),
-            np.geomspace(5.6, 60, 12),
-        ]
-    )
-    coordinates = np.concatenate([[-MAX_COORDINATE, 0, smallest_score], magnitudes, -magnitudes])
+    magnitudes = np.append(np.linspace(0.06, 5.3, 80), np.geomspace(5.6, 60, 8))
+    coordinates = np.concatenate([[-MAX_COORDINATE], _ZERO_SCORE_INTERVAL, magnitudes, -magnitudes])
     return np.unique(convert_to_keys(coordinates))
 
 
+_ZERO_SCORE_INTERVAL = (0.0, float(np.finfo(np.float32).smallest_subnormal))
 _INITIAL_EDGES = _create_initial_edges()
