@@ -24,7 +24,7 @@ from fedlabel.tables.frames import read_frame_batches
 
 _BATCH_SIZE = 50
 _KERNEL_COMPONENT_COUNT = 256
-_INVERSE_REGULARIZATIONS = (0.01, 0.1, 1.0, 10.0, 1000.0)
+_INVERSE_REGULARIZATIONS = (0.001, 0.01, 0.1, 1.0, 10.0, 1000.0, 100_000.0)
 
 
 class CentralMethod(NamedTuple):

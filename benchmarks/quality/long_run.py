@@ -28,8 +28,9 @@ def print_periods(
     result: SimulationResult, test_set: LabeledSet, recalls: dict[int, float]
 ) -> None:
     budget_fractions = compute_daily_budget_fractions(result)
-    click.echo("| Days | Macro AP | Worst class | Top-k recall | Budget assigned |")
-    click.echo("|---|--:|--:|--:|--:|")
+    round_seconds = np.reshape(result.round_seconds, (-1, ROUNDS_PER_DAY))
+    click.echo("| Days | Macro AP | Worst class | Top-k recall | Budget assigned | Round time |")
+    click.echo("|---|--:|--:|--:|--:|--:|")
     for first_day in range(0, len(budget_fractions), PERIOD_DAY_COUNT):
         days = range(len(budget_fractions))[first_day : first_day + PERIOD_DAY_COUNT]
         points = [evaluate_version(result, (day + 1) * ROUNDS_PER_DAY, test_set) for day in days]
@@ -38,7 +39,8 @@ def print_periods(
             f"| {days.start + 1}-{days.stop} "
             f"| {np.mean([point.macro_average_precision for point in points]):.3f} "
             f"| {np.mean([point.worst_average_precision for point in points]):.3f} "
-            f"| {recall:.3f} | {np.take(budget_fractions, days).mean():.1%} |"
+            f"| {recall:.3f} | {np.take(budget_fractions, days).mean():.1%} "
+            f"| {np.median(round_seconds[days]):.2f} s |"
         )
     click.echo(f"Daily budget: {min(budget_fractions):.1%} to {max(budget_fractions):.1%}")
 
