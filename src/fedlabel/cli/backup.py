@@ -10,29 +10,7 @@ from fedlabel.backup.create import create_backup
 from fedlabel.backup.restore import restore_site
 from fedlabel.cli.options import DIRECTORY, organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import get_description_file
-from fedlabel.deployment.organization import Organization
-from fedlabel.errors import InvalidInputError
-from fedlabel.node.config import NodeConfig, Role
-
-_site_option = click.option(
-    "--site", metavar="NAME", help="The site, if --directory is a local cluster."
-)
-
-
-def _find_site_server(directory: Path, site: str | None) -> NodeConfig:
-    """Return a site server's configuration, whose certificate opens the store and the workers."""
-    if get_description_file(directory).exists():
-        if site is None:
-            raise click.UsageError(f"{directory} is a local cluster; give --site")
-        cluster = LocalCluster(directory)
-        site_name = cluster.description.get_site(site).name
-        return cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site_name)[0]]
-    for config in Organization(directory).read_configs():
-        if config.role == Role.SITE_SERVER and site in (None, config.site):
-            return config
-    raise InvalidInputError(f"{directory} holds no server of {site or 'a site'}")
+from fedlabel.cli.site_servers import find_site_servers, site_option
 
 
 def _format_time(unix_time: float) -> str:
@@ -42,7 +20,7 @@ def _format_time(unix_time: float) -> str:
 @click.command()
 @click.argument("output_directory", type=DIRECTORY)
 @organization_option
-@_site_option
+@site_option
 @click.option(
     "--skip-lost-shards",
     is_flag=True,
@@ -53,7 +31,7 @@ def backup(
     output_directory: Path, directory: Path, site: str | None, skip_lost_shards: bool, as_json: bool
 ) -> None:
     """Back up a running site. A second run into OUTPUT_DIRECTORY copies only new segments."""
-    config = _find_site_server(directory, site)
+    config = find_site_servers(directory, site)[0]
     print_progress(f"Backing up {config.site}")
     snapshot = asyncio.run(
         create_backup(config, output_directory, skips_lost_shards=skip_lost_shards)
@@ -69,7 +47,7 @@ def backup(
 @click.command()
 @click.argument("backup_directory", type=DIRECTORY)
 @organization_option
-@_site_option
+@site_option
 @click.option(
     "--workers-intact",
     is_flag=True,
@@ -84,7 +62,7 @@ def restore(
 
     The site's store members and workers must be running, and its site servers stopped.
     """
-    config = _find_site_server(directory, site)
+    config = find_site_servers(directory, site)[0]
     print_progress(f"Restoring {config.site}")
     result = asyncio.run(restore_site(config, backup_directory, are_workers_intact=workers_intact))
     lines = [

@@ -175,14 +175,16 @@ def _draw_hidden_tail(
     ) ** generator.uniform(0.4, 1, shape)
     tails = totals * ratios ** np.array([0, 1, 2, 4])[: len(counts)] + clusters
     masses: np.ndarray = -np.diff(tails, append=0)
-    return masses[_resample_rows(-(((masses - counts) / stds) ** 2).sum(axis=1) / 2, generator)]
+    log_weights = -(((masses - counts) / stds) ** 2).sum(axis=1) / 2
+    return masses.take(_resample_rows(log_weights, generator), axis=0)
 
 
 def _resample_rows(log_weights: np.ndarray, generator: np.random.Generator) -> np.ndarray:
     """Return particle indexes by systematic resampling."""
     cumulative = np.cumsum(np.exp(log_weights - log_weights.max()))
     points = (np.arange(PARTICLE_COUNT) + generator.random()) / PARTICLE_COUNT
-    return np.searchsorted(cumulative, points * cumulative[-1])
+    rows: np.ndarray = np.searchsorted(cumulative, points * cumulative[-1])
+    return rows
 
 
 def _resample_counts(

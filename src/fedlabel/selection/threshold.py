@@ -250,8 +250,8 @@ def _plan_refinement(state: SearchState) -> tuple[np.ndarray, float]:
     posterior = _compute_posterior(state.observations, state.target_count)
 
     def find_quantiles(count: float, quantiles: tuple[float, ...]) -> np.ndarray:
-        coordinates = np.sort(posterior.find_coordinates(count))
-        return coordinates[(np.array(quantiles) * len(coordinates)).astype(int)]
+        coordinates: np.ndarray = np.sort(posterior.find_coordinates(count))
+        return coordinates[[int(quantile * len(coordinates)) for quantile in quantiles]]
 
     lowest = find_quantiles(state.target_count + 1.2 * state.observations[-1].noise_std, (0.15,))
     unit_count = float(np.sqrt(np.mean(posterior.count_above(lowest) ** 2)))

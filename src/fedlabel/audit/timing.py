@@ -1,0 +1,92 @@
+"""Site attribution from reply times, on a local cluster of real processes.
+
+This is the worst case for timing. The pools are otherwise empty, so in each trial one of two sites
+scores, reserves and trains on a new batch of defects while the other has nothing new.
+"""
+
+import json
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from tqdm import trange
+
+from fedlabel.audit.alliance import CLASSES, FEATURE_COUNT, RARE_DEFECT, draw_frames
+from fedlabel.audit.statistics import Accuracy, cross_validate
+from fedlabel.clock import ClockSetting
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.federation import TimingSettings
+from fedlabel.simulation.scenario import DEFAULT_START_TIME
+
+_SUSPECTS = ("site_0", "site_1")
+_DEFECTS_PER_TRIAL = 30
+_STEP_KINDS = ("sync", "labels", "scan", "histogram", "reservation")
+
+
+def audit_timing(trial_count: int, seed: int, has_reply_delay: bool = True) -> Accuracy:
+    """Run one round for each trial on a temporary cluster of three sites."""
+    delays = {} if has_reply_delay else {"pool_reply_seconds": 0, "step_reply_seconds": 0}
+    overrides = {"timing": TimingSettings(manual_rounds=True, **delays)}
+    spec = ClusterSpec(
+        CLASSES, FEATURE_COUNT, create_site_specs(3), overrides, record_transcript=True
+    )
+    generator = np.random.default_rng(seed)
+    # A trial's labels are trained on in the next round, so one more round follows the last trial.
+    site_indexes = generator.integers(2, size=trial_count + 1)
+    with tempfile.TemporaryDirectory(prefix="fedlabel-") as directory:
+        with LocalCluster.create(Path(directory) / "cluster", spec) as cluster:
+            _run_rounds(cluster, site_indexes, generator, Path(directory) / "frames.parquet")
+        paths = [config.transcript_file for config in cluster.configs.values()]
+        transcripts = [path.read_bytes() for path in paths if path and path.exists()]
+    events = map(json.loads, b"".join(transcripts).splitlines())
+    seconds = _tabulate_reply_times(events, len(site_indexes))
+    differences = seconds[:, 1] - seconds[:, 0]
+    # Reply times have heavy tails, which ranks and signs remove.
+    by_round = np.hstack([differences.argsort(axis=0).argsort(axis=0), np.sign(differences)])
+    return cross_validate(np.hstack([by_round[:-1], by_round[1:]]), site_indexes[:-1] == 1)
+
+
+def _run_rounds(
+    cluster: LocalCluster, site_indexes: np.ndarray, generator: np.random.Generator, path: Path
+) -> None:
+    with ExitStack() as stack:
+        coordinator = stack.enter_context(cluster.create_coordinator_client())
+        operators = [stack.enter_context(cluster.create_site_client(name)) for name in _SUSPECTS]
+        experts = [stack.enter_context(cluster.create_site_client(name, 0)) for name in _SUSPECTS]
+        for index in trange(len(site_indexes), disable=None):
+            time = DEFAULT_START_TIME.timestamp() + index * TimingSettings().round_seconds
+            cluster.set_clock(ClockSetting(fixed_time=time))
+            frames = draw_frames(np.full(_DEFECTS_PER_TRIAL, RARE_DEFECT), generator)
+            table = pa.table({"frame_id": frames.frame_ids, "features": list(frames.features)})
+            pq.write_table(table, path)
+            operators[site_indexes[index]].upload_frames(path)
+            coordinator.run_round(scheduled=True)
+            for expert in experts:
+                while assignment := expert.claim_assignment():
+                    expert.save_label(assignment["assignment_id"], CLASSES[RARE_DEFECT])
+
+
+def _tabulate_reply_times(events: Iterable[dict[str, Any]], round_count: int) -> np.ndarray:
+    """Return `[round, suspect, statistic]`: the first and the median time of each kind of step."""
+    samples: dict[tuple[int, int, int], list[float]] = defaultdict(list)
+    round_index, kind = 0, ""
+    for event in events:
+        if event["kind"] == "entry":
+            round_index = event["opening"]["round_index"] if event["opening"] else round_index
+            previous_kind, kind = kind, event["action"].get("query", {}).get("type", "sync")
+            if kind == "histogram" and previous_kind not in ("scan", "histogram"):
+                kind = "scan"
+        elif event["site"] in _SUSPECTS and kind in _STEP_KINDS:
+            key = round_index, _SUSPECTS.index(event["site"]), _STEP_KINDS.index(kind)
+            samples[key].append(event["reply_seconds"])
+    table = np.zeros((round_count, len(_SUSPECTS), len(_STEP_KINDS), 2))
+    for key, seconds in samples.items():
+        table[key] = seconds[0], np.median(seconds)
+    return table.reshape(round_count, len(_SUSPECTS), -1)

@@ -1,0 +1,33 @@
+"""Finds a site's servers in an organization's directory or in a local cluster."""
+
+from pathlib import Path
+
+import click
+
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.cluster.spec import get_description_file
+from fedlabel.deployment.organization import Organization
+from fedlabel.errors import InvalidInputError
+from fedlabel.node.config import NodeConfig, Role
+
+site_option = click.option(
+    "--site", metavar="NAME", help="The site, if --directory is a local cluster."
+)
+
+
+def find_site_servers(directory: Path, site: str | None) -> list[NodeConfig]:
+    """Return the site servers' configurations, whose certificates open the store and workers."""
+    if get_description_file(directory).exists():
+        if site is None:
+            raise click.UsageError(f"{directory} is a local cluster; give --site")
+        cluster = LocalCluster(directory)
+        site_name = cluster.description.get_site(site).name
+        return [cluster.configs[name] for name in cluster.find_nodes(Role.SITE_SERVER, site_name)]
+    configs = [
+        config
+        for config in Organization(directory).read_configs()
+        if config.role == Role.SITE_SERVER and site in (None, config.site)
+    ]
+    if not configs:
+        raise InvalidInputError(f"{directory} holds no server of {site or 'a site'}")
+    return configs
