@@ -10,6 +10,7 @@ from fedlabel.pool.hashing import (
     hash_vectors,
     sample_units,
 )
+from fedlabel.pool.probe import find_positions
 from fedlabel.pool.text import TextColumn
 
 
@@ -58,3 +59,13 @@ def test_samples_are_independent_across_salts_and_domains():
         assert abs(np.mean(sample & sample_units(units, domain, salt, 0.3)) - 0.09) < 0.004
     assert sample_units(units, Domain.KEEP, 1, 1.0).all()
     assert not sample_units(units, Domain.KEEP, 1, 0.0).any()
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.integers(0, 2**64 - 1)), st.integers(0, 2000), st.integers(1, 12))
+def test_interpolation_search_equals_bisection(skewed_values, uniform_count, repeat_count):
+    uniform_values = hash_ids([str(index) for index in range(uniform_count)])
+    values = np.concatenate([np.array(skewed_values, np.uint64), uniform_values])
+    hashes = np.sort(values).repeat(repeat_count)
+    queries = np.concatenate([values, values + 1, values - 1])
+    assert np.array_equal(find_positions(hashes, queries), np.searchsorted(hashes, queries))

@@ -9,8 +9,9 @@ from fedlabel.pool.cache import EncodedCache
 from fedlabel.pool.candidates import merge_candidates
 from fedlabel.pool.hashing import hash_unit
 from fedlabel.pool.interface import PoolView
-from fedlabel.pool.lookup import count_units, probe_segments, sample_features
+from fedlabel.pool.lookup import count_units, sample_features
 from fedlabel.pool.merge import merge_segments
+from fedlabel.pool.probe import probe_segments
 from fedlabel.pool.scan import scan_shard
 from fedlabel.pool.upload import Upload
 from tests.support.pools import create_batch, create_request, create_scorer, draw_features

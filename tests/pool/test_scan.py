@@ -53,7 +53,11 @@ async def test_scores_match_the_float_reference(feature_count, head_sizes):
     assert len(frames) == len(features)
     raw = np.stack([frame.features for frame in frames])
     expected = score_encoded(scorer, encode_features(scorer.encoder, raw))
-    assert np.abs(key_to_score(candidates.keys) - expected).max() < 0.1 * expected.std()
+    # An output has a standard deviation of about 1, and a quantization error of about 1.5% of it.
+    gain = np.abs(scorer.head_weights).sum() + 2 * scorer.margin_weight
+    errors = np.abs(key_to_score(candidates.keys) - expected) / gain
+    assert errors.mean() < 0.015
+    assert errors.max() < 0.06
 
 
 @pytest.mark.parametrize("scorer", [SCORER, create_scorer(9, ())], ids=["distinct", "all tied"])
@@ -68,6 +72,16 @@ async def test_histograms_and_tails_agree_with_the_keys(pool, scorer):
         for limit in (None, 0, 1, 30, 1000, 10**6):
             tail = await scan.list_candidates(min_key, limit)
             assert np.array_equal(tail.keys, keys[keys >= min_key][:limit])
+
+
+async def test_scorer_of_the_last_columns_is_exact_and_capped(pool):
+    weights = SCORER.weights.copy()
+    weights[:-2] = 0
+    encoded = encode_features(SCORER.encoder, FEATURES)
+    max_score = float(np.median(score_encoded(create_scorer(9, weights=weights), encoded)))
+    scorer = create_scorer(9, weights=weights, max_score=max_score)
+    keys = (await (await pool.scan(create_request(scorer))).list_candidates(0)).keys
+    assert np.allclose(key_to_score(keys[::-1]), np.sort(score_encoded(scorer, encoded)), atol=1e-5)
 
 
 def test_a_key_does_not_depend_on_other_units(pool):

@@ -16,8 +16,8 @@ from pathlib import Path
 from fedlabel.benchmark.workload import Workload, generate_batch
 from fedlabel.cluster.local import LocalCluster
 from fedlabel.node.config import Role
-from fedlabel.pool.lookup import probe_segments
 from fedlabel.pool.merge import MAX_MERGED_BYTES, merge_segments
+from fedlabel.pool.probe import probe_segments
 from fedlabel.pool.segment import open_segment
 from fedlabel.pool.upload import Upload
 from fedlabel.store.interface import Store

@@ -8,7 +8,7 @@ import msgspec
 import psutil
 
 from fedlabel.cluster.local import LocalCluster
-from fedlabel.node.config import Role
+from fedlabel.node.config import STORE_ROLES, Role
 
 _IDLE_WINDOW_SECONDS = 1.5
 _IDLE_CORES_PER_WORKER = 0.02
@@ -23,6 +23,8 @@ class RoleUsage(msgspec.Struct):
     anonymous_bytes: int = 0
     descriptor_count: int = 0
     cpu_seconds: float = 0.0
+    max_database_bytes: int = 0
+    """The largest etcd database file, which is what the store's quota limits."""
 
 
 def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Process]]:
@@ -41,6 +43,11 @@ def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
         usage[role].anonymous_bytes += memory.rss - memory.shared
         usage[role].descriptor_count += process.num_fds()
         usage[role].cpu_seconds += cpu_times.user + cpu_times.system
+    for config in cluster.configs.values():
+        paths = config.data_directory.glob("**/snap/db") if config.role in STORE_ROLES else ()
+        for path in paths:
+            role_usage = usage[config.role]
+            role_usage.max_database_bytes = max(role_usage.max_database_bytes, path.stat().st_size)
     return usage
 
 

@@ -18,12 +18,15 @@ from msgspec.structs import replace
 
 from fedlabel.benchmark.loading import load_frames
 from fedlabel.benchmark.resources import RoleUsage, measure_usage, wait_for_idle_workers
+from fedlabel.benchmark.steps import measure_step_seconds
 from fedlabel.benchmark.verification import RoundCheck, RoundVerifier
 from fedlabel.benchmark.workload import CLASSES, Workload, get_true_class
 from fedlabel.client import Client
 from fedlabel.clock import SECONDS_PER_DAY, ClockSetting
 from fedlabel.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.errors import FedlabelError
+from fedlabel.faults.network import Network, move_listeners
+from fedlabel.faults.proxy import Rule
 from fedlabel.federation import TimingSettings
 from fedlabel.node.config import Role
 from fedlabel.pool.cache import CACHE_DIRECTORY_NAME
@@ -45,6 +48,8 @@ class BenchmarkSettings:
     """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
     workers_per_site: int | None = None
     has_reply_delays: bool = True
+    round_trip_ms: float = 0.0
+    """Added between the sites and the coordinators."""
     directory: Path | None = None
     cache_directory: Path | None = None
 
@@ -66,6 +71,9 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     min_top_k_recall: float
     max_score_error: float
     pick_counts: list[int]
+    step_counts: list[int]
+    """The number of private sums in each timed round."""
+    step_seconds: dict[str, float]
     mid_round_kill_count: int
     usage: dict[int, dict[Role, RoleUsage]]
     """Samples by the number of completed timed rounds."""
@@ -104,7 +112,24 @@ def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec
     timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=500)
     if not settings.has_reply_delays:
         timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
-    return ClusterSpec(CLASSES, workload.feature_count, sites, {"timing": timing})
+    return ClusterSpec(
+        CLASSES,
+        workload.feature_count,
+        sites,
+        {"timing": timing},
+        record_transcript=settings.kill_role is None,
+    )
+
+
+@contextlib.contextmanager
+def _delay_site_links(cluster: LocalCluster, one_way_seconds: float) -> Iterator[None]:
+    coordinators = [cluster.configs[name] for name in cluster.find_nodes(Role.COORDINATOR)]
+    addresses = [config.peer_listen_address for config in coordinators]
+    ports = frozenset(address.port for address in addresses if address)
+    move_listeners(cluster)
+    network = Network(cluster)
+    with network.run_proxies(), network.apply_rules(Rule(ports, delay_seconds=one_way_seconds)):
+        yield
 
 
 @contextlib.contextmanager
@@ -121,6 +146,8 @@ def _open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[L
             link = cluster.configs[name].data_directory / CACHE_DIRECTORY_NAME
             link.parent.mkdir(parents=True, exist_ok=True)
             link.symlink_to(create_directory(settings.cache_directory))
+        if settings.round_trip_ms:
+            stack.enter_context(_delay_site_links(cluster, settings.round_trip_ms / 2000))
         cluster.set_clock(ClockSetting(fixed_time=_START_TIME))
         yield stack.enter_context(cluster)
 
@@ -191,6 +218,8 @@ class _RoundRunner:
             min_top_k_recall=min(check.top_k_recall for check in checks),
             max_score_error=max(check.max_score_error for check in checks),
             pick_counts=self._pick_counts[first:],
+            step_counts=self._verifier.step_counts[first:],
+            step_seconds=measure_step_seconds(self._cluster),
             mid_round_kill_count=self._kill_count,
             usage=usage,
         )
@@ -212,7 +241,8 @@ class _RoundRunner:
         self._checks.append(check)
         recall = f", top-k recall {check.top_k_recall:.2f}" if check else ""
         self._report_progress(
-            f"Round {index}: {self._seconds[-1]:.3f} s, {len(frame_ids)} picks{recall}"
+            f"Round {index}: {self._seconds[-1]:.3f} s, "
+            f"{self._verifier.step_counts[-1]} private sums, {len(frame_ids)} picks{recall}"
         )
 
     def _time_round(self) -> float:

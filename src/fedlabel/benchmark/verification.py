@@ -63,6 +63,7 @@ class RoundVerifier:
         }
         self._segments: dict[str, Segment] = {}
         self._assigned_units = np.empty(0, np.uint64)
+        self.step_counts: list[int] = []
 
     async def check_round(self, delivered_frame_ids: list[str]) -> RoundCheck | None:
         """Check the round since the last call. Return `None` if it released no picks."""
@@ -90,6 +91,7 @@ class RoundVerifier:
     async def _read_round(self) -> tuple[ScanRequest | None, list[Frame]]:
         """Replay the sites' new log records. Return the round's scan and its released picks."""
         request, picks = None, []
+        first_index = self._logs[0].state.public.next_index
         for log in self._logs:
             state = log.state
             end_index = (await log.refresh()).public.next_index
@@ -101,6 +103,7 @@ class RoundVerifier:
                 elif isinstance(action, Closing) and action.releases_picks:
                     picks += state.picks
                 state = apply_record(state, record)
+        self.step_counts.append(end_index - first_index - 1)
         return request, picks
 
     def _compare_picks(

@@ -84,6 +84,12 @@ def benchmark() -> None:
     default=True,
     help="The delays that hide each site's workload.",
 )
+@click.option(
+    "--round-trip-ms",
+    type=click.FloatRange(0, 2000),
+    default=BenchmarkSettings.round_trip_ms,
+    help="Network latency between the sites and the coordinators.",
+)
 @click.option("--directory", type=_DIRECTORY, help="Holds the temporary cluster [default: TMPDIR].")
 @click.option("--cache-directory", type=_DIRECTORY, help="Holds the workers' encoded features.")
 @json_option

@@ -90,4 +90,6 @@ class EncodedCache:
 
 
 def _compute_entry(segment: Segment, encoder: Encoder) -> memoryview:
-    return pack_arrays(quantize_frames(encoder, segment.features)._asdict())
+    frames = quantize_frames(encoder, segment.features)
+    segment.release_pages()
+    return pack_arrays(frames._asdict())

@@ -5,13 +5,17 @@ cryptographic: they never leave a site, and only the site's operator chooses the
 """
 
 import enum
+from collections.abc import Callable
 
 import numpy as np
 
 from fedlabel.pool.text import TextColumn
 
-MIX_ROUNDS = ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB))
-MIX_FINAL_SHIFT = 31
+MIX_ROUNDS = (
+    (np.uint64(30), np.uint64(0xBF58476D1CE4E5B9)),
+    (np.uint64(27), np.uint64(0x94D049BB133111EB)),
+)
+MIX_FINAL_SHIFT = np.uint64(31)
 """With `MIX_ROUNDS` (shift, multiplier), the finalizer of SplitMix64."""
 JITTER_BITS = 24
 
@@ -37,9 +41,9 @@ class Domain(enum.IntEnum):
 def mix_bits(values: np.ndarray) -> np.ndarray:
     """Apply a bijective avalanche function to a uint64 array in place, and return the array."""
     for shift, multiplier in MIX_ROUNDS:
-        values ^= values >> np.uint64(shift)
-        values *= np.uint64(multiplier)
-    values ^= values >> np.uint64(MIX_FINAL_SHIFT)
+        values ^= values >> shift
+        values *= multiplier
+    values ^= values >> MIX_FINAL_SHIFT
     return values
 
 
@@ -124,10 +128,14 @@ def get_shards(hashes: np.ndarray, shard_count: int) -> np.ndarray:
     return np.asarray((hashes >> shift) * np.uint64(shard_count) >> shift, np.int64)
 
 
-def match_sorted(sorted_hashes: np.ndarray, queries: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def match_sorted(
+    sorted_hashes: np.ndarray,
+    queries: np.ndarray,
+    search: Callable[[np.ndarray, np.ndarray], np.ndarray] = np.searchsorted,
+) -> tuple[np.ndarray, np.ndarray]:
     """Return the indices of the `queries` that occur, and of their first occurrences."""
     if not len(sorted_hashes):
         return np.empty(0, np.int64), np.empty(0, np.int64)
-    positions = np.searchsorted(sorted_hashes, queries)
+    positions = search(sorted_hashes, queries)
     matches = np.flatnonzero(sorted_hashes.take(positions, mode="clip") == queries)
     return matches, positions[matches]

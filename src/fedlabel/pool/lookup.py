@@ -25,17 +25,6 @@ class ProbeResult(msgspec.Struct, frozen=True):
     unit_sequences: np.ndarray
 
 
-def probe_segments(segments: Sequence[Segment], probe: Probe) -> ProbeResult:
-    is_known = np.zeros(len(probe.fingerprints), bool)
-    unit_sequences = np.zeros(len(probe.units), np.uint32)
-    for segment in segments:
-        is_known[match_sorted(segment.fingerprints, probe.fingerprints)[0]] = True
-        for units, sequences in (segment.run_units, segment.unit_sequences), segment.expired:
-            matches, positions = match_sorted(units, probe.units)
-            unit_sequences[matches] = sequences[positions]
-    return ProbeResult(is_known, unit_sequences)
-
-
 def _mask_first_runs(segment: Segment, view: PoolView) -> np.ndarray:
     mask = segment.mask_visible_runs(view)
     mask[segment.continuation_runs] = False
@@ -68,6 +57,7 @@ def sample_features(
         rows = starts + hash_with_salt(units, Domain.SAMPLED_ROW, salt) % lengths
         sampled_units.append(units)
         features.append(segment.features[rows].astype(np.float32, copy=False))
+        segment.release_pages()
     return np.concatenate(features)[np.argsort(np.concatenate(sampled_units))]
 
 

@@ -6,6 +6,7 @@ from fedlabel.pool import lookup
 from fedlabel.pool.cache import EncodedCache
 from fedlabel.pool.interface import Candidates, Frame, PoolView, ScanRequest
 from fedlabel.pool.merge import merge_segments, select_merge
+from fedlabel.pool.probe import probe_segments
 from fedlabel.pool.scan import ShardScan, scan_shard
 from fedlabel.pool.segment import Segment
 from fedlabel.pool.upload import Upload
@@ -42,7 +43,7 @@ class MemoryPool:
 
     def ingest(self, batch: FrameBatch) -> IngestResult:
         upload = Upload(batch, shard_count=1)
-        result = lookup.probe_segments(self.segments, upload.get_probe(0))
+        result = probe_segments(self.segments, upload.get_probe(0))
         segment = upload.build_segments([result], self._sequence + 1).get(0)
         if segment is None:
             return batch.create_result(0)

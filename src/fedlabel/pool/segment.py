@@ -9,6 +9,7 @@ vectors, and the sequences of units whose rows have expired. Both are kept perma
 """
 
 import functools
+import mmap
 from pathlib import Path
 from typing import NamedTuple
 
@@ -35,7 +36,7 @@ class Segment:
 
     def __init__(self, buffer: bytes | memoryview) -> None:
         self.buffer = memoryview(buffer).toreadonly()
-        self.digest = verify_checksum(self.buffer)
+        self.digest = self.verify()
         self._arrays = arrays = unpack_arrays(self.buffer)
         self.features = arrays["features"]
         self.run_units = arrays["run_units"]
@@ -53,9 +54,16 @@ class Segment:
         self.min_unit_sequence, self.max_unit_sequence = bounds[:2]
         self.min_sequence, self.max_sequence = bounds[2:]
 
-    def verify(self) -> None:
-        """Read every byte again, and raise `FormatError` if the content has changed."""
-        verify_checksum(self.buffer)
+    def verify(self) -> str:
+        """Read every byte and return the digest. Raise `FormatError` if the content has changed."""
+        digest = verify_checksum(self.buffer)
+        self.release_pages()
+        return digest
+
+    def release_pages(self) -> None:
+        """Remove a mapped file from the resident set after a full pass. Scans read little of it."""
+        if isinstance(self.buffer.obj, mmap.mmap):
+            self.buffer.obj.madvise(mmap.MADV_DONTNEED)
 
     def intersects_view(self, view: PoolView) -> bool:
         """Return false if the sequence bounds show that no row is in `view`."""

@@ -12,7 +12,8 @@ from fedlabel.errors import NotFoundError
 from fedlabel.model.encoder import Encoder
 from fedlabel.pool.cache import EncodedCache
 from fedlabel.pool.interface import ScanRequest
-from fedlabel.pool.lookup import count_units, find_frames, probe_segments, sample_features
+from fedlabel.pool.lookup import count_units, find_frames, sample_features
+from fedlabel.pool.probe import probe_segments
 from fedlabel.pool.scan import ShardScan, scan_shard
 from fedlabel.pool.segment import Segment
 from fedlabel.worker import messages
