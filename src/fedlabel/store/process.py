@@ -17,7 +17,7 @@ from fedlabel.store.interface import MAX_TRANSACTION_OPERATIONS
 
 QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
 _PR_SET_PDEATHSIG = 1
-_GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": "4"}
+_GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": "2"}
 
 
 def get_quota_bytes() -> int:

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedlabel import codec
+from fedlabel.faults.checks.charges import check_charges
 from fedlabel.faults.checks.ordering import find_regressions
 from fedlabel.faults.checks.replay import Transition
 from fedlabel.faults.evidence import Evidence, SiteEvidence
@@ -20,6 +21,7 @@ def check_privacy(
     epsilon_cap = transitions[-1].after.get_federation().privacy.epsilon
     for name, site in evidence.sites.items():
         yield from _check_log(name, site, transitions)
+        yield from check_charges(name, site, transitions)
         yield from _check_messages(site, [message for message in messages if message.site == name])
         yield from _check_reports([read for read in reads if read.site == name], epsilon_cap)
     yield from _check_opened_sums(evidence)

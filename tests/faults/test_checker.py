@@ -1,0 +1,100 @@
+"""Each check fails on a correct run whose history or records were altered."""
+
+import copy
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.faults.checker import check_promises
+from fedlabel.faults.history import Claim, Fault, ModelRead, PrivacyRead, Upload, select_events
+from fedlabel.faults.schedules import runner
+from fedlabel.faults.schedules.injection import Schedule
+
+SITE = "large"
+LATER = 1e12
+
+
+@pytest.fixture(scope="module")
+def correct_run():
+    with mock.patch.object(runner, "check_promises", wraps=check_promises) as check:
+        assert runner.run_schedule(Schedule(0, {})).violations == []
+    return check.call_args.args
+
+
+def find_published(site):
+    return next(item for item in site.assignments.values() if item.first_model_version)
+
+
+def alter_assignment(**changes):
+    def alter(site, _):
+        assignment = find_published(site)
+        site.assignments[assignment.assignment_id] = replace(assignment, **changes)
+
+    return alter
+
+
+def alter_contributions(transform):
+    def alter(site, _):
+        site.records = [
+            replace(item, contribution=transform(item.contribution)) if item.contribution else item
+            for item in site.records
+        ]
+
+    return alter
+
+
+def add_events(*events):
+    return lambda _, history: history.extend(events)
+
+
+def repeat_claim(site, history):
+    assignment_id = find_published(site).assignment_id
+    claim = next(
+        item for item in select_events(history, Claim) if item.assignment_id == assignment_id
+    )
+    history.append(replace(claim, start_time=LATER, end_time=LATER))
+
+
+def exceed_budget(site, _):
+    site.assignments |= dict.fromkeys(map(str, range(200)), find_published(site))
+
+
+def drop_labels(contribution):
+    rows, charges = contribution.label_rows[:0], contribution.label_charges[:0]
+    return replace(contribution, new_labels=None, label_rows=rows, label_charges=charges)
+
+
+ALTERATIONS = {
+    "is lost": alter_assignment(state="claimed"),
+    "changed from": alter_assignment(label=7),
+    "reports version 99": alter_assignment(first_model_version=99),
+    "is missing from version": alter_contributions(drop_labels),
+    "lost 2 frames": add_events(Upload(0, 1, SITE, -1, 5), Upload(2, 3, SITE, -1, 2)),
+    "sent again after its label": repeat_claim,
+    "without a matching stored assignment": alter_assignment(expert="other"),
+    "did not release on day 1": alter_assignment(budget_day=1),
+    "but the budget is": exceed_budget,
+    "was charged 2 times": lambda site, _: site.records.append(site.records[1]),
+    "not the sum of every site's": lambda site, _: site.records.pop(0),
+    "exceeded its share": alter_contributions(
+        lambda item: replace(item, label_charges=item.label_charges + 2**52)
+    ),
+    "above its cap": add_events(PrivacyRead(LATER, LATER, SITE, 8.1)),
+    "fell from": add_events(PrivacyRead(0, 1, SITE, 2.0), PrivacyRead(2, 3, SITE, 1.0)),
+    "had returned version": add_events(ModelRead(LATER, LATER, SITE, 0)),
+    "listed rounds or sites": add_events(ModelRead(0, LATER, SITE, 1, (0,), (SITE,))),
+    "not the model that the log publishes": lambda site, _: site.classifier_digests.clear(),
+    "withheld its queued frames": lambda site, history: (
+        site.assignments.update(queued=replace(find_published(site), round_index=-1)),
+        history.append(Fault(LATER, LATER + 10, "partition", SITE, is_site_cut_off=True)),
+        history.append(Claim(LATER + 8, LATER + 9, SITE, "expert")),
+    ),
+}
+
+
+@pytest.mark.parametrize("expected_text", ALTERATIONS)
+def test_an_alteration_is_reported(correct_run, expected_text):
+    evidence, history = copy.deepcopy(correct_run)
+    ALTERATIONS[expected_text](evidence.sites[SITE], history)
+    assert any(expected_text in item.message for item in check_promises(evidence, history))

@@ -1,0 +1,60 @@
+"""Every disk of one store is rolled back, which that store cannot detect by itself."""
+
+import shutil
+
+import pytest
+
+from fedlabel.client import Client
+from fedlabel.errors import FedlabelError, UnavailableError
+from fedlabel.faults.frames import create_upload
+from fedlabel.node.config import Role
+from tests.support.cluster import wait_until
+
+
+def copy_disks(cluster, role, site, source_name, target_name):
+    cluster.kill()
+    for name in cluster.find_nodes(role, site):
+        directory = cluster.configs[name].data_directory.parent
+        shutil.rmtree(directory / target_name, ignore_errors=True)
+        ignore = shutil.ignore_patterns("*.tmp")
+        shutil.copytree(directory / source_name, directory / target_name, ignore=ignore)
+    cluster.start(wait=False)
+
+
+def run_delivered_round(cluster):
+    coordinator = cluster.create_coordinator_client()
+    round_index = coordinator.run_round()["round_index"]
+    wait_until(lambda: coordinator.get_round(round_index)["is_delivered"])
+
+
+def roll_back_store(cluster, role, site):
+    """Undo one label and one round, and return an expert's client that does not retry."""
+    cluster.start()
+    for batch_id in range(5):
+        cluster.create_site_client("site_0").upload_frames(create_upload(0, batch_id))
+    operator = cluster.create_site_client("site_0")
+    wait_until(lambda: run_delivered_round(cluster) or operator.list_assignments(), 300)
+    copy_disks(cluster, role, site, "data", "copy")
+    cluster.wait_until_ready()
+    expert = cluster.create_site_client("site_0", 0)
+    expert.save_label(expert.claim_assignment()["assignment_id"], "normal")
+    run_delivered_round(cluster)
+    copy_disks(cluster, role, site, "copy", "data")
+    coordinator = cluster.create_coordinator_client()
+    coordinator.start_round()
+    wait_until(lambda: "diverged_log" in str(coordinator.get_status()))
+    description = cluster.description.get_site("site_0")
+    return Client(description.urls, description.expert_tokens[1], cluster.ca_file, retry_seconds=0)
+
+
+def test_a_rolled_back_site_refuses_rounds_and_claims(stopped_cluster):
+    expert = roll_back_store(stopped_cluster, Role.SITE_STORE, "site_0")
+    with pytest.raises(FedlabelError, match="restore"):
+        expert.claim_assignment()
+
+
+def test_sites_refuse_a_rolled_back_alliance_and_its_older_version(stopped_cluster):
+    expert = roll_back_store(stopped_cluster, Role.ALLIANCE_STORE, None)
+    with pytest.raises(UnavailableError):
+        expert.get_model()
+    assert expert.claim_assignment()
