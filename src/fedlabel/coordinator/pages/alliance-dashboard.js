@@ -25,8 +25,8 @@ function renderFigures({ budget, models, rounds, schedule, sites }) {
     createFigure("Model version", model?.version ?? "–",
       model ? `published ${formatTime(model.published_at)}` : "none is published"),
     createFigure(budget.day ? `Assigned on ${budget.day} (UTC)` : "Assigned",
-      `≤ ${formatCount(budget.upper_bound)}`,
-      `noisy bound; the budget is ${formatCount(budget.daily_label_budget)}`),
+      budget.day ? `≤ ${formatCount(budget.upper_bound)}` : "–",
+      `of ${formatCount(budget.daily_label_budget)}, as a noisy bound`),
   ];
 }
 
@@ -49,18 +49,21 @@ function renderSites(sites) {
   ]);
   return createPanel(
     "Sites",
-    createTable(rows, ["Site", "Reply to the current step", "Link"]),
+    createTable(rows, ["Site", "Awaited reply", "Link"]),
     createNote("Only sums over all sites are opened, so there are no figures for a single site."),
   );
 }
 
 function renderModels(models) {
   const formatRange = ([start, end]) => (end - start > 1 ? `${start}–${end - 1}` : start);
-  const rows = models.map((model) => [
+  const rosters = models.map(({ sites, members }) =>
+    sites.map((name) => (members.includes(name) ? name : `${name} (left)`)).join(", "),
+  );
+  const rows = models.map((model, index) => [
     model.version,
     formatTime(model.published_at),
     model.round_ranges.map(formatRange).join(", "),
-    model.sites.map((name) => (model.members.includes(name) ? name : `${name} (left)`)).join(", "),
+    rosters[index] === rosters[index - 1] ? "the same" : rosters[index],
   ]);
   return createPanel("Model lineage", createTable(rows, ["Version", "Published", "Rounds", "Sites"]));
 }

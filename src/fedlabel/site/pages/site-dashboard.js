@@ -60,10 +60,10 @@ function renderPrivacy(privacy) {
     createMeter(spend.rho_spent / spend.rho_cap),
     `${spend.rho_spent.toFixed(4)} of ${spend.rho_cap.toFixed(4)}`,
   ]);
-  rows.push(["exhausted units", "", formatCount(privacy.exhausted_unit_count)]);
   return createPanel(
     "Privacy spend by purpose",
     createTable(rows, ["Purpose", "Share of its cap", "ρ (zCDP)"]),
+    createTable([["Units with an exhausted budget", formatCount(privacy.exhausted_unit_count)]]),
     createNote(
       "Each bar is the largest spend of any one unit. Every unit has its own cap, so a full bar " +
         "does not stop rounds. These figures never leave this site.",

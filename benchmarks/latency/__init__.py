@@ -1,0 +1,1 @@
+"""Latency of one private sum, of saving a label and of the labeling page."""

@@ -1,0 +1,51 @@
+"""The cluster, the frames and the output format of the latency benchmarks."""
+
+import contextlib
+import json
+import os
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+
+from fedlabel.benchmark.workload import CLASSES, Workload, generate_batch
+from fedlabel.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+
+FEATURE_COUNT = 64
+SITE_FRAME_COUNT = 50_000
+
+
+def write_frame_file(path: Path, first_frame: int, row_count: int) -> Path:
+    batch = generate_batch(Workload(row_count, has_float_features=True), first_frame, row_count)
+    features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), FEATURE_COUNT)
+    columns = {"frame_id": batch.frame_ids, "group_id": batch.group_ids, "features": features}
+    with path.open("wb", buffering=0) as file:
+        pyarrow.parquet.write_table(pa.table(columns), file, row_group_size=100_000)
+        os.fsync(file.fileno())
+    return path
+
+
+@contextlib.contextmanager
+def open_cluster(
+    sites: Sequence[SiteSpec], **federation_overrides: object
+) -> Iterator[LocalCluster]:
+    """Run a temporary cluster in which each site holds `SITE_FRAME_COUNT` frames."""
+    spec = ClusterSpec(CLASSES, FEATURE_COUNT, sites, federation_overrides)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster.create(Path(directory) / "cluster", spec) as cluster,
+    ):
+        for index, site in enumerate(sites):
+            path = cluster.directory / "frames.parquet"
+            write_frame_file(path, index * SITE_FRAME_COUNT, SITE_FRAME_COUNT)
+            cluster.create_site_client(site.name).upload_frames(path)
+        yield cluster
+
+
+def print_latency(name: str, seconds: Sequence[float], **details: object) -> None:
+    values = np.round(1000 * np.percentile(seconds, [50, 95, 99, 100]), 1).tolist()
+    percentiles = dict(zip(("p50_ms", "p95_ms", "p99_ms", "max_ms"), values, strict=True))
+    print(json.dumps({"name": name, "count": len(seconds), **percentiles, **details}), flush=True)

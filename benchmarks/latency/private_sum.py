@@ -1,0 +1,81 @@
+"""Time one private sum of 600 values on a real cluster.
+
+    python -m benchmarks.latency.private_sum
+
+A sum's time is the interval from the last site's reply to one step until the last reply to the
+next, read from the sites' outbound logs. It covers opening the sum, storing the plan in etcd, TLS,
+validation, exact noise, masks, each site's etcd commit and, in the second run, the reply delay.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.latency.common import open_cluster, print_latency
+from benchmarks.latency.probe_learner import PROBE_QUERY
+from fedlabel.benchmark.workload import get_true_class
+from fedlabel.cluster.local import LocalCluster
+from fedlabel.cluster.spec import create_site_specs
+from fedlabel.federation import TimingSettings
+from fedlabel.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+
+_MAX_REPLY_OVERHEAD_BYTES = 64
+TIMINGS = {
+    "private_sum": TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0),
+    "private_sum_with_reply_delay": TimingSettings(manual_rounds=True),
+}
+
+
+def register_probe_learner(directory: Path) -> None:
+    """Make the entry point visible to the node processes that start later."""
+    metadata_directory = directory / "probe_learner-0.dist-info"
+    metadata_directory.mkdir()
+    (metadata_directory / "entry_points.txt").write_text(
+        "[fedlabel.learners]\nprobe = benchmarks.latency.probe_learner:ProbeLearner\n"
+    )
+    sys.path.append(str(directory))
+    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
+
+
+def run_rounds(cluster: LocalCluster, round_count: int) -> None:
+    coordinator = cluster.create_coordinator_client()
+    experts = [cluster.create_site_client(name, 0) for name in cluster.federation.site_names]
+    for _ in range(round_count):
+        assert coordinator.run_round(timeout_seconds=120)["state"] == "committed"
+        for expert in experts:
+            while claim := expert.claim_assignment():
+                expert.save_label(claim["assignment_id"], get_true_class(claim["frame_id"]))
+
+
+def read_sum_seconds(cluster: LocalCluster) -> list[float]:
+    end_times: dict[int, float] = {}
+    for path in cluster.directory.rglob(OUTBOUND_LOG_NAME):
+        for record in msgspec.json.Decoder(OutboundRecord).decode_lines(path.read_bytes()):
+            if 0 < record.byte_count - 8 * PROBE_QUERY.length <= _MAX_REPLY_OVERHEAD_BYTES:
+                end_times[record.next_index] = max(record.time, end_times.get(record.next_index, 0))
+    return [
+        time - end_times[index - 1] for index, time in end_times.items() if index - 1 in end_times
+    ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sites", type=int, default=9)
+    parser.add_argument("--rounds", type=int, default=10)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        register_probe_learner(Path(directory))
+        for name, timing in TIMINGS.items():
+            with open_cluster(
+                create_site_specs(options.sites), learner="probe", timing=timing
+            ) as cluster:
+                run_rounds(cluster, options.rounds)
+                print_latency(name, read_sum_seconds(cluster))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,27 @@
+"""A learner plug-in that adds sums of exactly 600 values to the default learner's rounds."""
+
+import numpy as np
+
+from fedlabel.privacy.contribution import OuterProduct
+from fedlabel.training.interface import LabelQuery
+from fedlabel.training.learner import DefaultLearner
+
+PROBE_QUERY = LabelQuery("probe", length=600, max_age=10**6)
+QUERIES_PER_ROUND = 30
+
+
+class ProbeLearner(DefaultLearner):
+    def plan_query(self, state, context):
+        probe_query = PROBE_QUERY if context.query_index < QUERIES_PER_ROUND else None
+        return super().plan_query(state, context) or probe_query
+
+    def compute_label_vectors(self, state, query, batch):
+        if query != PROBE_QUERY:
+            return super().compute_label_vectors(state, query, batch)
+        return [OuterProduct(np.eye(10)[batch.labels], 1e-3 * np.tanh(batch.features[:, :60]))]
+
+    def apply_sum(self, state, context, query, total):
+        if query != PROBE_QUERY:
+            return super().apply_sum(state, context, query, total)
+        assert 0.8 < total.std() < 1.6, "the masks did not cancel, or the sum has no noise"
+        return {"probe_total": total}
