@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from fedlabel.simulation.engine import DEFAULT_PRIVACY, SimulationOptions
 from fedlabel.simulation.in_process_engine import InProcessEngine
 from fedlabel.simulation.result import SimulationResult
 from fedlabel.simulation.scenario import load_test_set
+from fedlabel.training import epoch
 
 RECALL_ROUND_INTERVAL = 7
 
@@ -45,6 +47,20 @@ class PrivateMethod(NamedTuple):
             [_find_version(result, label_count) for label_count in LABEL_COUNTS],
         )
         return Measurement({"default": _compute_curve(directory, result)}, operations)
+
+
+class TunedBaseline(NamedTuple):
+    """A private baseline at several learning rates, which are the learner's regularization."""
+
+    method: PrivateMethod
+
+    def measure_quality(self, directory: Path, seed: int) -> Measurement:
+        curves = {}
+        for rate in [factor * epoch.LEARNING_RATE for factor in (0.5, 1, 2)]:
+            with mock.patch.object(epoch, "LEARNING_RATE", rate):
+                measurement = self.method.measure_quality(directory, seed)
+            curves[f"learning_rate={rate:g}"] = measurement.curves["default"]
+        return Measurement(curves)
 
 
 class ClusterMethod:

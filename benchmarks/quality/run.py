@@ -13,14 +13,14 @@ import msgspec
 
 from benchmarks.quality.central import CentralMethod
 from benchmarks.quality.measurement import Job
-from benchmarks.quality.private import ClusterMethod, PrivateMethod
+from benchmarks.quality.private import ClusterMethod, PrivateMethod, TunedBaseline
 from benchmarks.quality.suite import SCENARIOS, write_benchmark_scenario
 
 METHODS = {
     "default": PrivateMethod(),
     "default_quota": PrivateMethod(allocation="site-quota"),
-    "margin_quota": PrivateMethod("margin", "site-quota"),
-    "random": PrivateMethod("random"),
+    "margin_quota": TunedBaseline(PrivateMethod("margin", "site-quota")),
+    "random": TunedBaseline(PrivateMethod("random")),
     "epsilon_2": PrivateMethod(epsilon=2),
     "epsilon_4": PrivateMethod(epsilon=4),
     "central_random": CentralMethod(uses_margin=False, uses_kernel=False),
