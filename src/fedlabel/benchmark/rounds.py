@@ -35,6 +35,7 @@ from fedlabel.store.interface import Store
 
 _START_TIME = 20_000 * SECONDS_PER_DAY
 _FRAMES_PER_WORKER = 11_000_000
+_EXPERTS_PER_SITE = 3
 _USAGE_SAMPLE_COUNT = 10
 
 
@@ -105,6 +106,7 @@ def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec
             f"site_{index}",
             worker_count=settings.workers_per_site
             or max(2, round(frame_count / frames_per_worker)),
+            expert_count=_EXPERTS_PER_SITE,
         )
         for index, frame_count in enumerate(workload.list_site_frame_counts())
     ]
@@ -153,7 +155,7 @@ def _open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[L
 
 
 def _label_queue(expert: Client) -> list[str]:
-    """Label every assigned frame of one site as a simulated expert. Return the frame ids."""
+    """Label as a simulated expert until the site's queue is empty. Return the frame ids."""
     frame_ids = []
     while assignment := expert.claim_assignment():
         frame_ids.append(assignment["frame_id"])
@@ -174,7 +176,9 @@ class _RoundRunner:
         self._report_progress = report_progress
         self._coordinator = stack.enter_context(cluster.create_coordinator_client())
         self._experts = [
-            stack.enter_context(cluster.create_site_client(name, 0)) for name in stores
+            stack.enter_context(cluster.create_site_client(name, index))
+            for name in stores
+            for index in range(_EXPERTS_PER_SITE)
         ]
         self._verifier = RoundVerifier(cluster, stores)
         self._seconds: list[float] = []
