@@ -5,9 +5,10 @@ import contextlib
 import hashlib
 import shutil
 
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
-from playwright.sync_api import sync_playwright
+from playwright.sync_api import Error, sync_playwright
 
 
 def _hash_public_key(config):
@@ -20,13 +21,16 @@ def _hash_public_key(config):
 def launch_browser(cluster):
     key_hashes = ",".join(map(_hash_public_key, cluster.configs.values()))
     arguments = [f"--ignore-certificate-errors-spki-list={key_hashes}", "--no-proxy-server"]
-    with (
-        sync_playwright() as playwright,
-        playwright.chromium.launch(
-            executable_path=shutil.which("chromium"), args=arguments
-        ) as browser,
-    ):
-        yield browser
+    with sync_playwright() as playwright:
+        path = shutil.which("chromium")
+        try:
+            browser = playwright.chromium.launch(executable_path=path, args=arguments)
+        except Error:
+            if path is None:
+                pytest.skip("chromium is not on PATH, and Playwright has no browser of its own")
+            raise
+        with browser:
+            yield browser
 
 
 def open_page(page, url, token):

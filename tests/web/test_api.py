@@ -17,7 +17,7 @@ from fedlabel.node.federation_file import write_federation
 from fedlabel.site.outbound_log import OUTBOUND_LOG_NAME
 from tests.support.api import queue_frames, send_request, upload_sample_frames
 from tests.support.cluster import CLASSES, FEATURE_COUNT, wait_until
-from tests.support.commands import run_command, run_json_command
+from tests.support.commands import REPOSITORY, run_command, run_json_command, write_frames
 
 FEATURE_HEADER = ",".join(f"f{index}" for index in range(FEATURE_COUNT))
 
@@ -177,6 +177,15 @@ def test_outbound_logs_hold_equal_vector_sizes_at_every_site(cluster):
 
     first, second, third = map(read_vector_sizes, cluster.federation.site_names)
     assert first and first == second == third
+
+
+def test_python_example_of_the_manual(cluster, monkeypatch):
+    example = (REPOSITORY / "docs" / "api.md").read_text().split("```")[1].removeprefix("python")
+    directory = cluster.directory.parent
+    write_frames(directory / "frames.parquet", row_count=100, seed=99)
+    monkeypatch.chdir(directory)
+    exec(example, {})
+    assert (directory / "model.onnx").stat().st_size > 0
 
 
 def test_both_schedulers_start_one_round_for_each_period_unless_paused(cluster):

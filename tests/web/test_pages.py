@@ -1,7 +1,6 @@
 """The labeling page and the dashboards in Chromium, against a real cluster."""
 
 import base64
-import shutil
 import signal
 
 import pytest
@@ -17,7 +16,6 @@ MARKUP = '<img src=x onerror="document.title=1"><b>&amp;'
 CLASSES = ("normal", "hot_spot", MARKUP)
 ONE_PIXEL_GIF = base64.b64decode("R0lGODlhAQABAIAAAAAAAP///yH5BAEAAAAALAAAAAABAAEAAAIBRAA7")
 
-pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not on PATH")
 expect.set_options(timeout=60_000)
 
 
