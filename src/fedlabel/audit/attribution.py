@@ -47,9 +47,9 @@ class Setting(NamedTuple):
 
 
 SETTINGS = {
-    "equal": Setting((24, 24, 24, 24, 24)),
-    "unequal": Setting((3, 57, 20, 20, 20)),
-    "time-zones": Setting((24, 24, 24, 24, 24), (0, 8, 16, 16, 16)),
+    "equal": Setting((30, 30, 30, 30)),
+    "unequal": Setting((3, 57, 30, 30)),
+    "time-zones": Setting((30, 30, 30, 30), (0, 8, 16, 16)),
 }
 
 
@@ -57,7 +57,7 @@ SETTINGS = {
 class AttributionOptions:
     setting: str
     shift_defence: bool = True
-    round_count: int = 98
+    round_count: int = 52
     defect_count: int = 40
 
 

@@ -74,7 +74,8 @@ class ScaledNoise:
     scale: float
 
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
-        return (self.source.draw_gaussian(count, honest_site_count) * self.scale).astype(np.int64)
+        samples: np.ndarray = self.source.draw_gaussian(count, honest_site_count) * self.scale
+        return samples.astype(np.int64)
 
     def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
         return self.source.draw_pad(pad_level, honest_site_count) if self.scale else 0
@@ -117,7 +118,7 @@ def run_trial(options: MembershipOptions, seed: int) -> Trial:
     generator = np.random.default_rng(seed)
     alliance = _ObservedAlliance(options.noise_scale, seed)
     alliance.sites[_COLLUDER].pool.ingest(draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator))
-    # An outlier is picked early, and a label that contradicts its neighbours keeps a large gradient.
+    # An outlier is picked early. A label that contradicts its neighbours keeps a large gradient.
     canary = dataclasses.replace(
         draw_frames(np.array([RARE_DEFECT]), generator),
         features=1.2 * CLASS_CENTERS[[COMMON_DEFECT]],
