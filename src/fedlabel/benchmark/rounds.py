@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import os
 import random
 import statistics
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,7 +46,8 @@ class BenchmarkSettings:
     round_count: int = 10
     warmup_round_count: int = 4
     """The first rounds learn the encoder and encode the pool. They are reported separately."""
-    kill_role: Role | None = None
+    kill_roles: tuple[Role, ...] = ()
+    """Each timed round loses a node of the next of these roles."""
     kill_fraction: float | None = None
     """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
     workers_per_site: int | None = None
@@ -119,7 +122,7 @@ def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec
         workload.feature_count,
         sites,
         {"timing": timing},
-        record_transcript=settings.kill_role is None,
+        record_transcript=not settings.kill_roles,
     )
 
 
@@ -185,6 +188,7 @@ class _RoundRunner:
         self._pick_counts: list[int] = []
         self._checks: list[RoundCheck | None] = []
         self._kill_count = 0
+        self._kill_turns: Counter[Role] = Counter()
 
     async def measure_rounds(
         self, workload: Workload, settings: BenchmarkSettings
@@ -196,8 +200,9 @@ class _RoundRunner:
             await self._run_round(kill_role=None)
         await asyncio.to_thread(wait_for_idle_workers, self._cluster)
         usage = {0: measure_usage(self._cluster)}
+        kill_roles = itertools.cycle(settings.kill_roles)
         for count in range(1, settings.round_count + 1):
-            await self._run_round(settings.kill_role, settings.kill_fraction)
+            await self._run_round(next(kill_roles, None), settings.kill_fraction)
             if count * _USAGE_SAMPLE_COUNT >= len(usage) * settings.round_count:
                 usage[count] = measure_usage(self._cluster)
 
@@ -265,11 +270,12 @@ class _RoundRunner:
         """
         cluster, index = self._cluster, len(self._seconds)
         names = cluster.find_nodes(role, next(iter(self._stores))) or cluster.find_nodes(role)
-        killed = [names[index % len(names)]]
+        killed = [names[self._kill_turns[role] % len(names)]]
+        self._kill_turns[role] += 1
         if fraction is not None:
             names = cluster.find_nodes(role)
             killed = random.Random(index).sample(names, math.ceil(fraction * len(names)))
-        await asyncio.sleep(random.Random(index).uniform(0.05, 0.8) * min(self._seconds))
+        await asyncio.sleep(random.Random(index).uniform(0.05, 0.9) * min(self._seconds))
         await asyncio.to_thread(cluster.kill, killed)
         self._kill_count += not timed_round.done()
         await timed_round

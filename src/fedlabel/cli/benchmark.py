@@ -65,7 +65,8 @@ def benchmark() -> None:
 @click.option(
     "--kill",
     type=click.Choice([role.value for role in Role]),
-    help="Kill one node of this role during every timed round.",
+    multiple=True,
+    help="Kill one node of this role during every timed round. Several roles take turns.",
 )
 @click.option(
     "--kill-fraction",
@@ -93,13 +94,13 @@ def benchmark() -> None:
 @click.option("--directory", type=_DIRECTORY, help="Holds the temporary cluster [default: TMPDIR].")
 @click.option("--cache-directory", type=_DIRECTORY, help="Holds the workers' encoded features.")
 @json_option
-def time_rounds(kill: str | None, as_json: bool, **values: Any) -> None:
+def time_rounds(kill: tuple[str, ...], as_json: bool, **values: Any) -> None:
     """Time real rounds over synthetic frames, and check each round's picks.
 
     With 64 features, a frame and its replica need about 340 bytes of disk space.
     """
     workload = Workload(*(values.pop(field.name) for field in dataclasses.fields(Workload)))
-    settings = BenchmarkSettings(kill_role=Role(kill) if kill else None, **values)
+    settings = BenchmarkSettings(kill_roles=tuple(map(Role, kill)), **values)
     result = run_benchmark(workload, settings, print_progress)
     text = (
         f"{len(result.round_seconds)} rounds over {result.frame_count:,} frames "
