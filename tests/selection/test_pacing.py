@@ -1,0 +1,43 @@
+import pytest
+
+from fedlabel.privacy.accounting import Purpose, compute_budgets
+from fedlabel.selection import pacing
+from tests.support.selection_model import create_federation, run_day
+
+FEDERATION = create_federation()
+
+
+@pytest.mark.parametrize(
+    ("federation", "options", "min_count"),
+    [
+        (FEDERATION, {}, 1900),
+        (FEDERATION, {"first_hour": 8}, 1900),
+        (create_federation(site_count=3), {"is_scheduled": False}, 1900),
+        (create_federation(site_count=32, daily_label_budget=200), {}, 80),
+        (create_federation(site_count=3, daily_label_budget=100), {}, 10),
+        (create_federation(epsilon=2), {}, 1400),
+    ],
+)
+def test_day_uses_the_budget_without_exceeding_it(federation, options, min_count):
+    assigned_count, refusal_count, state = run_day(federation, seed=0, **options)
+    assert min_count <= assigned_count <= state.upper_bound <= federation.daily_label_budget
+    assert state.spent_charge <= compute_budgets(federation.privacy)[Purpose.BUDGET]
+    assert refusal_count <= 3
+
+
+def test_manual_round_aims_at_one_share():
+    assert pacing.plan_target(pacing.BudgetState(day=0), FEDERATION, 80_000, False) == 42
+
+
+@pytest.mark.parametrize(("padded_total", "is_accepted"), [(2000, True), (2001, False)])
+def test_only_the_padded_total_decides_a_reservation(padded_total, is_accepted):
+    state = pacing.BudgetState(day=0)
+    assert pacing.apply_reservation(state, 20, padded_total, FEDERATION, 42)[1] == is_accepted
+
+
+def test_repeated_refusals_end_the_day():
+    state = pacing.BudgetState(day=0)
+    for _ in range(3):
+        assert pacing.plan_target(state, FEDERATION, 0, True) > 0
+        state, _ = pacing.apply_reservation(state, 20, 2500, FEDERATION, 42)
+    assert pacing.plan_target(state, FEDERATION, 0, True) == 0

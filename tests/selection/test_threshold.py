@@ -1,0 +1,77 @@
+import numpy as np
+import pytest
+from scipy import stats
+
+from fedlabel import codec
+from fedlabel.model.ranking import key_to_score
+from fedlabel.privacy.accounting import NOISE_STD
+from fedlabel.privacy.noise import SeededNoise
+from fedlabel.selection import threshold
+from fedlabel.selection.coordinates import convert_to_coordinates, convert_to_keys
+from tests.support.selection_model import (
+    SCORE_DISTRIBUTIONS,
+    create_federation,
+    create_sorted_keys,
+    run_search,
+)
+
+FEDERATION = create_federation()
+
+
+def run_searches(distribution, unit_count, target_count=42, federation=FEDERATION, run_count=5):
+    keys = create_sorted_keys(distribution, unit_count, seed=0)
+    return [run_search(keys, target_count, federation, SeededNoise(i)) for i in range(run_count)]
+
+
+@pytest.mark.parametrize("distribution", sorted(SCORE_DISTRIBUTIONS.keys() - {"saturated"}))
+@pytest.mark.parametrize("unit_count", [900, 200_000])
+def test_search_picks_about_the_target(distribution, unit_count):
+    counts = [result.pick_count or 0 for result in run_searches(distribution, unit_count)]
+    assert 21 <= np.median(counts) <= 84
+
+
+@pytest.mark.parametrize("unit_count", [0, 1, 20])
+def test_pool_below_the_target_is_picked_whole(unit_count):
+    assert {result.pick_count for result in run_searches("normal", unit_count)} == {unit_count}
+
+
+@pytest.mark.parametrize(
+    ("site_count", "epsilon", "target_count"), [(3, 0.1, 8), (32, 2, 100), (9, 1000, 20_000)]
+)
+@pytest.mark.parametrize("distribution", ["saturated", "tied", "heavy_tail"])
+def test_queries_stay_within_the_allowances(distribution, site_count, epsilon, target_count):
+    federation = create_federation(site_count, epsilon=epsilon)
+    broad_allowance, narrow_allowance = threshold.compute_round_allowances(federation)
+    for _, _, queries in run_searches(distribution, 100_000, target_count, federation, 2):
+        assert len(queries) <= threshold.MAX_HISTOGRAM_COUNT
+        assert all(query.weight > 0 for query in queries)
+        assert sum(query.weight**2 for query in queries if query.is_broad) <= broad_allowance
+        assert sum(query.weight**2 for query in queries if not query.is_broad) <= narrow_allowance
+
+
+@pytest.mark.parametrize("scores", [stats.norm(-6, 3), stats.uniform(), stats.gumbel_r()])
+def test_search_over_360_million_units(scores):
+    def count_above(keys):
+        lower = np.nan_to_num(key_to_score(keys), nan=-1e30).astype(float)
+        upper = np.nan_to_num(key_to_score(keys + np.uint64(2**32)), nan=-1e30)
+        with np.errstate(over="ignore"):
+            return 360e6 * scores.sf(lower + (upper - lower) * (keys % 2**32 / 2**32))
+
+    pick_counts = []
+    for generator in map(np.random.default_rng, range(5)):
+        state = threshold.start_search(42)
+        while query := threshold.plan_histogram(state, FEDERATION):
+            tails = count_above(query.edges)
+            assert query.is_broad or tails[0] < 100_000
+            counts = generator.normal(-np.diff(tails, append=0), 1.13 * NOISE_STD / query.weight)
+            state = threshold.apply_histogram(state, query, counts, FEDERATION)
+            state = codec.decode(codec.encode(state), threshold.SearchState)
+        pick_counts.append(count_above(np.uint64(threshold.get_threshold(state))))
+    assert 21 <= np.median(pick_counts) <= 84
+
+
+@pytest.mark.parametrize("distribution", ["heavy_tail", "tied", "tied_at_zero"])
+def test_coordinates_keep_most_tie_breaking_bits(distribution):
+    keys = create_sorted_keys(distribution, 1000, seed=0)
+    errors = (convert_to_keys(convert_to_coordinates(keys)) - keys).view(np.int64)
+    assert np.abs(errors).max() < 2**8
