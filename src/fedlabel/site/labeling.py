@@ -46,21 +46,18 @@ class LabelingCounts(msgspec.Struct, frozen=True):
 class LabelingQueue:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._window: list[Item] = []
+        self._window_lock = asyncio.Lock()
 
     async def claim(self, expert: str) -> Assignment | None:
         """Return the expert's open assignment, or else bind a queued one to the expert."""
         claim_key = CLAIM_PREFIX + expert
         while True:
-            (claim, regression), queued = await asyncio.gather(
-                self._store.get_many([claim_key, REGRESSION_KEY]),
-                self._store.list_items(QUEUE_PREFIX, limit=_CLAIM_WINDOW_SIZE),
-            )
+            claim, regression = await self._store.get_many([claim_key, REGRESSION_KEY])
             _check_regression(regression)
-            if not claim and not queued:
+            index_item = claim or await self._take_queue_entry(expert)
+            if index_item is None:
                 return None
-            index_item = claim or min(
-                queued, key=lambda item: xxhash.xxh3_64_intdigest(item.value + expert.encode())
-            )
             assignment_id = codec.decode(index_item.value, str)
             item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
             old = codec.decode(item.value, Assignment)
@@ -132,6 +129,19 @@ class LabelingQueue:
         )
         labeled = max(0, total - queued - claimed - discarded)
         return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded)
+
+    async def _take_queue_entry(self, expert: str) -> Item | None:
+        """Return a queue entry that may be stale, or `None` if the queue is empty now.
+
+        etcd 3.4 visits every key of a range whatever the limit, so claims share one listing.
+        """
+        async with self._window_lock:
+            if not self._window:
+                self._window = await self._store.list_items(QUEUE_PREFIX, limit=_CLAIM_WINDOW_SIZE)
+            self._window.sort(
+                key=lambda item: xxhash.xxh3_64_intdigest(item.value + expert.encode())
+            )
+            return self._window.pop() if self._window else None
 
     async def _list_page(
         self, cursor: str | None, limit: int, is_included: Callable[[Assignment], bool]
