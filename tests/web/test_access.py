@@ -282,6 +282,8 @@ def test_schemathesis_finds_no_server_error_or_schema_violation(
     operations = [
         name for name, roles in ACCESS[organization].items() if role in (roles or OPERATOR)
     ]
+    # These two take no input. With the names that they return, the fuzzer revokes its own token.
+    operations = sorted(set(operations) - {"GET /v1/accounts", "GET /v1/session"})
     result = subprocess.run(
         [
             Path(sys.executable).with_name("schemathesis"),

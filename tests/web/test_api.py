@@ -130,6 +130,17 @@ def test_commands_follow_and_abort_a_round_that_waits_for_a_site(cluster):
     )
 
 
+def test_queue_explains_why_it_is_empty(cluster):
+    site, expert = cluster.description.get_site("site_2"), cluster.create_site_client("site_2", 0)
+    url = f"{site.urls[0]}/v1/queue"
+    queue_frames(cluster, site.name, ["last"])
+    assert send_request(cluster, "GET", url, site.expert_tokens[0]).json()["empty_reason"] is None
+    while claim := expert.claim_assignment():
+        expert.save_label(claim["assignment_id"], None)
+    queue = send_request(cluster, "GET", url, site.expert_tokens[0]).json()
+    assert (queue["queued_count"], queue["empty_reason"]) == (0, "all_claimed")
+
+
 def test_expert_commands(cluster):
     options = ("--directory", cluster.directory, "--site", "site_0")
     token = run_command("expert", "add", "night-shift", *options).stdout.strip()

@@ -82,7 +82,7 @@ def test_keyboard_labeling_survives_a_kill_of_the_server_that_sent_the_page(page
         page.keyboard.press(str(index % 3 + 1))
         if index == 8:
             cluster.kill([server_name])
-    expect(page.locator("#empty-reason")).to_contain_text("is labeled or is with another expert")
+    expect(page.locator("#empty-reason")).to_contain_text("No frames have been uploaded")
     assert read_labels(cluster, "kill-") == expected_labels
 
 

@@ -20,7 +20,6 @@ from fedlabel.site.labeling import LabelingQueue
 from fedlabel.site.participant import Participant
 from fedlabel.site.uplink import Uplink
 from fedlabel.store.etcd import open_store
-from fedlabel.store.interface import Store
 from fedlabel.web.application import create_application, serve_application
 from fedlabel.web.common_api import CommonApi
 from fedlabel.web.concurrency import run_periodically
@@ -46,13 +45,14 @@ async def run_site_server(config: NodeConfig) -> None:
         uplink = Uplink(config, get_federation, participant.handle)
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
-            SiteServices(config, get_federation, clock, pool, participant, queue, models, uplink),
-            store,
+            SiteServices(
+                config, get_federation, clock, store, pool, participant, queue, models, uplink
+            )
         )
 
 
-async def _serve_site(services: SiteServices, store: Store) -> None:
-    config = services.config
+async def _serve_site(services: SiteServices) -> None:
+    config, store = services.config, services.store
     common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
     apis = [api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)

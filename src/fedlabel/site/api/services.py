@@ -10,6 +10,7 @@ from fedlabel.protocol.models import ModelRegistry
 from fedlabel.site.labeling import LabelingQueue
 from fedlabel.site.participant import Participant
 from fedlabel.site.uplink import Uplink
+from fedlabel.store.interface import Store
 from fedlabel.worker.pool_client import WorkerPool
 
 
@@ -18,6 +19,7 @@ class SiteServices:
     config: NodeConfig
     get_federation: Callable[[], Federation]
     clock: Clock
+    store: Store
     pool: WorkerPool
     participant: Participant
     queue: LabelingQueue

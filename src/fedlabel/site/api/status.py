@@ -9,6 +9,7 @@ from prometheus_client.core import Metric
 
 from fedlabel.node.config import Role
 from fedlabel.site.api.services import SiteServices
+from fedlabel.site.assignments import QUEUE_PREFIX
 from fedlabel.site.labeling import LabelingCounts
 from fedlabel.site.reports import ParticipantStatus, PrivacyReport
 from fedlabel.web.concurrency import CoalescedRead
@@ -23,7 +24,7 @@ from fedlabel.web.node_health import (
 )
 from fedlabel.worker.status import PoolStatus
 
-EmptyReason = Literal["no_frames", "nothing_selected", "all_claimed"]
+EmptyReason = Literal["no_frames", "no_round", "all_claimed"]
 
 
 class QueueStatus(msgspec.Struct, frozen=True):
@@ -57,14 +58,12 @@ class StatusApi:
     @endpoint("GET", "/v1/queue", ANY_ACCOUNT)
     async def get_queue(self) -> QueueStatus:
         """Tell how many frames are queued, or why none is and when more are due."""
-        counts = await self._counts.read()
-        reason: EmptyReason | None = None
-        if not counts.assignment_count:
-            reason = "nothing_selected" if await self._services.pool.get_sequence() else "no_frames"
-        elif not counts.queued_count:
-            reason = "all_claimed"
-        is_connected = any(self._services.uplink.get_link_states().values())
-        return QueueStatus(counts.queued_count, reason, is_connected, self._get_schedule())
+        # Idle labeling pages poll this endpoint, so it must not count the whole label history.
+        services = self._services
+        queued_count = await services.store.count_keys(QUEUE_PREFIX)
+        reason = None if queued_count else await self._find_empty_reason()
+        is_connected = any(services.uplink.get_link_states().values())
+        return QueueStatus(queued_count, reason, is_connected, self._get_schedule())
 
     @endpoint("GET", "/v1/privacy", OBSERVER)
     async def get_privacy(self) -> PrivacyReport:
@@ -100,6 +99,12 @@ class StatusApi:
         status = await self.get_status()
         health_gauges = create_health_gauges(self._services.config, status.nodes)
         return render_metrics(_create_gauges(status) + health_gauges)
+
+    async def _find_empty_reason(self) -> EmptyReason:
+        if not await self._services.pool.get_sequence():
+            return "no_frames"
+        protocol = await self._services.participant.get_status()
+        return "no_round" if protocol.round_index is None else "all_claimed"
 
     def _get_schedule(self) -> Schedule:
         services = self._services

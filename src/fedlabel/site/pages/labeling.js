@@ -88,8 +88,10 @@ async function showEmptyQueue() {
   const queue = await callApi("GET", "/v1/queue");
   getElement("empty-reason").textContent = {
     no_frames: "No frames have been uploaded to this site yet.",
-    nothing_selected: "No round has selected a frame from this site yet.",
-    all_claimed: "Every frame selected at this site is labeled or is with another expert.",
+    no_round: "No round has run yet.",
+    all_claimed:
+      "Rounds select the most useful frames across all sites. " +
+      "Every frame selected here so far is labeled or is with another expert.",
   }[queue.empty_reason];
   getElement("empty-forecast").textContent = describeForecast(queue);
   highlightLabel(undefined);

@@ -4,7 +4,7 @@ import { callApi, sleep } from "./api.js";
 import { createBadge, createElement, formatTime } from "./dom.js";
 import { startSession } from "./session.js";
 
-const REFRESH_INTERVAL_MS = 2000;
+const REFRESH_INTERVAL_MS = 5000;
 
 export const createNote = (text) => createElement("p", { className: "muted" }, text);
 
