@@ -147,6 +147,13 @@ class Trial:
     def read_pids(self):
         return {path: path.read_text() for path in self._directory.glob("*/*/nodes/*/node.pid")}
 
+    def wait_for_workers(self, site):
+        def are_workers_reachable():
+            workers = self.run_guide_command(site, "status")["pool"]["workers"]
+            return all(worker["is_reachable"] for worker in workers)
+
+        wait_until(are_workers_reachable, ROUND_TIMEOUT_SECONDS)
+
     def wait_for_model(self, site, members, after_version=0):
         """Return the lineage of a version after `after_version` whose roster is `members`."""
 
@@ -190,6 +197,7 @@ def set_up_federation(trial):
         trial.start_servers(name)
     trial.wait_for_model("north", FOUNDERS)
     for seed, name in enumerate(FOUNDERS):
+        trial.wait_for_workers(name)
         trial.run_guide_command(name, "expert add")
         write_frames(trial.get_home(name) / "frames/first.parquet", 3000, seed)
         assert trial.run_guide_command(name, "ingest")["accepted_count"] == 3000
