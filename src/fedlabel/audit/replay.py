@@ -27,6 +27,8 @@ from fedlabel.site.records import Contribution, EntryRecord, SiteRecord
 from fedlabel.site.state import SiteState, apply_record, get_budget_day, prepare_action
 from fedlabel.training.interface import LabelQuery
 
+_UNKNOWN_UNIT = -1
+"""Holds a maximum charge whose unit the log does not name."""
 _MAX_DEVIATION_STDS = 6
 _RECOMPUTATION_TOLERANCE = 1e-2
 """Relative. Another BLAS build may round a label's factors differently."""
@@ -63,7 +65,9 @@ class LogAuditor:
         if isinstance(record, EntryRecord):
             action = record.entry.action
             if record.pin:
-                self._charges[Purpose.CAPACITY] |= Counter({0: record.pin.max_capacity_charge})
+                self._charges[Purpose.CAPACITY] |= Counter(
+                    {_UNKNOWN_UNIT: record.pin.max_capacity_charge}
+                )
             if isinstance(action, Closing):
                 for units in self._released_units.values():
                     units += self._reserved_units if action.releases_picks else []
@@ -124,6 +128,12 @@ class LogAuditor:
             self._add_charges(Purpose.BUDGET, state.search.units, state.search.charges - narrow)
         for step in state.round_charges:
             self._add_charges(Purpose.NARROW_SEARCH, step.units, step.charge)
+        self._add_charges(Purpose.BUDGET, state.reserved.units, state.reserved.charge)
+        self._reserved_units = state.reserved.units.tolist()
+        if state.budget_day.assigned_count:
+            self._add_charges(Purpose.BUDGET, [_UNKNOWN_UNIT], state.budget_day.pad_charge)
+            self._released_units = {state.budget_day.day: [_UNKNOWN_UNIT]}
+        self._charges[Purpose.CAPACITY][_UNKNOWN_UNIT] = state.max_charges.get(Purpose.CAPACITY, 0)
 
     def _open_message(self, record: EntryRecord, federation: Federation) -> np.ndarray:
         """Return the message without its masks and its noise."""

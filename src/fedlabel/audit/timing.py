@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 from tqdm import trange
 
 from fedlabel.audit.alliance import CLASSES, FEATURE_COUNT, RARE_DEFECT, draw_frames
@@ -30,10 +31,12 @@ _DEFECTS_PER_TRIAL = 30
 _STEP_KINDS = ("sync", "labels", "scan", "histogram", "reservation")
 
 
-def audit_timing(trial_count: int, seed: int, has_reply_delay: bool = True) -> Accuracy:
-    """Run one round for each trial on a temporary cluster of three sites."""
-    delays = {} if has_reply_delay else {"pool_reply_seconds": 0, "step_reply_seconds": 0}
-    overrides = {"timing": TimingSettings(manual_rounds=True, **delays)}
+def audit_timing(trial_count: int, seed: int, timing: TimingSettings) -> dict[str, Accuracy]:
+    """Run one round for each trial on a temporary cluster of three sites.
+
+    Returns the accuracy from "all" reply times, and from those of each kind of step alone.
+    """
+    overrides = {"timing": replace(timing, manual_rounds=True)}
     spec = ClusterSpec(
         CLASSES, FEATURE_COUNT, create_site_specs(3), overrides, record_transcript=True
     )
@@ -49,8 +52,11 @@ def audit_timing(trial_count: int, seed: int, has_reply_delay: bool = True) -> A
     seconds = _tabulate_reply_times(events, len(site_indexes))
     differences = seconds[:, 1] - seconds[:, 0]
     # Reply times have heavy tails, which ranks and signs remove.
-    by_round = np.hstack([differences.argsort(axis=0).argsort(axis=0), np.sign(differences)])
-    return cross_validate(np.hstack([by_round[:-1], by_round[1:]]), site_indexes[:-1] == 1)
+    by_round = np.dstack([differences.argsort(axis=0).argsort(axis=0), np.sign(differences)])
+    features = np.dstack([by_round[:-1], by_round[1:]])
+    views = dict(zip(_STEP_KINDS, features.swapaxes(0, 1), strict=True))
+    views["all"] = features.reshape(trial_count, -1)
+    return {name: cross_validate(view, site_indexes[:-1] == 1) for name, view in views.items()}
 
 
 def _run_rounds(
@@ -74,7 +80,7 @@ def _run_rounds(
 
 
 def _tabulate_reply_times(events: Iterable[dict[str, Any]], round_count: int) -> np.ndarray:
-    """Return `[round, suspect, statistic]`: the first and the median time of each kind of step."""
+    """Return `[round, suspect, step kind, 2]`: the first and the median reply time."""
     samples: dict[tuple[int, int, int], list[float]] = defaultdict(list)
     round_index, kind = 0, ""
     for event in events:
@@ -89,4 +95,4 @@ def _tabulate_reply_times(events: Iterable[dict[str, Any]], round_count: int) ->
     table = np.zeros((round_count, len(_SUSPECTS), len(_STEP_KINDS), 2))
     for key, seconds in samples.items():
         table[key] = seconds[0], np.median(seconds)
-    return table.reshape(round_count, len(_SUSPECTS), -1)
+    return table

@@ -14,6 +14,7 @@ from fedlabel.cli.options import DIRECTORY
 from fedlabel.cli.output import format_table, json_option, print_result
 from fedlabel.cli.site_servers import find_site_servers, site_option
 from fedlabel.errors import InvalidInputError
+from fedlabel.federation import TimingSettings
 from fedlabel.node.config import NodeConfig
 from fedlabel.secagg.masks import MaskingKey
 from fedlabel.store.etcd import open_store
@@ -111,14 +112,24 @@ def run_attribution_audit(
 
 
 @audit.command("timing")
-@click.option("--reply-delay/--no-reply-delay", "has_reply_delay", default=True)
+@click.option(
+    "--pool-reply-seconds", default=TimingSettings().pool_reply_seconds, show_default=True
+)
+@click.option(
+    "--step-reply-seconds", default=TimingSettings().step_reply_seconds, show_default=True
+)
 @_trials_option
 @_seed_option
 @json_option
-def run_timing_audit(has_reply_delay: bool, trial_count: int, seed: int, as_json: bool) -> None:
+def run_timing_audit(
+    pool_reply_seconds: float, step_reply_seconds: float, trial_count: int, seed: int, as_json: bool
+) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
-    accuracy = audit_timing(trial_count, seed, has_reply_delay)
-    print_result({"trial_count": trial_count, "accuracy": accuracy}, str(accuracy), as_json)
+    timing = TimingSettings(
+        pool_reply_seconds=pool_reply_seconds, step_reply_seconds=step_reply_seconds
+    )
+    accuracies = audit_timing(trial_count, seed, timing)
+    print_result(accuracies, format_table(list(accuracies.items())), as_json)
 
 
 @audit.command("membership")
