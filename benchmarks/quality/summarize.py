@@ -87,11 +87,15 @@ def create_quality_ratio_column(title: str, reference: str) -> Column:
     return Column(title, ".0%", compute_ratio)
 
 
-def create_label_ratio_column(title: str, method: str, baseline: str, reference: str) -> Column:
+def create_label_ratio_column(
+    title: str, method: str, baseline: str, uses_lower_target: bool = False
+) -> Column:
+    """Compare the labels needed for the final AP of `baseline`, or the lower of both final APs."""
+
     def compute_ratio(results: Results, name: str) -> float:
-        baseline_count = min(
-            results.count_labels_needed(name, baseline, reference), LABEL_COUNTS[-1]
-        )
+        references = (method, baseline) if uses_lower_target else (baseline,)
+        reference = min(references, key=lambda item: results.compute_final_quality(name, item))
+        baseline_count = results.count_labels_needed(name, baseline, reference)
         return results.count_labels_needed(name, method, reference) / baseline_count
 
     return Column(title, ".2f", compute_ratio)
@@ -121,11 +125,11 @@ TABLES = {
         create_quality_ratio_column("Share of kernel margin's AP", "kernel_margin"),
     ],
     "Against site quotas": [
-        create_label_ratio_column("fedlabel ÷ margin", "default", "margin_quota", "margin_quota"),
+        create_label_ratio_column("fedlabel ÷ margin", "default", "margin_quota"),
+        create_label_ratio_column("Strategy alone ÷ margin", "default_quota", "margin_quota"),
         create_label_ratio_column(
-            "Strategy alone ÷ margin", "default_quota", "margin_quota", "margin_quota"
+            "Global ÷ quotas", "default", "default_quota", uses_lower_target=True
         ),
-        create_label_ratio_column("Global ÷ quotas", "default", "default_quota", "default_quota"),
         create_quality_column("AP at 1,200, global", "default", 1200),
         create_quality_column("AP at 1,200, quotas", "default_quota", 1200),
     ],
