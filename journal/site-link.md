@@ -54,8 +54,13 @@ Putting the version in the ping would save a message, but is wrong: a paused ser
 in its socket buffer when it resumes. A test pauses a server across a round and then asks it.
 
 **A bug that this reasoning missed.** The fault tests rolled back all three members of the alliance
-store. It then confirmed an older version, and sites served it. A site now also reads its own latest
-version first, and answers 503 if the confirmed one is lower.
+store. It then confirmed an older version, and sites served it. A site now also looks for the
+next version in its own store. If it has that one and a second confirmation still lacks it, it
+answers 503.
+
+**A cost that grew with history.** Each confirmation listed the lineages with a limit of 1. etcd 3.4
+visits every key of a range whatever the limit, so after a year each heartbeat would have walked
+17,520 keys. It is now a point read of the current round, which changes with every publication.
 
 **Still visible to the coordinator:** which of a site's servers are up, and the jitter of the echoes,
 which grows when a server is busy with an upload. The jitter was not measured as a channel.

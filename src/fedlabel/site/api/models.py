@@ -32,12 +32,7 @@ class ModelApi:
 
         Gives 404 before the first version, and 503 while the site is cut off from the alliance.
         """
-        stored_version = await self._models.get_latest_version()
-        version = await self._uplink.confirm_latest_version()
-        if (version or 0) < (stored_version or 0):
-            raise UnavailableError(
-                f"the alliance store has regressed: it lacks model version {stored_version}"
-            )
+        version = await self._confirm_version()
         if version is None:
             raise NotFoundError("no round has published a model version yet")
         for _ in range(_DELIVERY_POLL_COUNT):
@@ -56,3 +51,16 @@ class ModelApi:
         """Return a version as ONNX: raw float32 features in, class probabilities out."""
         classifier = await self._models.get_classifier(version)
         return Download(await asyncio.to_thread(_export_classifier, classifier), _ONNX_TYPE)
+
+    async def _confirm_version(self) -> int | None:
+        """Return the alliance's latest version, unless its store lacks one that this site has."""
+        version = await self._uplink.confirm_latest_version()
+        next_version = (version or 0) + 1
+        with contextlib.suppress(NotFoundError):
+            await self._models.get_lineage(next_version)
+            version = await self._uplink.confirm_latest_version()
+            if (version or 0) < next_version:
+                raise UnavailableError(
+                    f"the alliance store has regressed: it lacks model version {next_version}"
+                )
+        return version
