@@ -70,7 +70,10 @@ def multiply_cached(codes, weights, outputs, product_count):
 
 
 def measure_parallel_seconds(functions: Sequence[Callable[[], object]]) -> float:
-    """Repeat each function in its own process, all at once. Return the mean time of a call."""
+    """Repeat each function in its own process, all at once. Return the mean time of a call.
+
+    The result is the best of 3 trials, because other tenants of a host only ever add time.
+    """
     context = multiprocessing.get_context("fork")
     barrier, results = context.Barrier(len(functions)), context.SimpleQueue()
 
@@ -78,14 +81,17 @@ def measure_parallel_seconds(functions: Sequence[Callable[[], object]]) -> float
         function()
         barrier.wait()
         start_time, call_count = time.perf_counter(), 0
-        while (elapsed_seconds := time.perf_counter() - start_time) < 1:
+        while (elapsed_seconds := time.perf_counter() - start_time) < 0.5:
             function()
             call_count += 1
         results.put(elapsed_seconds / call_count)
 
-    for function in functions:
-        context.Process(target=repeat_function, args=(function,)).start()
-    return statistics.harmonic_mean([results.get() for _ in functions])
+    def run_trial():
+        for function in functions:
+            context.Process(target=repeat_function, args=(function,)).start()
+        return statistics.harmonic_mean([results.get() for _ in functions])
+
+    return min(run_trial() for _ in range(3))
 
 
 def report_roofline(segments: Sequence[Segment], cache: EncodedCache, core_count: int) -> float:
