@@ -16,6 +16,7 @@ from fedlabel.store.install import find_etcd
 from fedlabel.store.interface import MAX_TRANSACTION_OPERATIONS
 
 QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
+ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
 _PR_SET_PDEATHSIG = 1
 _GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": "2"}
 
@@ -52,7 +53,7 @@ def build_etcd_command(config: NodeConfig, extra_flags: Mapping[str, object]) ->
             f"{member.name}={member.peer_address.url}" for member in config.store_members
         ),
         "heartbeat-interval": 50,
-        "election-timeout": 400,
+        "election-timeout": os.environ.get(ELECTION_TIMEOUT_VARIABLE, 400),
         "pre-vote": "true",
         # The check delays a replacement by 5 s. The supervisor proves the quorum itself.
         "strict-reconfig-check": "false",

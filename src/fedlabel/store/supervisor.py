@@ -125,8 +125,10 @@ class _Supervisor:
             shutil.rmtree(self._etcd_directory, ignore_errors=True)
             return await self._membership.add_learner()
         assert self._status is not None
-        if self._status.position is None:  # Clear the remains of an interrupted first start.
-            shutil.rmtree(self._etcd_directory, ignore_errors=True)
+        if self._status.position is None:
+            # Usually the remains of an interrupted first start, but no quorum has confirmed that.
+            with contextlib.suppress(FileNotFoundError):
+                self._etcd_directory.rename(f"{self._etcd_directory}-unreadable-{time.time_ns()}")
             self._set_learner_marker(False)
         self._status = msgspec.structs.replace(self._status, is_voting=True)
         return {"force-new-cluster": "true"} if action is Action.FORCE_NEW_CLUSTER else {}

@@ -1,0 +1,70 @@
+# Store members that return with an old or empty disk
+
+## Problem
+
+Raft assumes that a disk never forgets. `experiments/unsupervised_etcd.py` breaks that assumption
+on etcd 3.4.16: member C is down, A and B acknowledge a write, A and B stop, B's disk is replaced,
+and B and C start. They elect a leader, and a linearizable read no longer finds the key.
+
+| B's disk | Plain etcd | With the supervisor |
+|---|---|---|
+| Old copy | write lost, 3 of 3 | refuses; the write is there once A starts, 3 of 3 |
+| Empty | write lost, 3 of 3 | the same, 3 of 3 |
+
+Here a lost write is a lost label, a frame sent twice, or fresh noise under an old mask.
+
+## Options
+
+Only the last one was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Record the highest revision outside etcd's directory | A VM snapshot rolls the record back too. |
+| Peers remember each member's start count | A copy taken during the current run has the current count. |
+| Always rejoin as a learner | Needs a quorum, so a whole site could never restart. It also destroys a good copy at every restart. |
+| After a whole-site restart, `--force-new-cluster` on the best member | etcd cuts the log at the member's *stored* commit index, which can lag behind an acknowledged write. Kept only as the operator's override. |
+| Start all three at once | The two bad logs may still win the election. |
+| **Treat every start as stale, and order the starts by Raft log** | Chosen. |
+
+The rule has two halves:
+
+1. If the others commit an entry while this member is stopped, both hold everything that it ever
+   acknowledged. It is then just a slow follower. If the leader remembers more of its log than it
+   has, etcd panics; after two exits the supervisor replaces the member through a learner.
+2. Without a quorum, the supervisors read the last term and index from their write-ahead logs and
+   compare them. The best two start, and the third waits for rule 1. A leader then needs the vote
+   of the best log of all three.
+
+My first reading of the goal was "a stale member never votes". No member can know that it is stale,
+so that cannot be implemented for a whole-site restart. What can be guaranteed is that its vote
+never elects a member that lacks a write.
+
+**Cost:** after a loss of quorum, two members are not enough. The third must at least answer, if
+only with an empty disk. Two lost or old disks remain outside the model; the hash chain between
+organizations is the second guard.
+
+The log parser checks CRCs, because a torn last record would overstate a position. Guessing torn
+records from zeroed sectors would not do: our values contain runs of zeros.
+
+## The client
+
+- **Failover.** etcd takes over 5 s to fail a request that it forwarded to a dead leader. The first
+  client hedged every slow request. I suspected it when, on 8 cores at a load average of 60 to 80,
+  all stores of a fault run timed out for 40 s: up to ten TLS handshakes for each slow call add to
+  an overload. `experiments/store_failover.py` pauses the leader under 100 concurrent writers
+  (5 alternating trials, on a 32-core VM that other jobs kept busy):
+
+  | Client | All writers answered, median (max) | Requests sent |
+  |---|---|---|
+  | Next member after an error or 5 s | 5.73 s (10.79 s) | 200 |
+  | Hedge every request each 0.2 s | 2.03 s (3.60 s) | 698 |
+  | **One shared hedged probe; re-send when it succeeds** | 1.22 s (1.96 s) | 204 |
+
+- **At most once.** A re-sent write can wait in a paused member's socket and be applied after a
+  later write. Every commit therefore compares and rewrites a private sequencer key. A failed
+  comparison advances it too, or the delayed copy could succeed later. As a side effect, "comparison
+  failed" never means "my own earlier copy won". The keys are not collected: one small key remains
+  for each concurrent commit of each process start.
+- **Wrong guess:** that the JSON gateway has no response limit. The contract test found that 3.4.16
+  refuses responses above 4 MiB, which a page of log records can exceed. Such reads are now split
+  at a pinned revision.
