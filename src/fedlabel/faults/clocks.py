@@ -10,11 +10,11 @@ from fedlabel.clock import SECONDS_PER_DAY, ClockSetting, create_clock
 from fedlabel.cluster.local import LocalCluster
 
 START_TIME = datetime(2030, 12, 31, 12, tzinfo=UTC).timestamp()
-_SPEED_FACTOR = 1800
+_SPEED_FACTOR = 1200
 
 
 class ClusterClocks:
-    """A day lasts 48 s. The calendar resumes from the nodes' clock files."""
+    """A day lasts 72 s. The calendar resumes from the nodes' clock files."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster

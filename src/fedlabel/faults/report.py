@@ -11,6 +11,7 @@ from fedlabel.faults.checker import Violation, check_client_failures, check_prom
 from fedlabel.faults.checks.assignments import count_daily_assignments
 from fedlabel.faults.evidence import Evidence
 from fedlabel.faults.history import Event, Fault, Operation, select_events
+from fedlabel.protocol.entries import Closing
 
 _MAX_PRINTED_VIOLATION_COUNT = 20
 _LATE_LABEL_ROUND_COUNT = 3
@@ -89,6 +90,9 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
     return {
         "faults": len(select_events(history, Fault)),
         "rounds": len(_list_rounds(history)),
+        "rounds_with_picks": sum(
+            entry.action == Closing("committed", releases_picks=True) for entry in evidence.entries
+        ),
         "midnights_within_rounds": sum(
             not entry.opening and days[entry.index] != days[entry.index - 1]
             for entry in evidence.entries

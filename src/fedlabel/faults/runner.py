@@ -24,7 +24,7 @@ from fedlabel.faults.history import (
 from fedlabel.faults.injection import Target
 from fedlabel.faults.network import Network
 from fedlabel.faults.testbed import read_sent_messages
-from fedlabel.faults.workload import Workload
+from fedlabel.faults.workload import StallError, Workload
 from fedlabel.store.etcd import open_store
 from fedlabel.store.interface import Store
 
@@ -33,10 +33,6 @@ _MAX_EXTRA_FAULT_SECONDS = 2.0
 _OVERLAP_COUNT = 3
 _POLL_SECONDS = 0.1
 _CLOCK_UPDATE_SECONDS = 0.5
-
-
-class _StallError(Exception):
-    """The history has a `Stall` event, and the run cannot continue."""
 
 
 class FaultRunner:
@@ -58,7 +54,7 @@ class FaultRunner:
 
     def run_faults(self, fault_names: Sequence[str]) -> Evidence | None:
         """Return the stored records, or `None` if the cluster stopped making progress."""
-        with self._network.run_proxies(), self._cluster, contextlib.suppress(_StallError):
+        with self._network.run_proxies(), self._cluster, contextlib.suppress(StallError):
             with self._workload.run_clients():
                 self._workload.start_loop(self._clocks.advance_time, _CLOCK_UPDATE_SECONDS)
                 self._wait_for_recovery()
@@ -126,7 +122,7 @@ class FaultRunner:
                 reason = f" ({error})"
             time.sleep(_POLL_SECONDS)
         self._history.append_event(Stall(start_time, time.time(), condition + reason))
-        raise _StallError
+        raise StallError
 
     def _retry_call(self, condition: str, function: Callable[[], object]) -> None:
         self._wait_until(condition, lambda: [function()])

@@ -20,8 +20,8 @@ from fedlabel.faults.network import PORT_FILE_NAME, move_listeners
 from fedlabel.federation import TimingSettings
 from fedlabel.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
 
-# Sixteen rounds use up a day's budget, so that most days test its limit.
-_ROUND_SECONDS = 5400
+# 32 rounds use up a day's budget: most rounds select frames, and most days reach the limit.
+_ROUND_SECONDS = 2700
 
 
 def _create_cluster(

@@ -14,6 +14,7 @@ from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.faults import history as events
 from fedlabel.faults.frames import CLASSES, create_upload, parse_true_label
 
+_OPERATION_TIMEOUT_SECONDS = 180.0
 _MEAN_THINK_SECONDS = 3.0
 _POLL_SECONDS = 0.1
 _IDLE_SECONDS = 1.0
@@ -23,8 +24,8 @@ _MODEL_READER_COUNT = 4
 T = TypeVar("T")
 
 
-class _StoppedError(Exception):
-    """The run has ended."""
+class StallError(Exception):
+    """The run cannot continue. A `Stall` event in the history gives the reason."""
 
 
 class Workload:
@@ -71,7 +72,7 @@ class Workload:
             while not self._is_stopping.wait(pause_seconds):
                 try:
                     run_step()
-                except _StoppedError:
+                except StallError:
                     return
                 except Exception as error:
                     self._record(events.UnexpectedError(time.time(), time.time(), repr(error)))
@@ -84,10 +85,13 @@ class Workload:
         """Retry until there is an answer. Return the start time, the end time and the answer."""
         start_time = time.time()
         while not self._is_abandoned:
+            if time.time() > start_time + _OPERATION_TIMEOUT_SECONDS:
+                self._record(events.Stall(start_time, time.time(), "a request is answered"))
+                break
             with contextlib.suppress(UnavailableError):
                 result = send_request()
                 return start_time, time.time(), result
-        raise _StoppedError
+        raise StallError
 
     def _upload_new_batch(self, site_index: int) -> None:
         batch_id = time.time_ns() // 10**6  # Unique across resumed runs.

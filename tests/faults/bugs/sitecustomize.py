@@ -1,0 +1,96 @@
+"""Deliberate bugs, one for each promise, that the history checker must detect.
+
+With this directory on PYTHONPATH, Python imports this module at start-up. It patches only the fork
+server of the nodes, and only with the bugs that FEDLABEL_TEST_BUGS names, such as "P1,P4".
+"""
+
+import os
+import sys
+import time
+
+
+def omit_a_label_from_training():
+    """P1: a label is recorded, charged and marked as published, but is not in the sum."""
+    from fedlabel.site import contributions
+
+    sum_contributions = contributions.sum_contributions
+
+    def sum_all_but_the_last(blocks, max_charges):
+        _, charges = sum_contributions(blocks, max_charges)
+        kept = [type(block)(block.left[:-1], block.right[:-1]) for block in blocks]
+        return sum_contributions(kept, max_charges[:-1])[0], charges
+
+    contributions.sum_contributions = sum_all_but_the_last
+
+
+def share_claims_between_experts():
+    """P2: every twentieth claim is answered from a cache that is not keyed by expert."""
+    from fedlabel.site.labeling import LabelingQueue
+
+    claim, results = LabelingQueue.claim, []
+
+    async def claim_or_reuse(queue, *arguments):
+        results.append(results[-1] if len(results) % 20 == 19 else await claim(queue, *arguments))
+        return results[-1]
+
+    LabelingQueue.claim = claim_or_reuse
+
+
+def add_fresh_noise_to_retries():
+    """P3: a repeated step is answered with other bytes."""
+    from msgspec.structs import replace
+
+    from fedlabel.site.participant import Participant
+
+    handle_step = Participant._handle_step
+
+    async def handle_step_with_fresh_noise(participant, state, entry):
+        reply = await handle_step(participant, state, entry)
+        return replace(reply, vector=reply.vector + (entry.index < state.public.next_index))
+
+    Participant._handle_step = handle_step_with_fresh_noise
+
+
+def cache_the_latest_version():
+    """P4: each site server reuses its last model response for some seconds."""
+    from fedlabel.site.api import models
+
+    describe_model, responses = models.describe_model, {}
+
+    def get_cached_response(lineage):
+        period_index = time.monotonic() // (5 + os.getpid() % 7)
+        return responses.setdefault(period_index, describe_model(lineage))
+
+    models.describe_model = get_cached_response
+
+
+def require_the_coordinator_for_claims():
+    """P5: a site that is cut off refuses claims."""
+    from fedlabel.site.api.labels import LabelApi
+
+    initialize = LabelApi.__init__
+
+    def initialize_with_link_check(api, services):
+        claim = services.queue.claim
+
+        async def claim_if_connected(*arguments):
+            services.uplink.check_links()
+            return await claim(*arguments)
+
+        services.queue.claim = claim_if_connected
+        initialize(api, services)
+
+    LabelApi.__init__ = initialize_with_link_check
+
+
+BUGS = {
+    "P1": omit_a_label_from_training,
+    "P2": share_claims_between_experts,
+    "P3": add_fresh_noise_to_retries,
+    "P4": cache_the_latest_version,
+    "P5": require_the_coordinator_for_claims,
+}
+
+if "fedlabel.deployment.fork_server" in sys.orig_argv:
+    for promise in os.environ["FEDLABEL_TEST_BUGS"].split(","):
+        BUGS[promise]()

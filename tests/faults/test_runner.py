@@ -1,0 +1,55 @@
+"""Short fault runs on real processes. docs/faults.md has the long form."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="fault runs need Linux")
+
+EXPECTED_VIOLATIONS = {
+    "P1": "is not that of the recorded labels",
+    "P2": "was sent twice",
+    "P3": "differ from its stored message",
+    "P4": "had returned version",
+    "P5": "answered no claim",
+}
+
+
+def run_command(directory, kinds, **environment):
+    command = [Path(sys.executable).with_name("fedlabel"), "faults", "run", "--json"]
+    command += ["--experts=24", f"--faults={len(kinds)}", f"--directory={directory}"]
+    command += [f"--kind={kind}" for kind in kinds]
+    return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
+
+
+def test_faults_under_load_violate_no_promise(tmp_path):
+    kinds = ["kill-everything", "pause-site-server", "lost-replies", "old-store-disk-restart"]
+    result = run_command(tmp_path, kinds)
+    assert result.returncode == 0, result.stdout + result.stderr
+    counts = json.loads(result.stdout)["counts"]
+    assert counts["faults"] == len(kinds)
+    assert all(counts[name] for name in ("labels", "uploads", "model_reads", "resent_messages"))
+
+
+def test_a_bug_against_each_promise_is_detected(tmp_path):
+    result = run_command(
+        tmp_path,
+        ["partition-site", "pause-coordinator", "lost-replies"],
+        PYTHONPATH=str(Path(__file__).with_name("bugs")),
+        FEDLABEL_TEST_BUGS=",".join(EXPECTED_VIOLATIONS),
+    )
+    assert result.returncode == 1 and result.stdout, result.stderr
+    violations = json.loads(result.stdout)["violations"]
+    for promise, text in EXPECTED_VIOLATIONS.items():
+        messages = [item["message"] for item in violations if item["promise"] == promise]
+        assert any(text in message for message in messages), promise
+
+
+def test_a_directory_with_other_content_is_refused(stopped_cluster):
+    result = run_command(stopped_cluster.directory, ["empty-store-disk"])
+    assert result.returncode == 1
+    assert "must be empty, or hold an earlier fault run" in result.stderr
