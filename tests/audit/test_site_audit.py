@@ -84,3 +84,19 @@ def test_command_audits_a_running_site(running_cluster):
     document = json.loads(result.stdout)
     assert (result.exit_code, document["violations"]) == (0, [])
     assert document["sent_message_count"] >= document["stored_message_count"] > 0
+
+
+async def test_exhausted_units_pay_nothing_more_and_are_still_picked(monkeypatch):
+    monkeypatch.setattr(SiteState, "compute_max_search_charge", lambda _: 0)
+    site = await run_site()
+    charged_rounds, picked_rounds, round_index = {}, {}, -1
+    for record in await read_site_records(site):
+        round_index += record.pin is not None
+        if record.contribution and (charges := record.contribution.search_charges):
+            for unit in charges.units.tolist():
+                if record.contribution.picks:
+                    picked_rounds[unit] = round_index
+                else:
+                    assert charged_rounds.setdefault(unit, round_index) == round_index
+    assert any(charged_rounds.get(unit, index) < index for unit, index in picked_rounds.items())
+    assert await find_violations(site) == ""

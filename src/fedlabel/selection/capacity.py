@@ -14,8 +14,8 @@ from fedlabel.privacy.accounting import NOISE_STD, Purpose, compute_budgets
 
 # The keep probability recovers slowly, because a site that holds most of the best units would
 # otherwise receive a whole round of picks at once. See journal/capacity.md.
-_RECOVERY_FACTOR = 1.15
-_RECOVERY_STEP = 0.005
+_RECOVERY_FACTOR = 1.25
+_RECOVERY_STEP = 0.001
 
 
 class CapacityState(msgspec.Struct, frozen=True):
@@ -43,10 +43,11 @@ def update_capacity(
     if daily_label_capacity == 0:
         return CapacityState(keep_probability=0.0)
     noise_std = NOISE_STD / compute_backlog_weight(federation)
-    gain = min(1.0, max(0.3, 0.1 * daily_label_capacity / noise_std))
+    gain = min(1.0, max(0.3, 0.05 * daily_label_capacity / noise_std))
     estimate = state.backlog_estimate + gain * (noisy_backlog - state.backlog_estimate)
     # A backlog of one day's capacity takes 24 hours. The margin absorbs the error of the estimate.
-    max_backlog = max(0.5 * daily_label_capacity, 0.9 * daily_label_capacity - noise_std)
+    max_backlog = max(0.55 * daily_label_capacity, 0.9 * daily_label_capacity - noise_std)
     headroom = min(1.0, max(0.0, (max_backlog - estimate) / (0.3 * daily_label_capacity)))
-    max_probability = _RECOVERY_FACTOR * state.keep_probability + _RECOVERY_STEP
+    recovery_step = _RECOVERY_STEP * (daily_label_capacity / noise_std) ** 2
+    max_probability = _RECOVERY_FACTOR * state.keep_probability + max(_RECOVERY_STEP, recovery_step)
     return CapacityState(min(headroom**3, max_probability), estimate)

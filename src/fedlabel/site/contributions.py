@@ -56,7 +56,9 @@ def compute_salt(purpose: str, index: int) -> int:
 def create_scan_request(state: SiteState) -> ScanRequest:
     """Return the scan of the open round, once its learner queries have finished."""
     current = state.public.get_round()
-    excluded_units = state.search.list_excluded_units(state.compute_max_search_charge())
+    budgets = compute_budgets(state.public.get_federation().privacy)
+    # Only a refused pick can overdraw this budget, and then it cannot prepay another reservation.
+    excluded_units = state.search.list_excluded_units(budgets[Purpose.NARROW_SEARCH])
     if len(state.imported_units):
         excluded_units = np.union1d(excluded_units, state.imported_units)
     return ScanRequest(
@@ -118,9 +120,14 @@ class Contributor:
             counts = await scan.count_bins(query.edges)
             return counts * query.weight, Contribution(coverage=scan.coverage)
         candidates = await scan.list_candidates(int(query.edges[0]))
-        bins = np.searchsorted(query.edges, candidates.keys, side="right") - 1
+        # An exhausted unit is not counted here, but a reservation can still pick it.
+        exhausted_units = state.search.units[
+            state.search.charges > state.compute_max_search_charge()
+        ]
+        can_pay = ~np.isin(candidates.units, exhausted_units, assume_unique=True)
+        bins = np.searchsorted(query.edges, candidates.keys[can_pay], side="right") - 1
         vector = np.bincount(bins, minlength=len(query.edges)) * query.weight
-        charges = UnitCharges(candidates.units, query.weight**2)
+        charges = UnitCharges(candidates.units[can_pay], query.weight**2)
         return vector, Contribution(search_charges=charges, coverage=scan.coverage)
 
     async def _reserve_picks(self, state: SiteState, query: ReservationQuery) -> Result:

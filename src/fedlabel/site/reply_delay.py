@@ -2,11 +2,17 @@
 
 import asyncio
 import math
+import secrets
 
 from fedlabel.federation import TimingSettings
-from fedlabel.protocol.entries import Entry, Step
+from fedlabel.protocol.entries import Entry, ReservationQuery, Step
 from fedlabel.protocol.state import PublicState
 from fedlabel.training.interface import LabelQuery
+
+_STORE_STEP_FACTOR = 4
+"""Steps that read or write a site's picks and new labels take longer than the others."""
+_MAX_JITTER_SECONDS = 0.008
+"""Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 
 
 def get_reply_interval(timing: TimingSettings, previous: PublicState, entry: Entry) -> float:
@@ -14,7 +20,15 @@ def get_reply_interval(timing: TimingSettings, previous: PublicState, entry: Ent
     has_scan = previous.round is not None and previous.round.has_selection_step
     action = entry.action
     reads_pool = isinstance(action, Step) and not isinstance(action.query, LabelQuery)
-    return timing.pool_reply_seconds if reads_pool and not has_scan else timing.step_reply_seconds
+    if reads_pool and not has_scan:
+        return timing.pool_reply_seconds
+    has_read_labels = previous.round is not None and previous.round.has_label_step
+    uses_store = (
+        not isinstance(action, Step)
+        or isinstance(action.query, ReservationQuery)
+        or (isinstance(action.query, LabelQuery) and not has_read_labels)
+    )
+    return timing.step_reply_seconds * (_STORE_STEP_FACTOR if uses_store else 1)
 
 
 async def wait_for_reply_time(start_time: float, interval_seconds: float) -> None:
@@ -22,4 +36,5 @@ async def wait_for_reply_time(start_time: float, interval_seconds: float) -> Non
     if interval_seconds:
         elapsed_seconds = asyncio.get_running_loop().time() - start_time
         exponent = math.ceil(math.log2(max(1.0, elapsed_seconds / interval_seconds)))
-        await asyncio.sleep(interval_seconds * 2**exponent - elapsed_seconds)
+        jitter_seconds = secrets.SystemRandom().uniform(0, _MAX_JITTER_SECONDS)
+        await asyncio.sleep(interval_seconds * 2**exponent - elapsed_seconds + jitter_seconds)

@@ -21,7 +21,7 @@ class PrivacyReport(msgspec.Struct, frozen=True):
     delta: float
     spend_by_purpose: dict[str, PurposeSpend]
     exhausted_unit_count: int
-    """Unassigned units that can no longer pay for a round's search."""
+    """Unassigned units that can no longer pay for narrow histograms. They can still be picked."""
 
 
 class ParticipantStatus(msgspec.Struct, frozen=True):
