@@ -6,26 +6,27 @@ import time
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 
-from fedlabel.clock import SECONDS_PER_DAY, ClockSetting, create_clock
+from fedlabel.clock import SECONDS_PER_DAY, ClockSetting
 from fedlabel.cluster.local import LocalCluster
 
-START_TIME = datetime(2030, 12, 31, 12, tzinfo=UTC).timestamp()
+_START_TIME = datetime(2030, 12, 31, 12, tzinfo=UTC).timestamp()
 _SPEED_FACTOR = 1200
 
 
 class ClusterClocks:
-    """A day lasts 72 s. The calendar resumes from the nodes' clock files."""
+    """A day lasts 72 s. The calendar starts when the cluster is created, also in a resumed run."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
-        self._time = min(create_clock(config.clock_file)() for config in cluster.configs.values())
-        self._update_time = time.monotonic()
+        self._time = _START_TIME
+        self._update_time = cluster.ca_file.stat().st_mtime
         self._offsets: dict[str, float] = {}
         self._lock = threading.Lock()
+        self.advance_time()
 
     def advance_time(self, min_time: float = 0.0) -> None:
         with self._lock:
-            last_update_time, self._update_time = self._update_time, time.monotonic()
+            last_update_time, self._update_time = self._update_time, time.time()
             elapsed_seconds = (self._update_time - last_update_time) * _SPEED_FACTOR
             self._time = max(self._time + elapsed_seconds, min_time)
             for name in self._cluster.configs:

@@ -7,11 +7,9 @@ from pathlib import Path
 
 import msgspec
 
-from fedlabel.clock import ClockSetting
 from fedlabel.cluster.local import LocalCluster
 from fedlabel.cluster.spec import ClusterSpec, SiteSpec
 from fedlabel.errors import InvalidInputError
-from fedlabel.faults.clocks import START_TIME
 from fedlabel.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight
 from fedlabel.faults.history import (
     SentMessage,
@@ -41,7 +39,6 @@ def _create_cluster(
         directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, {"timing": timing})
     )
     move_listeners(cluster)
-    cluster.set_clock(ClockSetting(START_TIME))
     return cluster
 
 
