@@ -10,6 +10,7 @@ from fedlabel.audit.site import audit_site
 from fedlabel.cli.audit import audit
 from fedlabel.federation import PrivacySettings
 from fedlabel.privacy.accounting import Purpose
+from fedlabel.protocol.entries import ReservationQuery
 from fedlabel.simulation.in_process import Wrappers, derive_masking_key
 from fedlabel.site import contributions
 from fedlabel.site.ledger import LabelLedger, UnitCharges
@@ -94,7 +95,7 @@ async def test_exhausted_units_pay_nothing_more_and_are_still_picked(monkeypatch
         round_index += record.pin is not None
         if record.contribution and (charges := record.contribution.search_charges):
             for unit in charges.units.tolist():
-                if record.contribution.picks:
+                if isinstance(record.entry.action.query, ReservationQuery):
                     picked_rounds[unit] = round_index
                 else:
                     assert charged_rounds.setdefault(unit, round_index) == round_index
