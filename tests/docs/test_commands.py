@@ -28,8 +28,14 @@ PAGES = [
 ]
 # Appended to the documented command, so that they override its sizes.
 SIZE_OPTIONS = {
+    "audit attribution": "--trials 10 --rounds 3 --processes 2",
+    "audit endurance": "--days 1",
+    "audit membership": "--trials 10 --rounds 3 --processes 2",
+    "audit timing": "--trials 10",
     "benchmark round": "--frames 30000 --rounds 2 --sites 3 --workers 2",
     "demo": "--sites 3 --rounds 2",
+    "faults run": "--faults 1 --sites 3 --experts 6",
+    "faults simulate": "--schedules 2 --processes 1",
     "scenario from-table": "--sites 3 --rounds 2",
     "scenario generate": "--sites 3 --rounds 2 --units 3000 --test-units 3000",
     "simulate": "--rounds 2",
