@@ -21,6 +21,7 @@ from fedlabel.cluster.local import LocalCluster
 from fedlabel.faults.clocks import ClusterClocks
 from fedlabel.faults.network import Network
 from fedlabel.faults.proxy import Rule
+from fedlabel.node.config import Role
 
 _OLD_DISK_AGE_SECONDS = 2.0
 
@@ -41,6 +42,11 @@ class Target:
 
     def list_organization_nodes(self) -> list[str]:
         return [name for name, config in self.cluster.configs.items() if config.site == self.site]
+
+    def list_destination_ports(self) -> frozenset[int]:
+        """Return the ports of the other nodes to which `nodes` may connect."""
+        destinations = {*self.list_organization_nodes(), *self.cluster.find_nodes(Role.COORDINATOR)}
+        return self.network.list_ports(destinations - set(self.nodes))
 
     def list_pids(self) -> frozenset[int]:
         """Return the pids of `nodes` and of their etcd children."""
@@ -107,8 +113,9 @@ def partition_nodes(
 ) -> AbstractContextManager[None]:
     """Cut the nodes off from all others. A whole site keeps its own clients."""
     network, nodes = target.network, set(target.nodes)
-    other_ports = network.list_ports(target.cluster.configs.keys() - nodes)
-    rules = [Rule(other_ports, target.list_pids(), holds_outbound, holds_inbound)]
+    rules = [
+        Rule(target.list_destination_ports(), target.list_pids(), holds_outbound, holds_inbound)
+    ]
     if len(nodes) == 1:
         rules.append(Rule(network.list_ports(nodes), None, holds_inbound, holds_outbound))
     return network.apply_rules(*rules, discards_held_data=target.random.random() < 0.5)
@@ -122,11 +129,10 @@ def partition_one_way(target: Target) -> AbstractContextManager[None]:
 def lose_replies(target: Target) -> AbstractContextManager[None]:
     """Repeatedly discard what the nodes send after they have processed a request."""
     network = target.network
-    other_ports = network.list_ports(target.cluster.configs.keys() - set(target.nodes))
     rules = (
         Rule(network.list_ports(target.nodes), holds_replies=True),
         # A site answers the coordinator over a connection that the site has opened.
-        Rule(other_ports, target.list_pids(), holds_requests=True),
+        Rule(target.list_destination_ports(), target.list_pids(), holds_requests=True),
     )
     return _repeat_fault(partial(network.apply_rules, *rules, discards_held_data=True), 0.1, 0.4)
 

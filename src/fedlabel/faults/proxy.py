@@ -8,13 +8,12 @@ import asyncio
 import contextlib
 import functools
 import sys
-import time
 
 import msgspec
-import psutil
 import uvloop
 
 from fedlabel.deployment.topology import LOOPBACK_HOST
+from fedlabel.faults.sockets import find_socket_inode, is_socket_owner
 
 _CHUNK_BYTES = 256 * 1024
 
@@ -35,52 +34,39 @@ class Setting(msgspec.Struct, frozen=True):
     """Close the connections that were held so far. Otherwise their data arrives late."""
 
 
-def _list_local_ports(pids: frozenset[int]) -> set[tuple[int, int]]:
-    """Return the local and the remote port of every connection of `pids`."""
-    ports = set()
-    for pid in pids:
-        with contextlib.suppress(psutil.Error):
-            connections = psutil.Process(pid).net_connections("tcp4")
-            ports |= {(item.laddr.port, item.raddr.port) for item in connections if item.raddr}
-    return ports
+class _Connection:
+    def __init__(self, source_port: int, port: int) -> None:
+        self._source_port = source_port
+        self._port = port
+        self._ownership: dict[frozenset[int], bool] = {}
+
+    def is_affected(self, rule: Rule) -> bool:
+        """etcd members share one URL for each peer, so only the owning process tells the source."""
+        if self._port not in rule.ports or rule.source_pids is None:
+            return self._port in rule.ports
+        if rule.source_pids not in self._ownership:
+            inode = find_socket_inode(self._source_port, self._port)
+            self._ownership[rule.source_pids] = is_socket_owner(rule.source_pids, inode)
+        return self._ownership[rule.source_pids]
 
 
 class _Proxy:
     def __init__(self) -> None:
         self._setting = Setting()
         self._next_setting: asyncio.Future[Setting] = asyncio.Future()
-        self._port_lists: dict[frozenset[int], tuple[float, set[tuple[int, int]]]] = {}
-        self._lookup_lock = asyncio.Lock()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def apply_setting(self, setting: Setting) -> None:
         self._next_setting.set_result(setting)
         self._setting, self._next_setting = setting, asyncio.Future()
 
-    async def _is_affected(self, rule: Rule, ports: tuple[int, int], connect_time: float) -> bool:
-        """etcd members share one URL for each peer, so only the owning process tells the source."""
-        if ports[1] not in rule.ports or rule.source_pids is None:
-            return ports[1] in rule.ports
-        async with self._lookup_lock:
-            list_time, owned_ports = self._port_lists.get(rule.source_pids, (0.0, set()))
-            if list_time < connect_time:
-                list_time = time.monotonic()
-                owned_ports = await asyncio.to_thread(_list_local_ports, rule.source_pids)
-                self._port_lists[rule.source_pids] = list_time, owned_ports
-        return ports in owned_ports
-
-    async def _apply_rules(
-        self, ports: tuple[int, int], connect_time: float, is_reply: bool
-    ) -> None:
+    async def _apply_rules(self, connection: _Connection, is_reply: bool) -> None:
         """Return when a chunk may pass, or raise `ConnectionResetError`."""
         while True:
-            setting, next_setting = self._setting, self._next_setting
-            rules = [
-                rule for rule in setting.rules if await self._is_affected(rule, ports, connect_time)
-            ]
+            rules = list(filter(connection.is_affected, self._setting.rules))
             if not any(rule.holds_replies if is_reply else rule.holds_requests for rule in rules):
                 break
-            if (await asyncio.shield(next_setting)).discards_held_data:
+            if (await asyncio.shield(self._next_setting)).discards_held_data:
                 raise ConnectionResetError
         if delay_seconds := sum(rule.delay_seconds for rule in rules):
             await asyncio.sleep(delay_seconds)
@@ -95,11 +81,9 @@ class _Proxy:
     async def _forward_connection(
         self, target_port: int, client_reader: asyncio.StreamReader, client: asyncio.StreamWriter
     ) -> None:
-        connect_time = time.monotonic()
-
         async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             while chunk := await reader.read(_CHUNK_BYTES):
-                await self._apply_rules(ports, connect_time, is_reply=writer is client)
+                await self._apply_rules(connection, is_reply=writer is client)
                 writer.write(chunk)
                 await writer.drain()
             writer.write_eof()
@@ -107,7 +91,7 @@ class _Proxy:
         with contextlib.closing(client):
             if (client_address := client.get_extra_info("peername")) is None:
                 return
-            ports = client_address[1], client.get_extra_info("sockname")[1]
+            connection = _Connection(client_address[1], client.get_extra_info("sockname")[1])
             try:
                 server_reader, server = await asyncio.open_connection(LOOPBACK_HOST, target_port)
                 with contextlib.closing(server):
