@@ -9,7 +9,7 @@ from typing import NamedTuple
 from fedlabel.errors import UnavailableError
 from fedlabel.store.interface import Item, Store
 
-_MAX_LATENCY_SECONDS = 0.004
+_MAX_LATENCY_SECONDS = 0.012
 _MAX_PAUSE_SECONDS = 6.0
 
 

@@ -88,7 +88,8 @@ async def _simulate_schedule(schedule: Schedule) -> ScheduleResult:
             Member(name, derive_masking_key(name).public_key) for name in _INITIAL_FRAME_COUNTS
         ),
         daily_label_budget=200,
-        timing=TimingSettings(round_seconds=_ROUND_SECONDS, pool_reply_seconds=0.05),
+        # Reply delays include unseeded jitter, which would make a schedule irreproducible.
+        timing=TimingSettings(_ROUND_SECONDS, pool_reply_seconds=0, step_reply_seconds=0),
     )
     alliance = InProcessAlliance(federation, _START_TIME, schedule.seed)
     nodes = SimulatedNodes(alliance, schedule)
