@@ -51,6 +51,15 @@ def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
     return usage
 
 
+def format_usage(usage: dict[Role, RoleUsage]) -> str:
+    roles = usage.values()
+    return (
+        f"Cluster: {sum(role.anonymous_bytes for role in roles) / 1e6:.0f} MB of anonymous memory, "
+        f"{sum(role.descriptor_count for role in roles)} descriptors, "
+        f"largest store {max(role.max_database_bytes for role in roles) / 1e6:.1f} MB"
+    )
+
+
 def wait_for_idle_workers(cluster: LocalCluster) -> None:
     """Wait for the background work that follows a load: verifying and encoding second replicas."""
     worker_count = len(cluster.find_nodes(Role.WORKER))

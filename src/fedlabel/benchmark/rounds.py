@@ -19,7 +19,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.benchmark.loading import load_frames
-from fedlabel.benchmark.resources import RoleUsage, measure_usage, wait_for_idle_workers
+from fedlabel.benchmark.resources import (
+    RoleUsage,
+    format_usage,
+    measure_usage,
+    wait_for_idle_workers,
+)
 from fedlabel.benchmark.steps import measure_step_seconds
 from fedlabel.benchmark.verification import RoundCheck, RoundVerifier
 from fedlabel.benchmark.workload import CLASSES, Workload, get_true_class
@@ -67,6 +72,8 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     warmup_round_seconds: list[float]
     round_seconds: list[float]
     """From the request that starts a round until every site has stored its picks and model."""
+    scanning_round_count: int
+    """The percentiles cover only these rounds. Pacing can skip the selection of the others."""
     p50_seconds: float
     p99_seconds: float
     frames_per_core_second: float
@@ -205,11 +212,15 @@ class _RoundRunner:
             await self._run_round(next(kill_roles, None), settings.kill_fraction)
             if count * _USAGE_SAMPLE_COUNT >= len(usage) * settings.round_count:
                 usage[count] = measure_usage(self._cluster)
+                self._report_progress(format_usage(usage[count]))
 
         first = settings.warmup_round_count
         checks = [check for check in self._checks[first:] if check]
         if not checks:
             raise FedlabelError("no timed round picked a frame; increase --frames or --rounds")
+        scanning_seconds = [
+            self._seconds[index] for index in self._verifier.scanning_rounds if index >= first
+        ]
         return BenchmarkResult(
             frame_count=workload.frame_count,
             feature_count=workload.feature_count,
@@ -218,8 +229,9 @@ class _RoundRunner:
             load_seconds=load_seconds,
             warmup_round_seconds=self._seconds[:first],
             round_seconds=self._seconds[first:],
-            p50_seconds=statistics.median(self._seconds[first:]),
-            p99_seconds=float(np.quantile(self._seconds[first:], 0.99)),
+            scanning_round_count=len(scanning_seconds),
+            p50_seconds=statistics.median(scanning_seconds),
+            p99_seconds=float(np.quantile(scanning_seconds, 0.99)),
             frames_per_core_second=statistics.median(
                 check.frames_per_core_second for check in checks
             ),

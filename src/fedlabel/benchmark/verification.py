@@ -28,6 +28,7 @@ from fedlabel.pool.interface import Candidates, Frame, PoolView, ScanRequest
 from fedlabel.pool.scan import ShardScan, scan_shard
 from fedlabel.pool.segment import Segment, open_segment
 from fedlabel.protocol.entries import Closing, ReservationQuery, Step
+from fedlabel.selection.threshold import HistogramQuery
 from fedlabel.site.contributions import create_scan_request
 from fedlabel.site.records import EntryRecord
 from fedlabel.site.state import apply_record, open_site_log, prepare_action
@@ -64,6 +65,7 @@ class RoundVerifier:
         self._segments: dict[str, Segment] = {}
         self._assigned_units = np.empty(0, np.uint64)
         self.step_counts: list[int] = []
+        self.scanning_rounds: set[int] = set()
 
     async def check_round(self, delivered_frame_ids: list[str]) -> RoundCheck | None:
         """Check the round since the last call. Return `None` if it released no picks."""
@@ -98,7 +100,9 @@ class RoundVerifier:
             async for record in log.read_records(state.public.next_index, end_index):
                 assert isinstance(record, EntryRecord)
                 action = record.entry.action
-                if isinstance(action, Step) and isinstance(action.query, ReservationQuery):
+                if isinstance(action, Step) and isinstance(action.query, HistogramQuery):
+                    self.scanning_rounds.add(len(self.step_counts))
+                elif isinstance(action, Step) and isinstance(action.query, ReservationQuery):
                     request = create_scan_request(prepare_action(state, record))
                 elif isinstance(action, Closing) and action.releases_picks:
                     picks += state.picks
