@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import signal
 from collections.abc import Mapping
 
 import numpy as np
@@ -8,6 +9,8 @@ import pytest
 
 from fedlabel.errors import UnavailableError
 from fedlabel.pool.interface import PoolView
+from fedlabel.tables.frames import IngestResult
+from fedlabel.worker.transport import CHUNK_BYTES
 from tests.support.worker_site import WorkerSite, create_batch, wait_until_true
 
 
@@ -99,3 +102,38 @@ async def test_find_frames_returns_the_uploaded_columns(site: WorkerSite) -> Non
     (frame,) = await site.pools[1].find_frames(["frame-0-1", "unknown"])
     assert (frame.frame_id, frame.image_uri) == ("frame-0-1", "b.png")
     np.testing.assert_array_equal(frame.features, batch.features[1])
+
+
+async def test_pipelined_batches_equal_sequential_ones(site: WorkerSite) -> None:
+    batches = [create_batch(seed) for seed in (0, 0, 1, 2, 1, 3)]
+    expected = sum(map(site.reference.ingest, batches), IngestResult())
+    assert await site.pools[0].ingest(batches) == expected
+    await site.assert_matches_reference(min_sequence=2)
+
+
+async def test_batch_is_no_duplicate_of_a_failed_one(
+    site: WorkerSite, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await site.pools[0].get_sequence()
+    commit = site.store.commit
+
+    async def fail_once(*_: object) -> None:
+        monkeypatch.setattr(site.store, "commit", commit)
+        await asyncio.sleep(0.5)
+        raise UnavailableError("the store is down")
+
+    monkeypatch.setattr(site.store, "commit", fail_once)
+    uploads = [site.pools[0].ingest([create_batch(0)]) for _ in range(2)]
+    results = await asyncio.gather(*uploads, return_exceptions=True)
+    assert results.count(site.reference.ingest(create_batch(0))) == 1
+    await site.assert_matches_reference()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+async def test_large_segments_are_stored_with_one_worker_down(
+    site: WorkerSite, signal_number: int
+) -> None:
+    site.cluster.send_signal(site.workers[0], signal_number)
+    await site.upload_batch(create_batch(0, 200_000))
+    assert site.list_files(site.workers[1])[0].stat().st_size > CHUNK_BYTES
+    await site.assert_matches_reference()

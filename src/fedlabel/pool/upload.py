@@ -5,6 +5,7 @@ one is looked up in one shard, whatever unit its frame is uploaded with.
 """
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
 
 import numpy as np
 import pyarrow as pa
@@ -74,7 +75,9 @@ class Upload:
             self._units.values[self._units.shard_slices[shard]],
         )
 
-    def build_segments(self, results: Sequence[ProbeResult], sequence: int) -> dict[int, Segment]:
+    def build_segments(
+        self, results: Sequence[ProbeResult], sequence: int, executor: Executor | None = None
+    ) -> dict[int, Segment]:
         """Return the new segment of each shard that gains rows or fingerprints.
 
         `results` answers every shard's probe, against all uploads before `sequence`.
@@ -88,14 +91,17 @@ class Upload:
 
         rows = self._create_rows(results, sequence)
         order = self._units.stable_order[is_accepted[self._units.stable_order]]
-        segments = {}
-        for shard, row_slice in enumerate(_split_by_shard(rows.units[order], len(results))):
-            shard_slice = fingerprints.shard_slices[shard]
+
+        def build_shard(row_slice: slice, shard_slice: slice) -> Segment | None:
             added = fingerprints.values[shard_slice][is_added[shard_slice]]
             indices = order[row_slice]
             if len(added) or len(indices):
-                segments[shard] = build_segment(rows.take_rows(indices), added, ExpiredUnits())
-        return segments
+                return build_segment(rows.take_rows(indices), added, ExpiredUnits())
+            return None
+
+        slices = _split_by_shard(rows.units[order], len(results)), fingerprints.shard_slices
+        segments = executor.map(build_shard, *slices) if executor else map(build_shard, *slices)
+        return {shard: segment for shard, segment in enumerate(segments) if segment}
 
     def _create_rows(self, results: Sequence[ProbeResult], sequence: int) -> Rows:
         batch = self._batch

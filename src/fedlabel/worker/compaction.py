@@ -1,5 +1,6 @@
 """Rewrites segments: merges small ones, drops expired frames and halves them for a split."""
 
+import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -9,21 +10,15 @@ from fedlabel.worker.manifest import Manifest, ManifestStore, SegmentEntry
 from fedlabel.worker.messages import MergeRequest
 from fedlabel.worker.writes import SegmentWriter, WrittenSegment
 
+BUSY_MERGE_COUNT = 32
+"""The minimum number of sources while uploads arrive, so that a bulk load is rewritten once."""
+BUSY_SECONDS = 2.0
+
 
 def _is_mostly_expired(entry: SegmentEntry, min_sequence: int) -> bool:
     """Rewriting at the midpoint of the sequence range copies a frame about once in total."""
     midpoint = (entry.min_unit_sequence + entry.max_unit_sequence) // 2
     return entry.row_count > 0 and midpoint < min_sequence
-
-
-def select_sources(manifest: Manifest, index: int) -> list[SegmentEntry]:
-    """Return the segments of shard `index` to rewrite next, if any."""
-    entries = manifest.shards[index].segments
-    if manifest.is_splitting:
-        return [entry for entry in entries if entry.half is None][:1]
-    if positions := select_merge([entry.byte_count for entry in entries]):
-        return [entries[position] for position in positions]
-    return [entry for entry in entries if _is_mostly_expired(entry, manifest.min_sequence)][:1]
 
 
 class Compactor:
@@ -32,11 +27,26 @@ class Compactor:
         self._writer = writer
         self.active_epochs: dict[int, int] = {}
         """The epoch of the running rewrite of each shard."""
+        self._last_sequence = 0
+        self._busy_until = 0.0
+
+    def select_sources(self, manifest: Manifest, index: int) -> list[SegmentEntry]:
+        """Return the segments of shard `index` to rewrite next, if any."""
+        if manifest.sequence > self._last_sequence:
+            self._last_sequence = manifest.sequence
+            self._busy_until = time.monotonic() + BUSY_SECONDS
+        entries = manifest.shards[index].segments
+        if manifest.is_splitting:
+            return [entry for entry in entries if entry.half is None][:1]
+        positions = select_merge([entry.byte_count for entry in entries])
+        if len(positions) >= (BUSY_MERGE_COUNT if time.monotonic() < self._busy_until else 1):
+            return [entries[position] for position in positions]
+        return [entry for entry in entries if _is_mostly_expired(entry, manifest.min_sequence)][:1]
 
     async def compact_shard(self, manifest: Manifest, index: int) -> None:
         """Rewrite segments of shard `index` until none needs it."""
         try:
-            while sources := select_sources(manifest, index):
+            while sources := self.select_sources(manifest, index):
                 self.active_epochs[index] = manifest.epoch
                 written = await self._write_outputs(manifest, index, sources)
                 manifest = await self._commit_outputs(manifest, index, sources, written)

@@ -21,9 +21,13 @@ class WorkerLinks:
     """Every request either succeeds or raises `UnavailableError`."""
 
     def __init__(
-        self, session: aiohttp.ClientSession, get_workers: Callable[[], Sequence[Peer]]
+        self,
+        session: aiohttp.ClientSession,
+        bulk_sender: transport.BulkSender,
+        get_workers: Callable[[], Sequence[Peer]],
     ) -> None:
         self._session = session
+        self._bulk_sender = bulk_sender
         self._get_workers = get_workers
         self._timeouts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
         self.urls: dict[str, str] = {}
@@ -84,8 +88,10 @@ class WorkerLinks:
         try:
             async with timeout:
                 self._timeouts[worker].add(timeout)
-                url = self.urls[worker] + path
-                return await transport.send_request(self._session, method, url, body)
+                url = self.urls[worker]
+                if method == "PUT" and body and len(body) > transport.CHUNK_BYTES:
+                    return await self._bulk_sender.put_body(url, path, body)
+                return await transport.send_request(self._session, method, url + path, body)
         except (TimeoutError, UnavailableError) as error:
             self.suspected.add(worker)
             raise UnavailableError(f"worker {worker}: {str(error) or 'timed out'}") from error

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fedlabel.errors import UnavailableError
 from fedlabel.web.concurrency import run_periodically
-from fedlabel.worker.compaction import Compactor, select_sources
+from fedlabel.worker.compaction import Compactor
 from fedlabel.worker.links import WorkerLinks
 from fedlabel.worker.manifest import Manifest, ManifestStore
 from fedlabel.worker.messages import (
@@ -84,7 +84,7 @@ class Maintenance:
         if change(manifest) != manifest:
             manifest = await self._manifests.update(change)
         for index, shard in enumerate(manifest.shards):
-            if reports.keys() & shard.replicas and select_sources(manifest, index):
+            if reports.keys() & shard.replicas and self._compactor.select_sources(manifest, index):
                 self._start_task(index, partial(self._compactor.compact_shard, manifest, index))
 
     def _start_task(self, key: Hashable, operation: Callable[[], Awaitable[None]]) -> bool:

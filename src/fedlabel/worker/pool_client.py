@@ -22,7 +22,7 @@ from fedlabel.worker.reads import ShardRead, ShardReader
 from fedlabel.worker.remote_scan import RemoteScan
 from fedlabel.worker.status import PoolStatus, describe_pool
 from fedlabel.worker.storage import SegmentStorage
-from fedlabel.worker.transport import create_session
+from fedlabel.worker.transport import BulkSender, create_session
 from fedlabel.worker.writes import SegmentWriter
 
 T = TypeVar("T")
@@ -107,8 +107,10 @@ class WorkerPool:
 
 @contextlib.asynccontextmanager
 async def open_worker_links(config: NodeConfig) -> AsyncIterator[WorkerLinks]:
-    async with create_session(create_internal_client_context(config.tls)) as session:
-        yield WorkerLinks(session, watch_workers(config))
+    ssl_context = create_internal_client_context(config.tls)
+    async with create_session(ssl_context) as session:
+        with contextlib.closing(BulkSender(ssl_context)) as bulk_sender:
+            yield WorkerLinks(session, bulk_sender, watch_workers(config))
 
 
 @contextlib.asynccontextmanager

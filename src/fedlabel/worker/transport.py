@@ -1,9 +1,15 @@
 """HTTP requests to workers over mutual TLS."""
 
+import asyncio
+import io
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import cast
 
 import aiohttp
+import urllib3
 
 from fedlabel.errors import UnavailableError
 from fedlabel.worker.messages import SEGMENTS_PATH
@@ -12,6 +18,9 @@ TRANSFER_TIMEOUT_SECONDS = 300.0
 KEEPALIVE_SECONDS = 3600.0
 """Longer than the round interval, so that a round pays for no TLS handshake."""
 CHUNK_BYTES = 1 << 20
+_THREADS_PER_WORKER = 8
+_SOCKET_TIMEOUT_SECONDS = 30.0
+_MAX_POOL_COUNT = 1024
 
 
 def create_session(
@@ -36,16 +45,53 @@ async def iterate_chunks(buffer: memoryview) -> AsyncIterator[memoryview]:
         yield buffer[start : start + CHUNK_BYTES]
 
 
+def _check_response(url: str, status: int, body: bytes) -> bytes:
+    if status != 200:
+        raise UnavailableError(f"{url} answered {status}: {body.decode()}")
+    return body
+
+
 async def send_request(
     session: aiohttp.ClientSession, method: str, url: str, body: bytes | memoryview | None = None
 ) -> bytes:
     """Return the response body. Any failure raises `UnavailableError`."""
-    is_large = body is not None and len(body) > CHUNK_BYTES
-    data = iterate_chunks(memoryview(body)) if body and is_large else body
     try:
-        async with session.request(method, url, data=data) as response:
-            if response.status != 200:
-                raise UnavailableError(f"{url} answered {response.status}: {await response.text()}")
-            return await response.read()
+        async with session.request(method, url, data=body and io.BytesIO(body)) as response:
+            return _check_response(url, response.status, await response.read())
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"{url} is unreachable: {error}") from error
+
+
+class BulkSender:
+    """Sends large bodies from threads, because one event loop cannot encrypt both replicas."""
+
+    def __init__(self, ssl_context: ssl.SSLContext) -> None:
+        self._connections = urllib3.PoolManager(
+            _MAX_POOL_COUNT,
+            maxsize=_THREADS_PER_WORKER,
+            ssl_context=ssl_context,
+            timeout=_SOCKET_TIMEOUT_SECONDS,
+            retries=False,
+        )
+        # With one executor for each worker, a frozen worker blocks only its own transfers.
+        self._executors: defaultdict[str, ThreadPoolExecutor] = defaultdict(
+            lambda: ThreadPoolExecutor(_THREADS_PER_WORKER, "send")
+        )
+
+    def close(self) -> None:
+        for executor in self._executors.values():
+            executor.shutdown(wait=False, cancel_futures=True)
+        self._connections.clear()
+
+    async def put_body(self, base_url: str, path: str, body: bytes | memoryview) -> bytes:
+        """Return the response body. Any failure raises `UnavailableError`."""
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executors[base_url], self._put_blocking, base_url + path, body
+        )
+
+    def _put_blocking(self, url: str, body: bytes | memoryview) -> bytes:
+        try:
+            response = self._connections.request("PUT", url, body=cast(bytes, body))
+        except urllib3.exceptions.HTTPError as error:
+            raise UnavailableError(f"{url} is unreachable: {error}") from error
+        return _check_response(url, response.status, response.data)
