@@ -7,10 +7,10 @@ import secrets
 from fedlabel.federation import TimingSettings
 from fedlabel.protocol.entries import Entry, ReservationQuery, Step
 from fedlabel.protocol.state import PublicState
-from fedlabel.training.interface import LabelQuery
+from fedlabel.training.interface import CountQuery, LabelQuery
 
 _STORE_STEP_FACTOR = 4
-"""Steps that read or write a site's picks and new labels take longer than the others."""
+"""Steps that count units, or read or write picks and new labels, take longer than the others."""
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 
@@ -19,13 +19,13 @@ def get_reply_interval(timing: TimingSettings, previous: PublicState, entry: Ent
     """Return the earliest reply time of `entry`, in seconds after its arrival."""
     has_scan = previous.round is not None and previous.round.has_selection_step
     action = entry.action
-    reads_pool = isinstance(action, Step) and not isinstance(action.query, LabelQuery)
+    reads_pool = isinstance(action, Step) and not isinstance(action.query, CountQuery | LabelQuery)
     if reads_pool and not has_scan:
         return timing.pool_reply_seconds
     has_read_labels = previous.round is not None and previous.round.has_label_step
     uses_store = (
         not isinstance(action, Step)
-        or isinstance(action.query, ReservationQuery)
+        or isinstance(action.query, CountQuery | ReservationQuery)
         or (isinstance(action.query, LabelQuery) and not has_read_labels)
     )
     return timing.step_reply_seconds * (_STORE_STEP_FACTOR if uses_store else 1)
