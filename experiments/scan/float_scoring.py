@@ -70,10 +70,13 @@ def print_comparison(name: str, pairs: np.ndarray) -> None:
 @click.argument("data_directory", type=click.Path(exists=True, path_type=Path))
 @click.argument("scenarios", nargs=-1, required=True)
 @click.option("--seeds", "seed_count", default=8)
-def main(data_directory: Path, scenarios: tuple[str, ...], seed_count: int) -> None:
+@click.option("--processes", "process_count", default=8)
+def main(
+    data_directory: Path, scenarios: tuple[str, ...], seed_count: int, process_count: int
+) -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     jobs = itertools.product([data_directory], scenarios, range(seed_count), (False, True))
-    with multiprocessing.get_context("spawn").Pool() as pool:
+    with multiprocessing.get_context("spawn").Pool(process_count) as pool:
         pairs = np.reshape(pool.starmap(measure_run, jobs, 1), (len(scenarios), seed_count, 2, -1))
     for name, scenario_pairs in zip(scenarios, pairs, strict=True):
         print_comparison(name, scenario_pairs)
