@@ -69,6 +69,8 @@ class PrivacySettings(_Settings, frozen=True):
     max_colluder_count: int = 2
     unit_lifetime_days: float = 30.0
     shift_defence: bool = True
+    capacity_defence: bool = True
+    """Both defences are described in `fedlabel.protocol.shifts`."""
 
     def __post_init__(self) -> None:
         _check_range("epsilon", self.epsilon, 0.1, 1000)

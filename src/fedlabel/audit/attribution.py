@@ -49,6 +49,8 @@ class Setting(NamedTuple):
 SETTINGS = {
     "equal": Setting((30, 30, 30, 30)),
     "unequal": Setting((3, 57, 30, 30)),
+    # The smallest site that does not trigger the capacity defence.
+    "borderline": Setting((10, 50, 30, 30)),
     "time-zones": Setting((30, 30, 30, 30), (0, 8, 16, 16)),
 }
 
@@ -56,7 +58,8 @@ SETTINGS = {
 @dataclass(frozen=True)
 class AttributionOptions:
     setting: str
-    shift_defence: bool = True
+    has_training_window: bool = True
+    """Whether the shift and capacity defences are on."""
     round_count: int = 52
     defect_count: int = 40
 
@@ -90,7 +93,9 @@ def audit_attribution(
 
 def run_trial(options: AttributionOptions, seed: int) -> Trial:
     generator = np.random.default_rng(seed)
-    privacy = PrivacySettings(shift_defence=options.shift_defence)
+    privacy = PrivacySettings(
+        shift_defence=options.has_training_window, capacity_defence=options.has_training_window
+    )
     alliance = _ObservedAlliance(_create_members(SETTINGS[options.setting]), privacy, seed)
     for member in alliance.federation.members:
         frames = draw_ordinary_frames(member.expert_count * _FRAMES_PER_EXPERT, generator)

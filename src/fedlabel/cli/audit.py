@@ -79,7 +79,12 @@ def _print_verdict(document: object, summary: str, violations: list[str], as_jso
 
 @audit.command("attribution")
 @click.option("--setting", type=click.Choice(list(SETTINGS)), default="equal", show_default=True)
-@click.option("--shift-defence/--no-shift-defence", default=True)
+@click.option(
+    "--window/--no-window",
+    "has_training_window",
+    default=True,
+    help="The training window of the shift and capacity defences.",
+)
 @click.option(
     "--rounds", "round_count", type=click.IntRange(2), default=AttributionOptions.round_count
 )
@@ -96,7 +101,7 @@ def _print_verdict(document: object, summary: str, violations: list[str], as_jso
 @json_option
 def run_attribution_audit(
     setting: str,
-    shift_defence: bool,
+    has_training_window: bool,
     round_count: int,
     defect_count: int,
     trial_count: int,
@@ -105,7 +110,7 @@ def run_attribution_audit(
     as_json: bool,
 ) -> None:
     """Guess which of two simulated sites holds a rare defect. Chance is 50%."""
-    options = AttributionOptions(setting, shift_defence, round_count, defect_count)
+    options = AttributionOptions(setting, has_training_window, round_count, defect_count)
     result = audit_attribution(options, range(seed, seed + trial_count), process_count)
     rows = [["Coalition's view", result.accuracy], ["Without masks", result.unmasked_accuracy]]
     print_result(result, format_table(rows), as_json)

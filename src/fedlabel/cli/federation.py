@@ -19,6 +19,9 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.federation import CoordinatorSettings, Federation, Member, PrivacySettings
 from fedlabel.node.federation_file import read_federation, write_federation
 from fedlabel.node.files import read_toml
+from fedlabel.protocol.shifts import compute_training_interval
+
+_DAILY_TRAINING = "once in 24 hours, to hide unequal shifts or capacities (see docs/privacy.md)"
 
 _file_argument = click.argument("file", type=INPUT_FILE)
 
@@ -27,13 +30,16 @@ def _print_summary(settings: Federation, as_json: bool, changes: list[str] | Non
     privacy, timing = settings.privacy, settings.timing
     fingerprint = compute_fingerprint(settings)
     schedule = "on request" if timing.manual_rounds else f"every {timing.round_seconds} s"
+    training = _DAILY_TRAINING if compute_training_interval(settings) else "every round"
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
+        f"Training:     {training}",
         f"Defences:     shift defence {'on' if privacy.shift_defence else 'OFF'}, "
+        f"capacity defence {'on' if privacy.capacity_defence else 'OFF'}, "
         f"reply delays {timing.pool_reply_seconds:g} s and {timing.step_reply_seconds:g} s",
         f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
         + " ".join(settings.coordinator.urls),

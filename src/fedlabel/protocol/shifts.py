@@ -1,15 +1,22 @@
-"""The shift defence: when a round may train.
+"""The shift and capacity defences: when a round may train.
 
 If one site labels alone at 03:00, the training sum of that round is its defect mix. So when the
 sites' staffed hours differ, the alliance trains once in 24 hours, which covers every shift.
+
+A small site needs many rounds to label a burst of picks, so the rate at which a defect enters the
+training sums shows the size of its site. The same window hides that rate.
 """
 
 import functools
+import math
 
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation, Shift
+from fedlabel.selection.pacing import compute_round_share
 
 _MINUTES_PER_DAY = 1440
+_MAX_LABELING_ROUND_COUNT = 5
+"""For one round's picks at one site. journal/attribution-audit.md has the measurements."""
 
 
 @functools.lru_cache(maxsize=256)
@@ -24,10 +31,23 @@ def _compute_staffed_minutes(shifts: tuple[Shift, ...]) -> frozenset[int]:
     )
 
 
+def _has_slow_site(federation: Federation) -> bool:
+    """Return whether declared capacities differ, and one is too low for a round's picks."""
+    labels_per_minute = {
+        (member.daily_label_capacity or math.inf) / len(minutes)
+        for member in federation.members
+        if member.daily_label_capacity != 0 and (minutes := _compute_staffed_minutes(member.shifts))
+    }
+    max_minutes = _MAX_LABELING_ROUND_COUNT * federation.timing.round_seconds / 60
+    min_rate = math.floor(compute_round_share(federation)) / max_minutes
+    return len(labels_per_minute) > 1 and min(labels_per_minute) < min_rate
+
+
 def compute_training_interval(federation: Federation) -> int:
     """Return the minimum number of seconds between two training rounds."""
     calendars = {_compute_staffed_minutes(member.shifts) for member in federation.members}
-    if len(calendars) == 1 or not federation.privacy.shift_defence:
+    hides_shifts = federation.privacy.shift_defence and len(calendars) > 1
+    if not (hides_shifts or (federation.privacy.capacity_defence and _has_slow_site(federation))):
         return 0
     # Half a round of tolerance keeps a tick that is a second early from postponing training.
     return SECONDS_PER_DAY - federation.timing.round_seconds // 2

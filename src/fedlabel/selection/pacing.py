@@ -49,7 +49,7 @@ class BudgetState(msgspec.Struct, frozen=True):
 
 def plan_target(state: BudgetState, federation: Federation, time: float, is_scheduled: bool) -> int:
     """Return the number of picks that the round at `time` aims at, or 0 for no selection."""
-    share = _compute_round_share(federation)
+    share = compute_round_share(federation)
     available = _compute_available_count(state, federation)
     if available < _MIN_LAST_TARGET_COUNT or state.refusal_count >= _MAX_CONSECUTIVE_REFUSALS:
         return 0
@@ -123,7 +123,8 @@ def _compute_min_target(federation: Federation) -> float:
     return _MIN_TARGET_STDS * compute_min_noise_std(federation)
 
 
-def _compute_round_share(federation: Federation) -> float:
+def compute_round_share(federation: Federation) -> float:
+    """Return the usual number of picks of a round that selects."""
     share = federation.daily_label_budget * federation.timing.round_seconds / SECONDS_PER_DAY
     return max(_compute_min_target(federation), share)
 
@@ -153,7 +154,7 @@ def _find_min_level(state: BudgetState, federation: Federation) -> int | None:
         charge, mean = _compute_charge(level, federation), compute_pad_mean(level, federation)
         # A charge falls with the square of the pad, and each earlier pad is larger by about half a
         # round's share. This factor approximates the sum of that series.
-        day_charge = charge * (1.3 + 2 * mean / _compute_round_share(federation))
+        day_charge = charge * (1.3 + 2 * mean / compute_round_share(federation))
         is_large = 2 * mean > federation.daily_label_budget
         is_affordable = state.spent_charge + charge <= budget_charge
         return is_affordable and (day_charge <= budget_charge or is_large)
@@ -168,7 +169,7 @@ def _compute_available_count(state: BudgetState, federation: Federation) -> floa
     if level is None:
         return 0
     budget = federation.daily_label_budget
-    variance = 1.5 * _compute_pick_variance(_compute_round_share(federation) / 2, federation)
+    variance = 1.5 * _compute_pick_variance(compute_round_share(federation) / 2, federation)
     headroom = _compute_headroom(level, federation, variance, _FINAL_MARGIN_STDS)
     # A budget near the size of the pad accepts more refusals, instead of assigning nothing.
     pad_mean = compute_pad_mean(level, federation)
