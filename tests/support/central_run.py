@@ -41,6 +41,7 @@ class CentralRun:
         statistics_rho: float = 0.12,
         training_rho: float = 0.72,
         label_error_rate: float = 0.02,
+        candidate_count: int = 10**9,
     ) -> None:
         self.rng = rng = np.random.default_rng([seed, 1])
         row_count, feature_count = features.shape
@@ -63,6 +64,7 @@ class CentralRun:
         self.active_rows = np.zeros(0, int)
         self.round_queries: list[LearnerQuery] = []
         self.query_count = 0
+        self._candidate_count = candidate_count
         self._pool_sizes = [0]
         self._rounds_since_training = 1
         self._encoded_projection = self._encoded = np.zeros(0)
@@ -131,10 +133,11 @@ class CentralRun:
         if scorer.encoder.embedding.projection is not self._encoded_projection:
             self._encoded_projection = scorer.encoder.embedding.projection
             self._encoded = encode_features(scorer.encoder, self.features)
-        scores = score_encoded(scorer, self._encoded[:pool_size])
+        candidates = slice(max(0, pool_size - self._candidate_count), pool_size)
+        scores = score_encoded(scorer, self._encoded[candidates])
         assert np.isfinite(scores).all()
-        scores += scorer.jitter * self.rng.random(pool_size, np.float32)
-        rows = np.flatnonzero(~self.is_assigned[:pool_size])
+        scores += scorer.jitter * self.rng.random(len(scores), np.float32)
+        rows = np.flatnonzero(~self.is_assigned[candidates])
         if len(rows) > pick_count:
             rows = rows[np.argpartition(-scores[rows], pick_count)[:pick_count]]
-        self.add_labels(rows)
+        self.add_labels(candidates.start + rows)

@@ -17,6 +17,14 @@ def test_cold_start_learns_rare_defects_from_unscaled_features():
     assert measure_precisions(run, labels).min() > 0.9
 
 
+@pytest.mark.parametrize("feature_count", [8, 64])
+def test_small_pool_gives_a_useful_model_in_seven_rounds(feature_count):
+    features, labels = draw_defects(3000, feature_count, class_count=2, defect_rate=0.03)
+    run = CentralRun(features, labels)
+    run_rounds(run, 7)
+    assert measure_precisions(run, labels).min() > 0.8
+
+
 def test_class_with_two_opposite_signatures_is_learned():
     features, labels = draw_defects(30_000, class_count=2, defect_rate=0.02, is_symmetric=True)
     run = CentralRun(features, labels)

@@ -30,10 +30,12 @@ def score_encoded(scorer: Scorer, encoded: np.ndarray) -> np.ndarray:
     """Return float32 scores without jitter. This is the reference for the workers' kernel."""
     if len(scorer.head_sizes) == 0:
         return np.zeros(len(encoded), np.float32)
-    outputs = encoded @ scorer.weights + scorer.biases
-    heads = np.maximum.reduceat(outputs, np.cumsum(scorer.head_sizes) - scorer.head_sizes, axis=1)
-    scores: np.ndarray = heads @ scorer.head_weights
+    outputs = scorer.weights.T @ encoded.T
+    outputs += scorer.biases[:, None]
+    runs = np.split(outputs, np.cumsum(scorer.head_sizes)[:-1])
+    heads = np.array([run.max(axis=0) for run in runs])
+    scores = scorer.head_weights @ heads
     if scorer.margin_weight:
-        largest = np.partition(heads, -2, axis=1)
-        scores -= scorer.margin_weight * (largest[:, -1] - largest[:, -2])
+        second, first = np.sort(heads, axis=0)[-2:]
+        scores -= scorer.margin_weight * (first - second)
     return np.asarray(np.minimum(scores, scorer.max_score), np.float32)

@@ -9,9 +9,12 @@ from fedlabel.model.scorer import Scorer
 from fedlabel.training.components import Components
 from fedlabel.training.yields import BAND_EDGES, MAX_UNPREDICTED_LOGIT
 
-JITTER = 0.1
-MIN_MARGIN = 0.5
-MAX_EXAMPLE_LOGIT = 3.0
+JITTER = 3.0
+"""In logits. Without it, the same units stay near the threshold and exhaust their search budget."""
+EXPLORATION_PENALTY = 20.0
+NOVELTY_WEIGHT = 1.7
+MIN_MARGIN = 0.2
+MAX_EXAMPLE_LOGIT = 1.0
 """Scores are flat beyond these two, so that a large pool yields a sample and not its extremes."""
 
 
@@ -21,6 +24,7 @@ def assemble_scorer(
     head_weights: Sequence[float],
     margin_weight: float = 0.0,
     max_score: float = np.inf,
+    jitter: float = JITTER,
 ) -> Scorer:
     """Each head is the maximum of its columns. A column holds weights, followed by a bias."""
     outputs = np.hstack([np.zeros((encoder.output_count + 1, 0)), *heads]).astype(np.float32)
@@ -32,7 +36,7 @@ def assemble_scorer(
         head_weights=np.array(head_weights, np.float32),
         margin_weight=margin_weight,
         max_score=max_score,
-        jitter=JITTER,
+        jitter=jitter,
     )
 
 
@@ -62,14 +66,19 @@ def create_exploration_scorer(encoder: Encoder, components: Components, band: in
     logits[-1, 1:] -= MAX_UNPREDICTED_LOGIT
     # The upper edge is steeper, so an exhausted band continues with less novel frames.
     distances = _create_distance_columns(encoder, *BAND_EDGES[band : band + 2]) * [1, 4]
-    return assemble_scorer(encoder, [np.hstack([logits, distances])], [-1])
+    return assemble_scorer(encoder, [np.hstack([logits, distances])], [-EXPLORATION_PENALTY])
 
 
 def create_example_scorer(
-    encoder: Encoder, components: Components, index: int, novelty: float, novelty_weight: float
+    encoder: Encoder, components: Components, index: int, novelty: float, confidence: float
 ) -> Scorer:
-    """Prefer frames that component `index` alone predicts, and whose novelty is near `novelty`."""
+    """Prefer frames that component `index` alone predicts, and whose novelty is near `novelty`.
+
+    While `confidence` is low the logits are small and mostly noise, so novelty has more weight.
+    """
     logits = get_logit_columns(components)
     own, others = logits[:, [index + 1]], np.delete(logits, index + 1, axis=1)
     heads = [own, others, _create_distance_columns(encoder, novelty, novelty)]
-    return assemble_scorer(encoder, heads, [1, -1, -novelty_weight], max_score=MAX_EXAMPLE_LOGIT)
+    head_weights = [1, -1, -NOVELTY_WEIGHT * (1 - confidence)]
+    jitter = JITTER * max(confidence, 0.2)
+    return assemble_scorer(encoder, heads, head_weights, max_score=MAX_EXAMPLE_LOGIT, jitter=jitter)

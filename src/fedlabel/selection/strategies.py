@@ -14,13 +14,14 @@ from fedlabel.training.plugins import Factory, find_factory
 from fedlabel.training.state import read_section
 from fedlabel.training.yields import BAND_EDGES, Yields, estimate_yields
 
-EXPLORATION_WEIGHTS = (0.6, 0.18)
-MARGIN_WEIGHTS = (0.0, 0.6)
-"""Relative frequencies of such rounds, at a mean confidence of 0 and of 1."""
-LATER_COMPONENT_WEIGHT = 0.3
-NOVELTY_WEIGHT = 2.0
+# Frequencies of rounds, relative to a total of at most 1 for the rounds that seek examples.
+EXPLORATION_WEIGHTS = (0.5, 0.16)
+"""At a mean confidence of 0 and of 1."""
+MARGIN_WEIGHT = 4.0
+MARGIN_EXPONENT = 4
+"""Margin rounds take over only once nearly all classes are known."""
+LATER_COMPONENT_WEIGHT = 0.45
 IDLE_PENALTY = 0.5
-CONFIDENCE_EXPONENTS = (0.5, 2.0)
 _SEQUENCE_STEPS = np.array([(5**0.5 - 1) / 2, 2**0.5 - 1])
 
 
@@ -69,10 +70,9 @@ class DefaultStrategy:
         purpose_position, band_position = (context.round_index + 1) * _SEQUENCE_STEPS % 1
         index = _choose_index(self._compute_weights(components, confidences), purpose_position)
         if index < len(confidences):
-            # While a component's weights are mostly noise, novelty is the better evidence.
             novelty = BAND_EDGES[1 + yields[1:].argmax()] + np.log(2)
-            weight = NOVELTY_WEIGHT * (1 - confidences[index])
-            return scorers.create_example_scorer(encoder, components, index, novelty, weight)
+            confidence = float(confidences[index])
+            return scorers.create_example_scorer(encoder, components, index, novelty, confidence)
         if index == len(confidences):
             return scorers.create_margin_scorer(encoder, components)
         band = _choose_index(yields**2, band_position)
@@ -82,15 +82,13 @@ class DefaultStrategy:
         """Return the frequency of each component's rounds, of margin and of exploration."""
         defect_count = self.settings.class_count - 1
         # Examples can be found once there is some confidence, and are needed until it is high.
-        needs = (
-            confidences ** CONFIDENCE_EXPONENTS[0] * (1 - confidences) ** CONFIDENCE_EXPONENTS[1]
-        )
+        needs = confidences**0.4 * (1 - confidences) ** 2
         needs /= 1 + IDLE_PENALTY * components.idle_epochs
         needs[defect_count:] *= LATER_COMPONENT_WEIGHT
         mean_confidence = confidences[:defect_count].mean()
-        mixture = [1 - mean_confidence, mean_confidence]
-        others = np.array([MARGIN_WEIGHTS, EXPLORATION_WEIGHTS]) @ mixture
-        return np.append(needs / (needs.sum() + 0.5), others)
+        margin = MARGIN_WEIGHT * mean_confidence**MARGIN_EXPONENT
+        exploration = np.interp(mean_confidence, (0, 1), EXPLORATION_WEIGHTS)
+        return np.append(needs / (needs.sum() + 0.5), [margin, exploration])
 
 
 def _choose_index(weights: np.ndarray, position: float) -> int:

@@ -44,6 +44,16 @@ def update_centroids(codebook: Codebook, total: np.ndarray) -> Codebook:
     return replace(codebook, centroids=_normalize_centroids(total.reshape(-1, CELL_COUNT)))
 
 
+def shrink_centroid_sums(total: np.ndarray) -> np.ndarray:
+    """Move each cell toward the pool's mean by the share of noise in its sum (James-Stein)."""
+    sums = total.reshape(-1, CELL_COUNT)
+    noise_power = len(sums) + np.sqrt(2 * len(sums))
+    signal_shares = 1 - noise_power / np.maximum(np.sum(sums[:-1] ** 2, axis=0), noise_power)
+    is_empty = np.sum(sums**2, axis=0) < 2 * noise_power
+    poles = np.where(is_empty | (signal_shares == 0), noise_power, sums[-1])
+    return np.vstack([signal_shares * sums[:-1], poles])
+
+
 def compute_width_vectors(codebook: Codebook, whitened: np.ndarray) -> OuterProduct:
     """Encode each log distance as an angle, so that a cell's mean needs no separate count."""
     cells, log_distances = find_cells(codebook, project_to_sphere(whitened))

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from fedlabel.model.embedding import Embedding, embed_features
 
 MAX_COMPONENTS_PER_CLASS = 4
-GROWTH_CONFIDENCE = 0.67
+GROWTH_CONFIDENCE = 0.7
 """A class gets another component once its last one has this confidence."""
 UNTRAINED_LOGIT = -4.5
 BOUNDARY_DISTANCE = 4.0
 """The prior distance of a class boundary from the pool's mean, in standard deviations."""
-BOUNDARY_DIMENSIONS = 24
+BOUNDARY_DIMENSIONS = 30
 PRIOR_INFORMATION_PER_FEATURE = 3.0
 PRIOR_INFORMATION_OFFSET = 60.0
 

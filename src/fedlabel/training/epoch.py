@@ -21,27 +21,31 @@ from fedlabel.training.components import (
     get_prior_information,
     grow_components,
 )
+from fedlabel.training.emphasis import Emphasis, update_emphasis
 from fedlabel.training.interface import LabelBatch
 
 STEP_COUNT = 8
+LARGE_STEP_COUNT = 24
+LARGE_LABEL_COUNT = 1300
+"""Daily training and imports bring this many labels at once, and take more, smaller steps."""
 BUDGET_SHARE = 0.6
 """A misclassified label spends this share of its remaining budget in an epoch."""
 LEARNING_RATE = 40.0
 MAX_WEIGHT_NORM = 60.0
-WIDTH_EXPONENT = 0.4
+WIDTH_EXPONENT = 0.33
 """The two values above hold at 64 features, and scale with this power of the feature count."""
 MASS_WEIGHT = 0.35
 DEFECT_SATURATION = 0.15
 NORMAL_SATURATION = 0.5
 """A label whose residual is below its saturation spends less, in proportion to the square."""
-LABEL_ERROR_PROBABILITY = 0.001
+LABEL_ERROR_PROBABILITY = 0.0005
 """A defect label to which the model gives less than this is more likely wrong than right."""
 FORGETTING = 0.2
 """The share of a component's information that an epoch with many labels replaces."""
 INFORMATION_DECAY = 0.95
-SAMPLING_VARIANCE = 1.0
+SAMPLING_VARIANCE = 0.5
 BIAS_DAMPING = 32.0
-BIAS_RATE = 1.0
+BIAS_RATE = 1.4
 MIN_BIAS_OFFSET = -4.0
 SIGNIFICANT_MASS = 8.0
 IDLE_EPOCH_RANGE = (6, 20)
@@ -53,19 +57,25 @@ class Epoch(msgspec.Struct, frozen=True):
 
     weights: np.ndarray
     biases: np.ndarray
+    emphasis: np.ndarray
+    """The `Emphasis.matrix`. `gradient_sum` has been multiplied by it once."""
     gradient_sum: np.ndarray
     mass_sum: np.ndarray
+    step_count: int
     step_index: int = 0
 
 
-def start_epoch(components: Components) -> Epoch:
+def start_epoch(components: Components, emphasis: Emphasis, new_label_count: float) -> Epoch:
+    step_count = STEP_COUNT if new_label_count < LARGE_LABEL_COUNT else LARGE_STEP_COUNT
     weights, biases = components.weights, components.biases
-    return Epoch(weights, biases, np.zeros_like(weights), np.zeros(len(biases)))
+    return Epoch(
+        weights, biases, emphasis.matrix, np.zeros_like(weights), np.zeros(len(biases)), step_count
+    )
 
 
 def get_step_share(epoch: Epoch) -> float:
     """Return the share of a label's remaining budget that makes all steps cost the same."""
-    return BUDGET_SHARE / (STEP_COUNT - BUDGET_SHARE * epoch.step_index)
+    return BUDGET_SHARE / (epoch.step_count - BUDGET_SHARE * epoch.step_index)
 
 
 def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarray) -> np.ndarray:
@@ -88,11 +98,12 @@ def compute_gradient_vectors(
     """Return each label's gradient, then the positive and the negative part of its residuals."""
     embedded = embed_features(embedding, batch.features)
     residuals = compute_residuals(embedded @ epoch.weights + epoch.biases, classes, batch.labels)
-    squared_norms = np.sum(embedded**2, axis=1) + MASS_WEIGHT**2
+    emphasized = embedded @ epoch.emphasis
+    squared_norms = np.sum(emphasized**2, axis=1) + MASS_WEIGHT**2
     residuals *= np.sqrt(2 * get_step_share(epoch) * batch.remaining_rho / squared_norms)[:, None]
     masses = np.maximum(np.hstack([residuals, -residuals]), 0)
     return [
-        OuterProduct(embedded, residuals),
+        OuterProduct(emphasized, residuals),
         OuterProduct(np.full((len(masses), 1), MASS_WEIGHT), masses),
     ]
 
@@ -102,7 +113,9 @@ def _compute_gains(
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return each component's Kalman gain, and its information after the epoch."""
     noise_floors = np.interp(components.idle_epochs, IDLE_EPOCH_RANGE, (0, SIGNIFICANT_MASS))
-    masses = np.maximum(epoch.mass_sum * math.sqrt(STEP_COUNT) / epoch.step_index - noise_floors, 0)
+    masses = np.maximum(
+        epoch.mass_sum * math.sqrt(epoch.step_count) / epoch.step_index - noise_floors, 0
+    )
     # Beyond about `feature_count` labels, sampling error exceeds the privacy noise.
     reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (feature_count + 1))
     prior, added = get_prior_information(feature_count), masses * reliable_masses
@@ -118,16 +131,19 @@ def apply_gradient_sum(
     rows = total.reshape(-1, len(epoch.biases))
     positive, negative = rows[-2:] / MASS_WEIGHT
     prior_biases, bias_derivatives = compute_prior_biases(epoch.weights, feature_count)
-    gradient = (rows[:-2] + (positive - negative) * bias_derivatives) / math.sqrt(STEP_COUNT)
+    gradient = rows[:-2] + (positive - negative) * (epoch.emphasis @ bias_derivatives)
     epoch = replace(
         epoch,
-        gradient_sum=(epoch.gradient_sum + gradient).astype(np.float32),
+        gradient_sum=(epoch.gradient_sum + gradient / math.sqrt(epoch.step_count)).astype(
+            np.float32
+        ),
         mass_sum=epoch.mass_sum + positive,
         step_index=epoch.step_index + 1,
     )
     scale = (feature_count / 64) ** WIDTH_EXPONENT
     gains, _ = _compute_gains(epoch, components, feature_count)
-    weights = components.weights + scale * LEARNING_RATE * gains * epoch.gradient_sum
+    filtered = epoch.emphasis @ epoch.gradient_sum
+    weights = components.weights + scale * LEARNING_RATE * gains * filtered
     weights /= np.maximum(np.linalg.norm(weights, axis=0) / (scale * MAX_WEIGHT_NORM), 1)
     bias_steps = BIAS_RATE * (positive - negative) / (abs(positive) + abs(negative) + BIAS_DAMPING)
     offsets = np.maximum(epoch.biases - prior_biases + bias_steps, MIN_BIAS_OFFSET)
@@ -135,9 +151,13 @@ def apply_gradient_sum(
     return replace(epoch, weights=weights.astype(np.float32), biases=biases.astype(np.float32))
 
 
-def finish_epoch(epoch: Epoch, components: Components, embedding: Embedding) -> Components:
-    _, information = _compute_gains(epoch, components, embedding.feature_count)
-    is_idle = epoch.mass_sum / math.sqrt(STEP_COUNT) < SIGNIFICANT_MASS
-    idle_epochs = (components.idle_epochs + 1) * is_idle
+def finish_epoch(
+    epoch: Epoch, components: Components, emphasis: Emphasis, embedding: Embedding, noise_std: float
+) -> tuple[Components, Emphasis]:
+    gains, information = _compute_gains(epoch, components, embedding.feature_count)
+    masses = epoch.mass_sum / math.sqrt(epoch.step_count)
+    idle_epochs = (components.idle_epochs + 1) * (masses < SIGNIFICANT_MASS)
     trained = Components(components.classes, epoch.weights, epoch.biases, information, idle_epochs)
-    return grow_components(trained, embedding)
+    weights = gains * masses / (masses**2 + get_prior_information(embedding.feature_count))
+    emphasis = update_emphasis(emphasis, embedding, epoch.gradient_sum, masses, weights, noise_std)
+    return grow_components(trained, embedding), emphasis

@@ -20,7 +20,7 @@ GRADIENT_SHARE = 0.01
 COUNT_SHARES = (0.1, 0.015)
 """Of the training budget, for a normal and for a defect label."""
 LEARNING_RATE = 0.3
-"""Small enough that ten years of rounds without labels leave a trained component intact."""
+"""Small enough that the noise of thousands of rounds leaves a trained component intact."""
 EPOCH_GROWTH = 0.35
 """An epoch is due once the new labels are this fraction of all earlier ones."""
 MIN_EPOCH_LABELS = 110
@@ -83,7 +83,7 @@ def apply_intake_sum(
     return intake, replace(components, weights=weights)
 
 
-def _estimate_new_labels(intake: Intake, context: RoundContext) -> float:
+def estimate_new_labels(intake: Intake, context: RoundContext) -> float:
     """Assignments are counted more precisely than labels, but do not include imported labels."""
     return max(intake.label_count, context.assigned_estimate - intake.epoch_assigned_estimate)
 
@@ -96,7 +96,7 @@ def is_epoch_due(intake: Intake, context: RoundContext) -> bool:
     if round_count >= MAX_WAIT_ROUNDS:
         required_count = MIN_DETECTED_LABELS
     return round_count >= MAX_IDLE_ROUNDS or bool(
-        _estimate_new_labels(intake, context) >= required_count
+        estimate_new_labels(intake, context) >= required_count
     )
 
 
@@ -105,5 +105,5 @@ def record_epoch(intake: Intake, context: RoundContext) -> Intake:
         round_index=intake.round_index,
         epoch_round_index=context.round_index,
         epoch_assigned_estimate=float(context.assigned_estimate),
-        trained_count=intake.trained_count + _estimate_new_labels(intake, context),
+        trained_count=intake.trained_count + estimate_new_labels(intake, context),
     )

@@ -14,6 +14,7 @@ from fedlabel.model.encoder import Encoder
 from fedlabel.privacy.contribution import OuterProduct
 from fedlabel.training import epoch, intake, survey, yields
 from fedlabel.training.components import Components, create_components, transfer_components
+from fedlabel.training.emphasis import Emphasis, create_emphasis
 from fedlabel.training.epoch import Epoch
 from fedlabel.training.intake import Intake
 from fedlabel.training.interface import (
@@ -56,7 +57,10 @@ class DefaultLearner:
         first_survey = survey.create_survey(self._settings.feature_count)
         encoder = first_survey.draft
         components = create_components(encoder.embedding, np.arange(1, self._settings.class_count))
-        return write_sections(first_survey, encoder, components, Intake(), Yields(), Schedule())
+        emphasis = create_emphasis(encoder.embedding)
+        return write_sections(
+            first_survey, encoder, components, emphasis, Intake(), Yields(), Schedule()
+        )
 
     def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
         if query := survey.plan_survey_query(read_section(state, Survey), self._settings, context):
@@ -72,7 +76,8 @@ class DefaultLearner:
             case Phase.YIELDS:
                 return _create_label_query(Phase.YIELDS, 2 * yields.BAND_COUNT)
             case Phase.GRADIENT:
-                is_last = read_section(state, Epoch).step_index + 1 == epoch.STEP_COUNT
+                running = read_section(state, Epoch)
+                is_last = running.step_index + 1 == running.step_count
                 max_age = RETIREMENT_AGE if is_last else _UNLIMITED_AGE
                 length = (row_count + 2) * component_count
                 return _create_label_query(Phase.GRADIENT, length, max_age)
@@ -132,7 +137,7 @@ class DefaultLearner:
         old, new = read_section(state, Encoder).embedding, current.draft.embedding
         components = transfer_components(read_section(state, Components), old, new)
         # An epoch that an aborted round left unfinished is in the old embedding, so it is dropped.
-        return write_sections(current, current.draft, components, Schedule())
+        return write_sections(current, current.draft, components, create_emphasis(new), Schedule())
 
     def _apply_intake_sum(
         self, state: LearnerState, context: RoundContext, total: np.ndarray
@@ -149,10 +154,12 @@ class DefaultLearner:
     def _start_epoch(
         self, state: LearnerState, context: RoundContext, total: np.ndarray
     ) -> LearnerState:
+        counts, components = read_section(state, Intake), read_section(state, Components)
+        label_count = intake.estimate_new_labels(counts, context)
         return write_sections(
             yields.apply_yield_sum(read_section(state, Yields), self._settings.training_rho, total),
-            intake.record_epoch(read_section(state, Intake), context),
-            epoch.start_epoch(read_section(state, Components)),
+            intake.record_epoch(counts, context),
+            epoch.start_epoch(components, read_section(state, Emphasis), label_count),
             Schedule(Phase.GRADIENT),
         )
 
@@ -162,7 +169,9 @@ class DefaultLearner:
         if running.step_index < epoch.STEP_COUNT:
             return write_sections(running)
         embedding = read_section(state, Encoder).embedding
-        return write_sections(epoch.finish_epoch(running, components, embedding), Schedule())
+        emphasis, noise_std = read_section(state, Emphasis), self._settings.noise_std
+        trained = epoch.finish_epoch(running, components, emphasis, embedding, noise_std)
+        return write_sections(*trained, Schedule())
 
 
 def _create_label_query(phase: Phase, length: int, max_age: int = _UNLIMITED_AGE) -> LabelQuery:

@@ -14,6 +14,7 @@ from fedlabel.privacy.contribution import OuterProduct
 LINEAR_BIN_COUNT = 14
 MIN_RESOLVED_BINS = 3
 TAIL_FRACTION = 0.05
+MIN_MASS_SHARE = 0.7
 SIGNIFICANCE = 5.0
 """Bins whose count is below this many noise standard deviations are treated as empty."""
 
@@ -53,19 +54,21 @@ def pool_sparse_counts(counts: np.ndarray) -> np.ndarray:
 
 
 def narrow_ranges(
-    ranges: np.ndarray, edges: np.ndarray, counts: np.ndarray
+    ranges: np.ndarray, edges: np.ndarray, counts: np.ndarray, min_mass_share: float
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the range of each feature's central mass, and whether that range is final.
 
-    `counts` is in noise standard deviations. A feature without a significant bin keeps its range.
+    `counts` is in noise standard deviations. A feature keeps its range if much of its mass is
+    spread over insignificant bins.
     """
     cumulative = np.cumsum(np.where(counts > SIGNIFICANCE, counts, 0), axis=1)
     totals = cumulative[:, -1:]
     first = np.argmax(cumulative >= TAIL_FRACTION * totals, axis=1)
     end = np.argmax(cumulative >= (1 - TAIL_FRACTION) * totals, axis=1) + 1
     narrowed = np.take_along_axis(edges, np.column_stack([first, end]), axis=1)
-    is_resolved = (end - first >= MIN_RESOLVED_BINS) | (totals[:, 0] == 0)
-    return np.where(totals > 0, narrowed, ranges), is_resolved
+    is_located = totals > max(min_mass_share * counts.sum(axis=1).mean(), 0)
+    is_resolved = (end - first >= MIN_RESOLVED_BINS) | ~is_located[:, 0]
+    return np.where(is_located, narrowed, ranges), is_resolved
 
 
 def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:

@@ -121,9 +121,13 @@ def apply_unit_count(
 
 def _apply_range_sum(survey: Survey, rho: float, total: np.ndarray) -> Survey:
     counts = total.reshape(len(survey.ranges), -1)
+    min_mass_share = scaling.MIN_MASS_SHARE
     if survey.step_index == 0:
-        counts = scaling.pool_sparse_counts(counts)
-    ranges, is_resolved = scaling.narrow_ranges(survey.ranges, _get_range_edges(survey), counts)
+        # Any significant bin is a better guess than the initial range.
+        counts, min_mass_share = scaling.pool_sparse_counts(counts), 0.0
+    ranges, is_resolved = scaling.narrow_ranges(
+        survey.ranges, _get_range_edges(survey), counts, min_mass_share
+    )
     survey = replace(survey, ranges=ranges, step_index=survey.step_index + 1, rho=survey.rho - rho)
     if survey.step_index == MAX_RANGE_QUERIES or (survey.step_index > 1 and is_resolved.all()):
         draft = replace(survey.draft, embedding=scaling.create_embedding(ranges, is_resolved))

@@ -18,6 +18,7 @@ class SurveyStep(StrEnum):
     FINAL_COVARIANCE = auto()
     NORM = auto()
     CENTROIDS = auto()
+    FINAL_CENTROIDS = auto()
     CELL_WIDTHS = auto()
     NOVELTY_BULK = auto()
     NOVELTY_TAIL = auto()
@@ -32,7 +33,7 @@ STEP_SHARES = (
     (SurveyStep.CENTROIDS, 0.06),
     (SurveyStep.CENTROIDS, 0.07),
     (SurveyStep.CENTROIDS, 0.08),
-    (SurveyStep.CENTROIDS, 0.09),
+    (SurveyStep.FINAL_CENTROIDS, 0.09),
     (SurveyStep.CELL_WIDTHS, 0.04),
     (SurveyStep.NOVELTY_BULK, 0.02),
     (SurveyStep.NOVELTY_TAIL, 0.09),
@@ -52,7 +53,7 @@ def compute_step_vectors(step: SurveyStep, encoder: Encoder, raw: np.ndarray) ->
             return [OuterProduct(rows, rows)]
         case SurveyStep.NORM:
             return [OuterProduct(np.ones((len(raw), 1)), whitening.compute_norm_rows(whitened))]
-        case SurveyStep.CENTROIDS:
+        case SurveyStep.CENTROIDS | SurveyStep.FINAL_CENTROIDS:
             return [clustering.compute_centroid_vectors(codebook, whitened)]
         case SurveyStep.CELL_WIDTHS:
             return [clustering.compute_width_vectors(codebook, whitened)]
@@ -78,6 +79,8 @@ def apply_step_sum(step: SurveyStep, encoder: Encoder, total: np.ndarray) -> Enc
             codebook = clustering.initialize_centroids(codebook)
         case SurveyStep.CENTROIDS:
             codebook = clustering.update_centroids(codebook, total)
+        case SurveyStep.FINAL_CENTROIDS:
+            codebook = clustering.update_centroids(codebook, clustering.shrink_centroid_sums(total))
         case SurveyStep.CELL_WIDTHS:
             codebook = clustering.update_cell_offsets(codebook, total)
         case SurveyStep.NOVELTY_BULK:

@@ -11,7 +11,7 @@ from fedlabel.model.embedding import Embedding, compute_squared_norms
 
 MIN_VARIANCE = 0.05
 """One refinement amplifies no direction by more than `MIN_VARIANCE ** -0.5`."""
-RESTORED_EXPONENT = 0.1
+RESTORED_EXPONENT = 0.13
 """Full whitening amplifies sensor noise, so each direction regains its variance to this power."""
 _RADIANS_PER_LOG_NORM = 0.25
 
