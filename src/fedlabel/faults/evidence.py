@@ -18,8 +18,7 @@ Record = TypeVar("Record")
 
 
 async def _read_new_records(log: ReplicatedLog[Any, Record], records: list[Record]) -> None:
-    await log.refresh()
-    async for record in log.read_records(len(records), log.record_count):
+    async for record in log.read_records(len(records), await log.fetch_record_count()):
         records.append(record)
 
 

@@ -56,6 +56,11 @@ class ReplicatedLog(Generic[State, Record]):
     def record_count(self) -> int:
         return self._head.record_count
 
+    async def fetch_record_count(self) -> int:
+        """Return the number of stored records, without applying them."""
+        item = await self._store.get(HEAD_KEY)
+        return codec.decode(item.value, _Head).record_count if item else 0
+
     async def refresh(self) -> State:
         """Apply the records that other replicas have appended."""
         async with self._lock:
