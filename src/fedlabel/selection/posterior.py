@@ -14,6 +14,7 @@ from fedlabel.selection.coordinates import MAX_COORDINATE
 
 PARTICLE_COUNT = 512
 _WINDOW_LENGTHS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 64, 128)
+_MERGED_BIN_LENGTH = 16
 _OUTLIER_STDS = 3.0
 _KERNEL_RELATIVE_STD = 0.1
 _CLUSTER_PROBABILITY = 0.08
@@ -86,8 +87,9 @@ def update_posterior(
         # Units that are missing from the histogram lie below it, with the other units.
         missing_counts = np.maximum((predicted[rows] - corrected).sum(axis=1), 0)
         masses[:, masses[:, :first].sum(axis=0).argmax()] += missing_counts
-    # Merging the cells far below the histogram keeps later steps fast.
-    kept = np.append(0, np.arange(max(1, first - 6), len(edges)))
+    # Merging the cells far below the histogram and the top units keeps later steps fast.
+    populated_count = np.count_nonzero(_sum_tails(masses).mean(axis=0) > 30 * histogram.noise_std)
+    kept = np.append(0, np.arange(max(1, min(first, populated_count) - 4), len(edges)))
     return _draw_shapes(edges[kept], np.add.reduceat(masses, kept, axis=1), generator)
 
 
@@ -98,14 +100,16 @@ def restart_posterior(
 
     No particle would match so many bins, so the particles are built from the highest windows of
     bins that stand out from the noise, down to at least `min_count` units. Lower cells come from
-    `prior`.
+    `prior`. A histogram with no strong bin updates `prior` as a short one instead.
     """
+    if prior and histogram.counts.max() < 2 * compute_noise_bound(histogram):
+        return update_posterior(prior, _merge_bins(histogram), generator)
     boundaries = _find_window_boundaries(histogram)
     if not boundaries:
         return None
     top, length = boundaries[-1], boundaries[-1] - boundaries[-2]
     bins = np.unique([0, *boundaries, top + length, top + 2 * length, top + 4 * length])
-    bins = bins[bins < len(histogram.edges)]
+    bins = np.unique(np.minimum(bins, len(histogram.edges) - 1))
     counts = np.add.reduceat(histogram.counts, bins)
     stds = histogram.noise_std * np.sqrt(np.diff(bins, append=len(histogram.edges)))
     masses = np.maximum(generator.normal(counts, stds, (PARTICLE_COUNT, len(bins))), 0)
@@ -139,6 +143,12 @@ def find_occupied_edge(histogram: Histogram) -> float:
     return float(histogram.edges[is_occupied].max(initial=-MAX_COORDINATE))
 
 
+def _merge_bins(histogram: Histogram) -> Histogram:
+    starts = np.arange(0, len(histogram.edges), _MERGED_BIN_LENGTH)
+    noise_std = histogram.noise_std * math.sqrt(_MERGED_BIN_LENGTH)
+    return Histogram(histogram.edges[starts], np.add.reduceat(histogram.counts, starts), noise_std)
+
+
 def _sum_tails(masses: np.ndarray) -> np.ndarray:
     return np.cumsum(masses[:, ::-1], axis=1)[:, ::-1]
 
@@ -152,6 +162,7 @@ def _find_window_boundaries(histogram: Histogram) -> list[int]:
         sums = totals[length:] - totals[:-length]
         used_counts = np.append(0, np.cumsum(is_used))
         is_free = used_counts[length:] == used_counts[:-length]
+        is_free[-1:] &= length == 1  # The unbounded last bin is never merged.
         starts = np.flatnonzero(is_free & (sums > compute_noise_bound(histogram) * length**0.5))
         for start in starts[np.argsort(-sums[starts], kind="stable")].tolist():
             if not is_used[start : start + length].any():
