@@ -18,6 +18,7 @@ from benchmarks.quality.suite import SCENARIOS, write_benchmark_scenario
 
 METHODS = {
     "default": PrivateMethod(),
+    "small_team": PrivateMethod(),
     "default_quota": PrivateMethod(allocation="site-quota"),
     "margin_quota": TunedBaseline(PrivateMethod("margin", "site-quota")),
     "random": TunedBaseline(PrivateMethod("random")),
@@ -36,7 +37,10 @@ def run_job(job: Job, data_directory: Path, result_directory: Path) -> float:
     """Store the job's measurement, and return its duration in seconds."""
     start_time = time.perf_counter()
     with tempfile.TemporaryDirectory(prefix="fedlabel-quality-") as directory:
-        write_benchmark_scenario(job.scenario, job.seed, data_directory, Path(directory))
+        has_small_team = job.method == "small_team"
+        write_benchmark_scenario(
+            job.scenario, job.seed, data_directory, Path(directory), has_small_team
+        )
         measurement = METHODS[job.method].measure_quality(Path(directory), job.seed)
     job.get_path(result_directory).write_bytes(msgspec.json.encode(measurement))
     return time.perf_counter() - start_time

@@ -50,7 +50,9 @@ SCENARIOS = {
     ),
     "late_defect": BenchmarkScenario(
         SyntheticSettings(late_defect_round=LATE_DEFECT_ROUND, min_defect_rate=0.001, drift=3),
-        AllianceSettings(max_labels_per_expert_per_day=20, initial_fraction=0.4),
+        AllianceSettings(
+            min_site_expert_count=1, max_labels_per_expert_per_day=20, initial_fraction=0.4
+        ),
     ),
     "time_zones": BenchmarkScenario(SyntheticSettings(), AllianceSettings(time_zones=True)),
     "shuttle": BenchmarkScenario(PublicTable("shuttle.csv.gz")),
@@ -96,11 +98,15 @@ SCENARIOS = {
 }
 
 
-def write_benchmark_scenario(name: str, seed: int, data_directory: Path, directory: Path) -> None:
+def write_benchmark_scenario(
+    name: str, seed: int, data_directory: Path, directory: Path, has_small_team: bool = False
+) -> None:
     scenario = SCENARIOS[name]
     # Scenarios must not share their random geometry.
     data_seed = 1000 * list(SCENARIOS).index(name) + seed
     alliance = replace(scenario.alliance, round_count=ROUND_COUNT, seed=data_seed)
+    if has_small_team:
+        alliance = replace(alliance, min_site_expert_count=1)
     if isinstance(scenario.data, SyntheticSettings):
         generate_scenario(directory, scenario.data, alliance)
         return

@@ -73,15 +73,15 @@ def create_worst_class_column(title: str, method: str) -> Column:
     )
 
 
-def create_label_column(title: str, reference: str) -> Column:
+def create_label_column(title: str, reference: str, method: str = "default") -> Column:
     return Column(
-        title, ",.0f", lambda results, name: results.count_labels_needed(name, "default", reference)
+        title, ",.0f", lambda results, name: results.count_labels_needed(name, method, reference)
     )
 
 
-def create_quality_ratio_column(title: str, reference: str) -> Column:
+def create_quality_ratio_column(title: str, reference: str, method: str = "default") -> Column:
     def compute_ratio(results: Results, name: str) -> float:
-        quality = results.compute_final_quality(name, "default")
+        quality = results.compute_final_quality(name, method)
         return quality / results.compute_final_quality(name, reference)
 
     return Column(title, ".0%", compute_ratio)
@@ -123,6 +123,11 @@ TABLES = {
         create_quality_ratio_column("Share of margin's AP", "central_margin"),
         create_label_column("Labels to match kernel random", "kernel_random"),
         create_quality_ratio_column("Share of kernel margin's AP", "kernel_margin"),
+    ],
+    "Training once a day": [
+        create_label_column("Labels to match random", "central_random", "small_team"),
+        create_quality_ratio_column("Share of margin's AP", "central_margin", "small_team"),
+        *(create_quality_column(f"AP at {n:,}", "small_team", n) for n in (1200, 2000, 6000)),
     ],
     "Against site quotas": [
         create_label_ratio_column("fedlabel ÷ margin", "default", "margin_quota"),

@@ -25,6 +25,7 @@ _OptionTable = dict[str, tuple[str, Any, str]]
 _ALLIANCE_OPTIONS: _OptionTable = {
     "--sites": ("site_count", click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT), "Number of sites."),
     "--experts": ("expert_count", click.IntRange(1, 10_000), "Simulated experts at all sites."),
+    "--min-site-experts": ("min_site_expert_count", _POSITIVE, "Experts at the smallest site."),
     "--rounds": ("round_count", _POSITIVE, "Number of 30-minute rounds."),
     "--daily-label-budget": ("daily_label_budget", _POSITIVE, "Assignments a day at all sites."),
     "--expert-capacity": ("max_labels_per_expert_per_day", _POSITIVE, "Daily labels per expert."),

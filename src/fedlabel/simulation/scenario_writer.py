@@ -34,6 +34,8 @@ class AllianceSettings:
 
     site_count: int = 9
     expert_count: int = 120
+    min_site_expert_count: int = 12
+    """With a much smaller team at one site, the capacity defence trains only once a day."""
     round_count: int = 48
     daily_label_budget: int = 2000
     max_labels_per_expert_per_day: int = 40
@@ -123,11 +125,13 @@ def _create_sites(settings: AllianceSettings) -> tuple[ScenarioSite, ...]:
     # Each site gets the same number of experts in each of its shifts, if there are enough.
     has_three_shifts = settings.expert_count >= _SHIFTS_PER_DAY * settings.site_count
     shift_count = _SHIFTS_PER_DAY if has_three_shifts and not settings.time_zones else 1
-    extra_count = settings.expert_count // shift_count - settings.site_count
+    min_count = min(settings.min_site_expert_count, settings.expert_count // settings.site_count)
+    min_shift_size = max(1, min_count // shift_count)
+    extra_count = settings.expert_count // shift_count - min_shift_size * settings.site_count
     bounds = np.cumsum(np.sqrt(settings.compute_site_weights()))
-    shift_sizes = 1 + np.diff(np.round(extra_count * bounds / bounds[-1]), prepend=0)
+    shift_sizes = min_shift_size + np.diff(np.round(extra_count * bounds / bounds[-1]), prepend=0)
     sites = []
-    for site, shift_size in enumerate(map(int, shift_sizes)):
+    for site, shift_size in enumerate(sorted(map(int, shift_sizes), reverse=True)):
         start_hours = [index * _SHIFT_HOURS for index in range(shift_count)]
         if settings.time_zones:
             start_hours = [(site * _SHIFT_HOURS + site // _SHIFTS_PER_DAY * 2) % 24]
