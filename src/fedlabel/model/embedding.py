@@ -9,7 +9,7 @@ SQUARED_RADIUS = 1.0
 DIRECTION_GAIN = 1.3
 """With this gain, a typical defect has a norm near 1."""
 NORM_OFFSET = 0.4
-OUTLIER_GAIN = 0.7
+OUTLIER_GAIN = 1.2
 
 
 class Embedding(msgspec.Struct, frozen=True):

@@ -12,6 +12,8 @@ MAX_COMPONENTS_PER_CLASS = 4
 GROWTH_CONFIDENCE = 0.7
 """A class gets another component once its last one has this confidence."""
 UNTRAINED_LOGIT = -4.5
+PRIOR_NORM_WEIGHT = 4.0
+"""An untrained component ranks frames by their distance from the pool's mean."""
 BOUNDARY_DISTANCE = 4.0
 """The prior distance of a class boundary from the pool's mean, in standard deviations."""
 BOUNDARY_DIMENSIONS = 30
@@ -33,9 +35,11 @@ class Components(msgspec.Struct, frozen=True):
 
 def create_components(embedding: Embedding, classes: np.ndarray) -> Components:
     """Return an untrained component for each element of `classes`."""
+    weights = np.zeros((embedding.output_count, len(classes)), np.float32)
+    weights[-1] = PRIOR_NORM_WEIGHT
     return Components(
         classes=classes,
-        weights=np.zeros((embedding.output_count, len(classes)), np.float32),
+        weights=weights,
         biases=np.full(len(classes), UNTRAINED_LOGIT, np.float32),
         information=np.zeros(len(classes)),
         idle_epochs=np.zeros(len(classes), np.int64),
