@@ -1,0 +1,59 @@
+# Checking the promises from recorded histories
+
+## Problem
+
+The five promises concern what clients see while nodes fail. A version field or a ledger can claim
+anything, so the checker had to recompute. It was written separately from the protocol, site,
+coordinator and worker code, from the promises and the documentation.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Partitions without root | A TCP proxy on every port | Firewall rules and network namespaces need privileges that many CI runners lack. |
+| Who opened a connection? | Ask the kernel for the socket's owner | One proxy for each pair of nodes: etcd members share one URL for each peer. |
+| A full disk without root | `RLIMIT_FSIZE` of 0 on the live process | A small file system needs a mount. The cost: nodes see `EFBIG`, not `ENOSPC`. |
+| Unknown outcomes | Clients retry until they get an answer, and one operation spans the retries | A linearizability search. Every operation is idempotent or monotonic, so sorting suffices. |
+| When is a label due? | In the version of any round later than one seen running after the acknowledgement | The client's own start request as the bound: a delayed duplicate can start the round earlier. |
+| Replay of charges | Own counters, from the records and the plans | The site audit's replay needs the site's private key and shares its state machine. |
+
+## What it found
+
+| Finding | How | Outcome |
+|---|---|---|
+| A site whose three store disks were all rolled back refused rounds, but handed out its old queue again (P2). | `tests/faults/test_total_rollback.py` | The site now stops labeling until it is restored. |
+| After a rollback of the whole alliance store, sites returned the older version as the latest (P4). | The same | They now answer 503. |
+| 22 of 29,246 labels were missing from their due version (P1). | Recomputed sums | Of the 9 that I inspected, the first learner predicted all to within 1e-7, so their gradient rounded to zero. The check stayed. The next learner adds a non-zero vector for every label. |
+| Nodes could not bind their ports on a machine whose ephemeral range starts at 16384. | Several clusters at once | The port allocator reads the range. |
+
+## Mistakes in the harness
+
+- **Four stalls that were not the product's.** Rounds stopped for 60 s, and stores that no fault had
+  touched reported `no quorum`. I blamed the machine's load, then the etcd client's hedging, then
+  slow disks. But all four happened while one node was partitioned, and one repeated with its seed.
+  The proxies called psutil for each new connection, which parsed 42,000 sockets in 0.48 s, longer
+  than the election timeout. Elections opened more connections. With one netlink lookup instead,
+  the two seeds that I repeated passed the fault that had stalled, under unchanged limits.
+- **Most faults hit idle rounds.** With a 48 s day and a budget that lasted 16 rounds, about 100
+  rounds ran each day, so most had no selection. The budget now lasts 32 rounds and the day 72 s,
+  and the report counts the rounds with picks.
+- **Two deliberate bugs had to be replaced.** Claims without compare-and-swap made the server loop
+  forever and hung the runner, which now gives every request a timeout. A cached confirmation of the
+  latest version caused no violation, because the fix for the second finding above masks it.
+
+## Can the checks fail?
+
+Each bug of `tests/faults/bugs/` alone, on real processes, with 3 faults and 24 simulated experts:
+
+| Bug | Violations |
+|---|---|
+| One label is charged and marked as published, but left out of the sum | P1: 43 |
+| Some claims come from a cache that is not keyed by expert | P2: 17, and 4 refused saves |
+| A repeated step gets other bytes | P3: 96, and P1: 5 where such a sum was opened |
+| Each server caches its model response | P4: 13 |
+| Claims require the coordinator | P5: 1 |
+
+`tests/faults/test_checker.py` alters a correct run in 18 more ways. As a control for the power loss
+test, one cluster ran with `fsync` disabled in the Python nodes. It came back with 322 empty segment
+files, and its run failed because the shards never regained their replicas. The unmodified cluster
+that I inspected lost only logs, caches and the harness's clock files.
