@@ -1,8 +1,12 @@
 """The tuning data sets of the learner. None of them is a held-out benchmark scenario.
 
-The data directory must contain `shuttle.csv.gz` (Statlog Shuttle: NASA, Jason Catlett),
-`letter.csv.gz` (Letter Recognition: David Slate) and the two training files of Fashion-MNIST
-(Zalando Research; Debian package `dataset-fashion-mnist`).
+The data directory must contain:
+
+- `shuttle.csv.gz` (Statlog Shuttle: NASA, Jason Catlett), `letter.csv.gz` (Letter Recognition:
+  David Slate) and `satellite.csv.gz` (Statlog Landsat Satellite: Ashwin Srinivasan), all from the
+  UCI repository through Debian's `r-cran-mlbench`, with the class in the last column;
+- the two training files of Fashion-MNIST (Zalando Research; Debian's `dataset-fashion-mnist`);
+- `fashion.parquet`, which `benchmarks/quality/embed_fashion_mnist.py` writes.
 """
 
 import gzip

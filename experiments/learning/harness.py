@@ -1,8 +1,9 @@
 """Runs a learner and a strategy centrally, with floating-point noise and an exact top-k.
 
-It is about 100 times faster than the in-process engine, and enforces the same per-unit budgets.
+It enforces the same per-unit budgets as the sites, and prints macro average precision at about 250,
+500, 1,200, 2,000 and 6,000 labels. `--set` overrides module constants, for ablations.
 
-    python experiments/learning/harness.py DATA_DIRECTORY --set training.survey.GROWTH_FACTOR=2
+    PYTHONPATH=. python experiments/learning/harness.py DIRECTORY --set training.epoch.STEP_COUNT=4
 """
 
 import argparse

@@ -17,6 +17,7 @@ PRIOR_NORM_WEIGHT = 4.0
 BOUNDARY_DISTANCE = 4.0
 """The prior distance of a class boundary from the pool's mean, in standard deviations."""
 BOUNDARY_DIMENSIONS = 30
+"""Added to the feature count, so that with few features the boundary stays inside the ball."""
 PRIOR_INFORMATION_PER_FEATURE = 3.0
 PRIOR_INFORMATION_OFFSET = 60.0
 

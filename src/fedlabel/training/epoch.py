@@ -4,6 +4,8 @@ The noise of a sum does not depend on its number of labels, so n labels in one s
 information that they give in n sums. Labels therefore keep their budget until an epoch. Each
 component's step size is a Kalman gain, computed from the noisy mass of its labels, so a component
 without new labels takes almost none of the noise.
+
+journal/private-training.md has the measurements behind the constants.
 """
 
 import math
@@ -35,6 +37,7 @@ MAX_WEIGHT_NORM = 60.0
 WIDTH_EXPONENT = 0.33
 """The two values above hold at 64 features, and scale with this power of the feature count."""
 MASS_WEIGHT = 0.35
+"""Of the entries that sum the residuals. A mass of n equals n labels at their whole budget."""
 DEFECT_SATURATION = 0.15
 NORMAL_SATURATION = 0.5
 """A label whose residual is below its saturation spends less, in proportion to the square."""
@@ -43,10 +46,13 @@ LABEL_ERROR_PROBABILITY = 0.0005
 FORGETTING = 0.2
 """The share of a component's information that an epoch with many labels replaces."""
 INFORMATION_DECAY = 0.95
+"""In each epoch, so that months of wrong labels do not slow the learning of a new defect."""
 SAMPLING_VARIANCE = 0.5
 BIAS_DAMPING = 32.0
+"""About 10 noise standard deviations of a mass. Smaller masses barely move a bias."""
 BIAS_RATE = 1.4
 MIN_BIAS_OFFSET = -4.0
+"""Relative to the prior bias. It bounds the random walk of a class that has no labels."""
 SIGNIFICANT_MASS = 8.0
 IDLE_EPOCH_RANGE = (6, 20)
 """Over this range of idle epochs, up to `SIGNIFICANT_MASS` is attributed to noise."""
