@@ -46,4 +46,4 @@ if __name__ == "__main__":
         days = [run_day(create_federation(*settings), seed) for seed in range(100, 130)]
         counts, refusals = np.array([day[:2] for day in days]).T
         summary = counts.mean(), counts.min(), counts.max(), refusals.mean()
-        print(settings, np.round(summary, 1), np.mean(counts >= 0.95 * settings[1]), flush=True)
+        print(settings, *np.round(summary, 1), np.mean(counts >= 0.95 * settings[1]), flush=True)

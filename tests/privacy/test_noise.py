@@ -46,7 +46,8 @@ def test_pad_share_is_negative_binomial(noise):
 def test_pad_charge_covers_its_divergence_and_delta(pad_level, honest_site_count, epsilon):
     settings = PrivacySettings(epsilon)
     charge = pads.compute_pad_charge(pad_level, honest_site_count, settings)
-    budget = accounting.compute_budgets(settings)[accounting.Purpose.BUDGET]
+    budgets = accounting.compute_budgets(settings)
+    budget = budgets[accounting.Purpose.BUDGET] + budgets[accounting.Purpose.NARROW_SEARCH]
     paid_delta = settings.delta * accounting.PAD_DELTA_SHARE * charge / budget
     shape = honest_site_count * pads.count_geometric_draws(honest_site_count)
     pad = stats.nbinom(shape, 1 / (1 + pads.compute_geometric_mean(pad_level)))

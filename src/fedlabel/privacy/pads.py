@@ -56,13 +56,15 @@ def compute_pad_variance(pad_level: int, federation: Federation) -> float:
 def compute_pad_charge(pad_level: int, honest_site_count: int, settings: PrivacySettings) -> int:
     """Return what a unit pays for being counted once under a pad of `pad_level`.
 
-    A charge that is a fraction f of the `Purpose.BUDGET` budget also pays for the fraction f of
-    the pads' delta. One comparison with that budget therefore bounds both rho and delta.
+    Pads are paid from the `BUDGET` share, or from `NARROW_SEARCH` if the pick is refused. A charge
+    that is a fraction f of both together also pays for the fraction f of the pads' delta, so those
+    two budgets bound delta as well as rho.
     """
     order, _ = compute_renyi_cap(settings)
     shape = honest_site_count * count_geometric_draws(honest_site_count)
     deltas, divergences = _compute_divergences(shape, compute_geometric_mean(pad_level), order)
-    budget_rho = charge_to_rho(compute_budgets(settings)[Purpose.BUDGET])
+    budgets = compute_budgets(settings)
+    budget_rho = charge_to_rho(budgets[Purpose.BUDGET] + budgets[Purpose.NARROW_SEARCH])
     delta_rhos = budget_rho * deltas / (settings.delta * PAD_DELTA_SHARE)
     rho = float(np.maximum((divergences + _DIVERGENCE_MARGIN) / order, delta_rhos).min())
     # Rounding up to 10 significant bits makes the result equal across math libraries.
