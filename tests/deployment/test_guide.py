@@ -35,9 +35,9 @@ from tests.support.network import NamespaceNetwork
 HOSTS = {
     "alliance": ["coordinator.example"],
     "north": ["north.example"],
-    "south": ["10.77.0.2"],
-    "west": ["west-1.example", "west-2.example", "10.77.0.3"],
-    "east": ["10.77.0.4"],
+    "south": ["10.213.0.2"],
+    "west": ["west-1.example", "west-2.example", "10.213.0.3"],
+    "east": ["10.213.0.4"],
 }
 FOUNDERS = ["north", "south", "west"]
 FINAL_MEMBERS = ["north", "west", "east"]

@@ -105,7 +105,7 @@ async def test_restored_site_never_reuses_a_unit_or_a_label():
     backup = copy.deepcopy(site.store)
     await alliance.run_next_round()
     roll_back_store(site, backup)
-    await mark_restored(site.store, await site.pool.get_sequence())
+    await mark_restored(site.store, await site.pool.get_sequence(), alliance.time)
     record_count = len(await read_site_records(site))
 
     upload_frames(site, 3000, seed=9)
@@ -121,7 +121,7 @@ async def test_restore_of_a_complete_backup_keeps_the_pool_and_cancels_open_assi
     alliance = create_alliance()
     site = alliance.sites["a"]
     await alliance.run_next_round()
-    await mark_restored(site.store, await site.pool.get_sequence())
+    await mark_restored(site.store, await site.pool.get_sequence(), alliance.time)
     assert await site.queue.claim("expert") is None
     await alliance.run_next_round()
     assert {item.round_index for item in await label_queue(site)} == {1}

@@ -10,7 +10,7 @@ def _run_ip(*arguments):
 
 
 class NamespaceNetwork:
-    """Each host is a name or an address in 10.77.0.0/24. Names resolve only on these hosts."""
+    """Each host is a name or an address in 10.213.0.0/24. Names resolve only on these hosts."""
 
     def __init__(self, directory, hosts):
         self._prefix = f"fedlabel-{secrets.token_hex(3)}"
@@ -18,7 +18,7 @@ class NamespaceNetwork:
         self._hosts_file = directory / "hosts"
         self._cleanup = contextlib.ExitStack()
         self._addresses = {
-            host: host if host[0].isdigit() else f"10.77.0.{100 + index}"
+            host: host if host[0].isdigit() else f"10.213.0.{100 + index}"
             for index, host in enumerate(hosts)
         }
 

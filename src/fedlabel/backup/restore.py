@@ -61,7 +61,7 @@ async def restore_site(
         manifest, recovered_count = await _rebuild_pool(
             config, staging, links, snapshot, storage, are_workers_intact
         )
-        await mark_restored(staging, manifest.sequence)
+        await mark_restored(staging, manifest.sequence, create_clock(config.clock_file)())
         _check_servers_stopped(config)
         await _replace_items(store, [item async for item in iterate_items(staging, "")])
     return RestoreResult(

@@ -60,6 +60,8 @@ class PublicState(msgspec.Struct, frozen=True):
     last_training_time: int = 0
     last_training_round: int = -1
     last_label_step_index: int = -1
+    schedule_start_round: int = 0
+    """The first round with the current `round_seconds`."""
     departed_sites: tuple[str, ...] = ()
     """Leaving sites whose final training round has been committed."""
 
@@ -142,6 +144,8 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         leaving_sites=opening.leaving_sites,
         first_candidate_round=cohorts.find_first_round(Purpose.BROAD_SEARCH, max_spent_charge),
     )
+    if federation.timing.round_seconds != (state.federation or federation).timing.round_seconds:
+        state = replace(state, schedule_start_round=opening.round_index)
     if removes_member(state, opening):
         # A site that leaves stops reporting its assignments, so all sites count again from zero.
         bound = state.budget.upper_bound
@@ -184,17 +188,22 @@ def _apply_query(state: PublicState, query: Query) -> PublicState:
 def _close_round(state: PublicState, closing: Closing) -> PublicState:
     current, federation = state.get_round(), state.get_federation()
     state = replace(state, round=None)
+    if current.has_label_step:
+        # Also after an abort: another sum over labels would hold only those of the current shift.
+        # The first training window includes the first round, so that it ends within 24 hours.
+        offset_seconds = federation.timing.round_seconds if state.lineage.version == 0 else 0
+        state = replace(
+            state,
+            last_training_time=current.time - offset_seconds,
+            last_training_round=current.context.round_index,
+        )
     if closing.state == "aborted":
         return state
     lineage = state.lineage.add_round(current.context.round_index, federation.site_names)
     if not current.context.is_training_round:
         return replace(state, lineage=lineage)
-    # The first training window includes the first round, so that it ends within 24 hours.
-    offset_seconds = federation.timing.round_seconds if lineage.version == 0 else 0
     return replace(
         state,
         lineage=replace(lineage, version=lineage.version + 1, published_at=state.time),
-        last_training_time=current.time - offset_seconds,
-        last_training_round=current.context.round_index,
         departed_sites=tuple(sorted({*state.departed_sites, *current.leaving_sites})),
     )

@@ -24,6 +24,8 @@ CUTOFF_KEY = "labeling/cutoff"
 """Labels written before this key's revision belong to a round and cannot be replaced."""
 REGRESSION_KEY = "labeling/regression"
 """Exists if the store has lost writes, so that its queue may hold frames that were delivered."""
+RESTORE_TIME_KEY = "labeling/restore_time"
+"""The Unix time of the last restore. An older frame may have been trained on after the backup."""
 
 # An update writes at most 3 keys for each assignment, and a transaction holds 128.
 _BATCH_SIZE = 40

@@ -79,7 +79,7 @@ class Contributor:
         self._store = store
         self._pool = pool
         self._run_blocking = run_blocking
-        self._scans: dict[int, Scan] = {}
+        self._scans: dict[tuple[int, int, float], Scan] = {}
 
     async def compute_vector(self, state: SiteState, query: Query) -> Result:
         """Return the int64 vector and its charges. `state` has not been charged for `query`."""
@@ -152,9 +152,11 @@ class Contributor:
 
     async def _get_scan(self, state: SiteState) -> Scan:
         round_index = state.public.get_round().context.round_index
-        if round_index not in self._scans:
-            self._scans = {round_index: await self._pool.scan(create_scan_request(state))}
-        return self._scans[round_index]
+        # The key includes the pin, because another replica's pin may have been stored instead.
+        key = round_index, state.pins.get_last_sequence(), state.capacity.keep_probability
+        if key not in self._scans:
+            self._scans = {key: await self._pool.scan(create_scan_request(state))}
+        return self._scans[key]
 
 
 def sum_labels(

@@ -17,6 +17,7 @@ from fedlabel.site.assignments import (
     DISCARDED_PREFIX,
     QUEUE_PREFIX,
     REGRESSION_KEY,
+    RESTORE_TIME_KEY,
     UNPUBLISHED_PREFIX,
     Assignment,
     AssignmentState,
@@ -97,6 +98,10 @@ class LabelingQueue:
 
     async def import_labels(self, labeled_frames: Sequence[tuple[Frame, int]]) -> int:
         """Store existing labels, and return how many were for a unit with no assignment yet."""
+        regression, restore = await self._store.get_many([REGRESSION_KEY, RESTORE_TIME_KEY])
+        _check_regression(regression)
+        if restore:
+            _check_captured_after(codec.decode(restore.value, float), labeled_frames)
         assignments = [
             Assignment(format_assignment_id(frame.unit), frame, "labeled", label=label)
             for frame, label in labeled_frames
@@ -169,6 +174,15 @@ def _check_regression(regression: Item | None) -> None:
             "this site's store is older than the alliance's log; "
             "the operator must run `fedlabel restore` before labeling can continue"
         )
+
+
+def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Frame, int]]) -> None:
+    for frame, _ in labeled_frames:
+        if frame.captured_at is None or frame.captured_at <= restore_time:
+            raise ConflictError(
+                f"frame_id {frame.frame_id!r} needs a captured_at after this site's last restore: "
+                "an older frame may have spent its privacy budget after the backup"
+            )
 
 
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:

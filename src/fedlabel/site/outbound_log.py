@@ -1,5 +1,6 @@
 """A site server's record of every reply that it sends to a coordinator, as JSON lines."""
 
+import contextlib
 import hashlib
 import logging
 import time
@@ -10,9 +11,11 @@ from typing import Literal
 import msgspec
 
 from fedlabel import codec
+from fedlabel.errors import ConflictError
 from fedlabel.protocol.messages import Reply, Status
 
 OUTBOUND_LOG_NAME = "outbound.jsonl"
+_LAST_VECTOR_NAME = "last-vector.json"
 _MAX_FILE_BYTES = 64 * 1024**2
 _ROTATED_FILE_COUNT = 15
 
@@ -33,6 +36,7 @@ class OutboundLog:
     """A write error is reported on standard error and stops no round: the store has each vector."""
 
     def __init__(self, data_directory: Path) -> None:
+        self._last_vector_file = data_directory / _LAST_VECTOR_NAME
         self._handler = RotatingFileHandler(
             data_directory / OUTBOUND_LOG_NAME,
             maxBytes=_MAX_FILE_BYTES,
@@ -49,4 +53,20 @@ class OutboundLog:
             byte_count=len(codec.encode(reply)),
             vector_digest=hashlib.sha256(reply.vector.tobytes()).hexdigest(),
         )
+        if reply.vector.size:
+            self._check_single_vector(record)
         self._handler.handle(logging.makeLogRecord({"msg": msgspec.json.encode(record).decode()}))
+
+    def _check_single_vector(self, record: OutboundRecord) -> None:
+        """Refuse a second vector under one mask, even if the site store has lost the first."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            last = msgspec.json.decode(self._last_vector_file.read_bytes(), type=OutboundRecord)
+            if last.next_index == record.next_index and last.vector_digest != record.vector_digest:
+                raise ConflictError(
+                    f"another vector was sent for entry {record.next_index - 1}, so the site store "
+                    "has regressed; run `fedlabel restore`"
+                )
+        with contextlib.suppress(OSError):
+            # Unlike truncation, deleting the file first does not make ext4 flush it on close.
+            self._last_vector_file.unlink(missing_ok=True)
+            self._last_vector_file.write_bytes(msgspec.json.encode(record))

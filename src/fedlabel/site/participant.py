@@ -17,7 +17,7 @@ from fedlabel.privacy.noise import NoiseSource
 from fedlabel.protocol.entries import Entry, Query, ReservationQuery, Step, get_vector_length
 from fedlabel.protocol.messages import Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.protocol.models import ModelRegistry
-from fedlabel.protocol.state import PublicState
+from fedlabel.protocol.state import PublicState, apply_results
 from fedlabel.secagg.masks import MaskingKey
 from fedlabel.site.assignments import REGRESSION_KEY, UNPUBLISHED_PREFIX
 from fedlabel.site.contributions import BlockingRunner, Contributor
@@ -206,9 +206,10 @@ class Participant:
         await self._run_blocking(lambda: validate_entry(state, entry, federation))
         record = EntryRecord(entry)
         if entry.opening:
+            public = apply_results(state.public, entry)
             sequence, capacity = await asyncio.gather(
                 self._pool.get_sequence(),
-                estimate_capacity(self._store, state, entry.opening, self.name, self._noise),
+                estimate_capacity(self._store, public, state.capacity, self.name, self._noise),
             )
             record = EntryRecord(entry, RoundPin(sequence, *capacity))
         if not isinstance(entry.action, Step):

@@ -7,6 +7,7 @@ from fedlabel.site.assignments import (
     CLAIM_PREFIX,
     QUEUE_PREFIX,
     REGRESSION_KEY,
+    RESTORE_TIME_KEY,
     Assignment,
     update_assignments,
 )
@@ -15,7 +16,7 @@ from fedlabel.site.state import open_site_log
 from fedlabel.store.interface import Store, iterate_items
 
 
-async def mark_restored(store: Store, pool_sequence: int) -> None:
+async def mark_restored(store: Store, pool_sequence: int, restore_time: float) -> None:
     """Call before any site server starts on the restored `store`.
 
     Open assignments are cancelled, because an expert may have received or labeled them after the
@@ -31,7 +32,7 @@ async def mark_restored(store: Store, pool_sequence: int) -> None:
         async for item in iterate_items(store, prefix)
     ]
     await update_assignments(store, assignment_ids, _cancel_assignment)
-    await store.commit({}, {REGRESSION_KEY: None})
+    await store.commit({}, {REGRESSION_KEY: None, RESTORE_TIME_KEY: codec.encode(restore_time)})
 
 
 def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:

@@ -5,7 +5,7 @@ import numpy as np
 from fedlabel import codec
 from fedlabel.privacy.accounting import Purpose, compute_budgets
 from fedlabel.privacy.noise import NoiseSource
-from fedlabel.protocol.entries import Opening
+from fedlabel.protocol.state import PublicState
 from fedlabel.selection.capacity import CapacityState, compute_backlog_weight, update_capacity
 from fedlabel.site.assignments import (
     CUTOFF_KEY,
@@ -47,24 +47,25 @@ async def read_new_labels(
 
 
 async def estimate_capacity(
-    store: Store, state: SiteState, opening: Opening, site_name: str, noise: NoiseSource
+    store: Store, public: PublicState, previous: CapacityState, site_name: str, noise: NoiseSource
 ) -> tuple[CapacityState, int]:
     """Update the keep probability from a count of the queue with the full noise of a private sum.
 
     An assignment is counted in a fixed number of rounds, which its capacity share pays for. The
     second result is the most that a counted assignment has paid so far.
     """
-    federation = opening.federation or state.public.get_federation()
+    federation, round_index = public.get_federation(), public.get_round().context.round_index
     daily_label_capacity = federation.get_member(site_name).daily_label_capacity
     if daily_label_capacity is None:
         return CapacityState(), 0
     weight = compute_backlog_weight(federation)
     paid_round_count = compute_budgets(federation.privacy)[Purpose.CAPACITY] // weight**2
-    after = format_queue_prefix(max(0, opening.round_index - paid_round_count))
+    # Assignments from an earlier schedule were counted with another weight, so they are left out.
+    after = format_queue_prefix(max(public.schedule_start_round, round_index - paid_round_count))
     ages = [
-        opening.round_index - parse_queue_round_index(item.key)
+        round_index - parse_queue_round_index(item.key)
         async for item in iterate_items(store, QUEUE_PREFIX, after=after)
     ]
     noisy_backlog = len(ages) + int(noise.draw_gaussian(1, 1)[0]) / weight
-    capacity = update_capacity(state.capacity, noisy_backlog, daily_label_capacity, federation)
+    capacity = update_capacity(previous, noisy_backlog, daily_label_capacity, federation)
     return capacity, max(ages, default=0) * weight**2

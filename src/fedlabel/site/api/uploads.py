@@ -1,6 +1,7 @@
 """Uploads of frames and of existing labels."""
 
 import asyncio
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -73,20 +74,24 @@ def _convert_row(batch: FrameBatch, row_index: int) -> Frame:
             "or add the features to the label file"
         )
     group_id = None if batch.group_ids is None else batch.group_ids[row_index].as_py()
-    return Frame(hash_unit(frame_id, group_id), frame_id, batch.features[row_index], group_id)
+    time = math.nan if batch.captured_at is None else float(batch.captured_at[row_index])
+    unit, captured_at = hash_unit(frame_id, group_id), None if math.isnan(time) else time
+    return Frame(unit, frame_id, batch.features[row_index], group_id, captured_at)
 
 
 def _match_frames(
     batch: FrameBatch, labels: list[int], pool_frames: list[Frame]
 ) -> list[tuple[Frame, int]]:
-    """Return the first labeled frame of each unit in `batch`."""
+    """Return the first labeled frame of each unit and of each feature vector in `batch`."""
     frames_by_id = {frame.frame_id: frame for frame in pool_frames}
     labels_by_id: dict[str, int] = {}
+    units_by_vector: dict[bytes, int] = {}
     rows_by_unit: dict[int, tuple[Frame, int]] = {}
     for row_index, frame_id in enumerate(batch.frame_ids.to_pylist()):
         label = labels[row_index]
         if labels_by_id.setdefault(frame_id, label) != label:
             raise InvalidInputError(f"frame_id {frame_id!r} has two different labels; keep one")
         frame = frames_by_id.get(frame_id) or _convert_row(batch, row_index)
-        rows_by_unit.setdefault(frame.unit, (frame, label))
+        if units_by_vector.setdefault(frame.features.tobytes(), frame.unit) == frame.unit:
+            rows_by_unit.setdefault(frame.unit, (frame, label))
     return list(rows_by_unit.values())
