@@ -1,7 +1,6 @@
 """The main function of a node process."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import pkgutil
@@ -44,10 +43,18 @@ def _raise_open_file_limit() -> None:
 
 async def _run_until_signal(config: NodeConfig) -> None:
     task = asyncio.ensure_future(load_entry_point(config.role)(config))
+
+    def handle_signal(signal_number: signal.Signals) -> None:
+        logger.info("received %s", signal_number.name)
+        task.cancel()
+
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-    with contextlib.suppress(asyncio.CancelledError):
+        asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal, signal_number)
+    try:
         await task
+    except asyncio.CancelledError as error:
+        if not task.cancelling():
+            raise RuntimeError("the node was cancelled without a signal") from error
 
 
 def run_node(config: NodeConfig) -> int:
