@@ -42,4 +42,7 @@ without it; see [docs/latency.md](../docs/latency.md).
   path would have stopped the page on any other refused claim. It now shows the error and retries.
 - Screenshots showed a frame id broken over three lines on a phone, a unit count under the heading
   of a ρ column, "≤ 0" before the first round, and a prompt to press a key on an empty queue.
-- The credential matrix and Schemathesis passed at their first run.
+- The credential matrix found nothing. Schemathesis found no server error or schema violation in
+  4,230 requests (`FEDLABEL_FUZZ_EXAMPLE_COUNT=200`). An earlier long run was partly void: the fuzzer
+  read the account list and revoked its own token, which the test's last assertion caught. The two
+  endpoints that return account names take no input, and are now left out.

@@ -36,13 +36,11 @@ class Client:
         retry_seconds: float = 30.0,
         request_timeout_seconds: float = 5.0,
     ) -> None:
-        self._transport = ReplicaTransport(
-            [urls] if isinstance(urls, str) else urls,
-            token,
-            ca_file,
-            retry_seconds,
-            request_timeout_seconds,
-        )
+        urls = [urls] if isinstance(urls, str) else urls
+        settings = (token, ca_file, retry_seconds, request_timeout_seconds)
+        self._transport = ReplicaTransport(urls, *settings)
+        # Labeling and rounds prefer the first replica, so uploads prefer the last one.
+        self._upload_transport = ReplicaTransport(urls[::-1], *settings)
 
     def __enter__(self) -> Self:
         return self
@@ -52,6 +50,7 @@ class Client:
 
     def close(self) -> None:
         self._transport.close()
+        self._upload_transport.close()
 
     def get_status(self) -> JsonObject:
         """Return the content of the site's or the alliance's dashboard."""
@@ -176,7 +175,9 @@ class Client:
         return _parse_object(self._transport.send(method, path, body, wait_seconds))
 
     def _upload(self, path: str, body: Body) -> JsonObject:
-        return _parse_object(self._transport.send("POST", path, body, body.processing_seconds))
+        return _parse_object(
+            self._upload_transport.send("POST", path, body, body.processing_seconds)
+        )
 
 
 def _parse_object(data: bytes) -> JsonObject:
