@@ -29,6 +29,7 @@ class PrivateMethod(NamedTuple):
     strategy: str = "default"
     allocation: Allocation = "global"
     epsilon: float = DEFAULT_PRIVACY.epsilon
+    measures_operations: bool = False
 
     def measure_quality(self, directory: Path, seed: int) -> Measurement:
         privacy = PrivacySettings(epsilon=self.epsilon)
@@ -36,6 +37,9 @@ class PrivateMethod(NamedTuple):
             "in-process", None, seed, self.strategy, self.allocation, privacy
         )
         result, recorder = run_recorded_simulation(directory, directory / "output", options)
+        curves = {"default": _compute_curve(directory, result)}
+        if not self.measures_operations:
+            return Measurement(curves)
         pool = CentralPool(directory, result.scenario)
         recalls = compute_round_recalls(pool, result, recorder, RECALL_ROUND_INTERVAL)
         operations = Operations(
@@ -46,7 +50,7 @@ class PrivateMethod(NamedTuple):
             max(site.privacy.epsilon_spent for site in result.sites),
             [_find_version(result, label_count) for label_count in LABEL_COUNTS],
         )
-        return Measurement({"default": _compute_curve(directory, result)}, operations)
+        return Measurement(curves, operations)
 
 
 class TunedBaseline(NamedTuple):

@@ -17,7 +17,7 @@ from benchmarks.quality.private import ClusterMethod, PrivateMethod, TunedBaseli
 from benchmarks.quality.suite import SCENARIOS, write_benchmark_scenario
 
 METHODS = {
-    "default": PrivateMethod(),
+    "default": PrivateMethod(measures_operations=True),
     "small_team": PrivateMethod(),
     "default_quota": PrivateMethod(allocation="site-quota"),
     "margin_quota": TunedBaseline(PrivateMethod("margin", "site-quota")),
@@ -55,7 +55,7 @@ def run_job(job: Job, data_directory: Path, result_directory: Path) -> float:
 )
 @click.option("--held-out", is_flag=True, help="Include the held-out scenarios.")
 @click.option("--seeds", "seed_count", default=5)
-@click.option("--processes", "process_count", default=os.cpu_count())
+@click.option("--processes", "process_count", default=4, help="Each needs up to 3 GB of memory.")
 def main(
     data_directory: Path,
     result_directory: Path,
