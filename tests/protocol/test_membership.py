@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedlabel.simulation.in_process import InProcessSite
 from fedlabel.site.restore import mark_restored
 from fedlabel.store.memory import MemoryStore
+from fedlabel.training import epoch
 from fedlabel.training.interface import LabelQuery
 from tests.support.protocol import (
     create_alliance,
@@ -52,6 +53,7 @@ async def test_leaving_site_is_trained_on_and_its_assignments_still_count():
     set_members(alliance, "abc")
     final_version = (await alliance.run_round(is_scheduled=False)).model_version
     assert await get_label_versions(site, labeled) == {final_version}
+    assert site.participant.log.state.labels.ages.min() > epoch.STEP_COUNT
 
     alliance.cut_off("d")
     for _ in range(60):

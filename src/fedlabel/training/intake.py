@@ -89,6 +89,8 @@ def estimate_new_labels(intake: Intake, context: RoundContext) -> float:
 
 
 def is_epoch_due(intake: Intake, context: RoundContext) -> bool:
+    if context.has_leaving_site:
+        return True
     round_count = context.round_index - intake.epoch_round_index
     required_count = np.clip(
         EPOCH_GROWTH * intake.trained_count, MIN_EPOCH_LABELS, MAX_EPOCH_LABELS

@@ -43,6 +43,8 @@ class RoundContext(NamedTuple):
     """1 if every round trains; about 48 when the sites' shifts differ."""
     assigned_estimate: float
     """A noisy count of all assignments since the first round."""
+    has_leaving_site: bool = False
+    """Some labels are offered for the last time in this round."""
 
 
 class CountQuery(msgspec.Struct, frozen=True, tag="count"):
