@@ -63,4 +63,7 @@ def test_pad_charge_covers_its_divergence_and_delta(pad_level, honest_site_count
     assert cutoff >= 1
     assert pad.cdf(cutoff - 1) <= paid_delta
     paid_divergence = order * accounting.charge_to_rho(charge)
-    assert 0.8 * paid_divergence < compute_divergence(cutoff) <= paid_divergence
+    divergence = compute_divergence(cutoff)
+    assert divergence <= paid_divergence
+    # The charge is the larger of two costs, so it must be close to one of them.
+    assert max(divergence / paid_divergence, pad.cdf(cutoff - 1) / paid_delta) > 0.8
