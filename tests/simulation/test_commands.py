@@ -26,6 +26,7 @@ def foreign_scenario(tmp_path):
     frames = frames.assign(x=frames["x"] + 6 * truth["label"], frame_id=truth["frame_id"])
     for index, site in enumerate(SITE_NUMBERS):
         frames[index::3].to_csv(tmp_path / f"{site}.csv", index=False)
+    shift = {"start_hour_utc": 0, "duration_hours": 24, "expert_count": 4, "name": "unknown field"}
     document = {
         "description": "an unknown field",
         "classes": CLASSES,
@@ -33,7 +34,10 @@ def foreign_scenario(tmp_path):
         "start_time": "2027-12-31T23:00:00Z",
         "round_count": 5,
         "max_labels_per_expert_per_day": 400,
-        "sites": [{"site": n, "name": f"Plant {n}", "expert_count": 4} for n in SITE_NUMBERS],
+        "sites": [
+            {"site": n, "name": f"Plant {n}", "expert_count": 4, "shifts": [shift]}
+            for n in SITE_NUMBERS
+        ],
         "arrival_schedule": [
             {"round_index": 0, "site": n, "path": f"{n}.csv"} for n in SITE_NUMBERS
         ],
@@ -83,6 +87,16 @@ def test_invalid_option_is_refused_before_any_output(foreign_scenario, option, v
     arguments = ("simulate", foreign_scenario, "--output", output, option, value)
     assert message in run_command(*arguments, expected_status=1).stderr
     assert not output.exists()
+
+
+def test_simulate_reports_the_training_interval(foreign_scenario):
+    path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
+    document = json.loads(path.read_text()) | {"round_seconds": 8 * 3600, "round_count": 4}
+    document["sites"][0]["shifts"][0]["duration_hours"] = 8
+    path.write_text(json.dumps(document))
+    result = run_command("simulate", foreign_scenario, "--output", output, "--engine", "in-process")
+    assert "trained only once in 3 rounds" in result.stderr
+    assert "model version 2," in result.stdout
 
 
 def test_report_gives_the_average_precision_of_each_class(tmp_path):

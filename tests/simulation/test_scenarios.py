@@ -6,10 +6,15 @@ import pandas as pd
 import pytest
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import Shift
 from fedlabel.simulation.experts import ExpertTeam, LabelOracle
 from fedlabel.simulation.from_table import load_labeled_table, split_table
-from fedlabel.simulation.scenario import ScenarioSite, Truth, load_scenario, load_test_set
+from fedlabel.simulation.scenario import (
+    ScenarioShift,
+    ScenarioSite,
+    Truth,
+    load_scenario,
+    load_test_set,
+)
 from fedlabel.simulation.scenario_writer import AllianceSettings
 from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
 
@@ -73,6 +78,20 @@ def test_table_is_split_by_class_and_keeps_groups_whole(tmp_path):
         split_table(tmp_path, loaded, AllianceSettings())
 
 
+def test_table_without_rows_for_a_test_set_is_refused(tmp_path):
+    (tmp_path / "table.csv").write_text("x,label\n1,good\n2,dent\n")
+    table = load_labeled_table(tmp_path / "table.csv", "label")
+    with pytest.raises(InvalidInputError, match="at least 2 rows"):
+        split_table(tmp_path / "scenario", table, AllianceSettings())
+
+
+@pytest.mark.parametrize("label", ["normal", [1, 0]])
+def test_truth_label_must_be_an_integer(tmp_path, label):
+    pd.DataFrame({"frame_id": [1], "label": [label]}).to_parquet(tmp_path / "truth.parquet")
+    with pytest.raises(InvalidInputError, match="integer indices into classes"):
+        Truth(tmp_path, class_count=2)
+
+
 def test_experts_err_at_the_scenario_rate(directory):
     truth = Truth(directory, class_count=6)
     oracle = LabelOracle(load_scenario(directory), truth, seed=0)
@@ -82,7 +101,9 @@ def test_experts_err_at_the_scenario_rate(directory):
 
 
 def test_experts_work_only_in_their_shifts_and_up_to_the_daily_limit():
-    team = ExpertTeam(ScenarioSite(0, "site", 2, (Shift(22, 8, 1), Shift(6, 4, 1))), 40)
+    team = ExpertTeam(
+        ScenarioSite(0, "site", 2, (ScenarioShift(22, 8, 1), ScenarioShift(6, 4, 1))), 40
+    )
     daily_counts, hours = Counter(), [set(), set()]
     for hour in range(48):
         for expert_index in team.iterate_turns(3600 * hour, 3600):

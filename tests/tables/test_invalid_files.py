@@ -116,3 +116,9 @@ def test_arbitrary_text_gives_valid_frames_or_an_input_error(header, rows):
             assert batch.features.shape == (len(batch.frame_ids), 2)
             assert np.isfinite(batch.features).all()
             assert all(batch.frame_ids.to_pylist())
+
+
+@pytest.mark.parametrize("row_count", [0, 2])
+def test_features_column_of_null_type_is_rejected_by_row(row_count):
+    result = read_result(write_parquet(frame_id=np.arange(row_count), features=pa.nulls(row_count)))
+    assert (result.accepted_count, result.rejected_count) == (0, row_count)

@@ -14,7 +14,7 @@ from fedlabel.simulation.in_process import (
     Wrappers,
     derive_masking_key,
 )
-from fedlabel.simulation.scenario import DEFAULT_START_TIME, ScenarioSite
+from fedlabel.simulation.scenario import DEFAULT_START_TIME
 from fedlabel.tables.frames import FrameBatch
 
 CLASSES = ("normal", "common_defect", "rare_defect")
@@ -73,7 +73,7 @@ class StaffedAlliance(InProcessAlliance):
         super().__init__(federation, DEFAULT_START_TIME.timestamp(), seed, wrappers)
         self._teams = {
             member.name: ExpertTeam(
-                ScenarioSite(0, member.name, member.expert_count, member.shifts),
+                member,
                 LABELS_PER_EXPERT_PER_DAY,
             )
             for member in members

@@ -1,5 +1,6 @@
 """`fedlabel simulate`: run a scenario and write its outputs."""
 
+import math
 import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -12,6 +13,7 @@ from tqdm import tqdm
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.federation import Allocation, PrivacySettings
 from fedlabel.protocol.plugins import compute_learner_settings
+from fedlabel.protocol.shifts import compute_training_interval
 from fedlabel.selection.strategies import create_strategy
 from fedlabel.simulation.cluster_engine import open_cluster_engine
 from fedlabel.simulation.driver import Simulation
@@ -80,6 +82,12 @@ def run_simulation(
     create_strategy(options.strategy, compute_learner_settings(federation))
     test_set = load_test_set(scenario_directory, scenario)
     output_directory.mkdir(parents=True, exist_ok=True)
+    if interval_seconds := compute_training_interval(federation):
+        interval_round_count = math.ceil(interval_seconds / scenario.round_seconds)
+        print_progress(
+            "The sites' shifts or label capacities differ, so for privacy the model is trained "
+            f"only once in {interval_round_count} rounds. This run has {simulation.round_count}."
+        )
     print_progress(f"Starting {len(scenario.sites)} sites on the {options.engine} engine")
     transcript_path = output_directory / "transcript.jsonl"
     with _ENGINES[options.engine](scenario, options, transcript_path) as engine:

@@ -96,7 +96,7 @@ def _create_spec(scenario: Scenario, options: SimulationOptions) -> ClusterSpec:
             site.name,
             expert_count=site.expert_count,
             daily_label_capacity=scenario.get_daily_capacity(site),
-            shifts=site.shifts,
+            shifts=site.convert_shifts(),
         )
         for site in scenario.sites
     ]

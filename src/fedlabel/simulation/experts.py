@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from fedlabel.clock import SECONDS_PER_DAY
+from fedlabel.federation import Member
 from fedlabel.simulation.scenario import Scenario, ScenarioSite, Truth
 
 _MINUTES_PER_DAY = 1440
@@ -35,7 +36,7 @@ class LabelOracle:
 class ExpertTeam:
     """One site's experts. Each one's limit for a UTC day accrues evenly during their shifts."""
 
-    def __init__(self, site: ScenarioSite, max_labels_per_expert_per_day: int) -> None:
+    def __init__(self, site: ScenarioSite | Member, max_labels_per_expert_per_day: int) -> None:
         is_working = np.full((site.expert_count, _MINUTES_PER_DAY), not site.shifts)
         hours = np.arange(_MINUTES_PER_DAY) / 60
         seats = [shift for shift in site.shifts for _ in range(shift.expert_count)]

@@ -70,6 +70,8 @@ def split_table(
         skew = rng.exponential(size=alliance.site_count) if label else 1
         weights = alliance.compute_site_weights() * skew
         sites[members] = rng.choice(alliance.site_count, len(members), p=weights / weights.sum())
+    if not is_test.any():
+        raise InvalidInputError("a test set needs a class with at least 2 rows in different groups")
     round_indices = alliance.draw_arrival_rounds(len(unit_labels), rng)
     # Shuffling keeps the class out of the frame ids of a table that is sorted by class.
     rows = rng.permutation(np.flatnonzero(~is_test[units]))

@@ -36,7 +36,7 @@ def create_federation(scenario: Scenario, options: SimulationOptions) -> Federat
             derive_masking_key(site.name).public_key,
             expert_count=site.expert_count,
             daily_label_capacity=scenario.get_daily_capacity(site),
-            shifts=site.shifts,
+            shifts=site.convert_shifts(),
         )
         for site in scenario.sites
     )

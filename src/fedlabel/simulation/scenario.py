@@ -9,6 +9,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import astuple
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.federation import Shift
@@ -25,13 +26,21 @@ _Count = Annotated[int, msgspec.Meta(ge=0)]
 _PositiveCount = Annotated[int, msgspec.Meta(ge=1)]
 
 
+class ScenarioShift(Shift, frozen=True, forbid_unknown_fields=False):
+    """A `Shift` whose unknown fields are ignored, as in the rest of `scenario.json`."""
+
+
 class ScenarioSite(msgspec.Struct, frozen=True):
     """A site without `shifts` labels all day."""
 
     site: int
     name: str
     expert_count: _Count
-    shifts: tuple[Shift, ...] = ()
+    shifts: tuple[ScenarioShift, ...] = ()
+
+    def convert_shifts(self) -> tuple[Shift, ...]:
+        """Return `shifts` for a federation: structs of different types never compare equal."""
+        return tuple(Shift(*astuple(shift)) for shift in self.shifts)
 
 
 class Arrival(msgspec.Struct, frozen=True):
@@ -127,7 +136,12 @@ def load_test_set(directory: Path, scenario: Scenario) -> LabeledSet | None:
 
 
 def _convert_labels(column: pa.Array, class_count: int) -> np.ndarray:
-    labels = np.asarray(column.cast(pa.int64()))
+    try:
+        labels = np.asarray(column.cast(pa.int64()))
+    except pa.ArrowException as error:
+        raise InvalidInputError(
+            f"column 'label' must hold integer indices into classes: {error}"
+        ) from error
     is_valid = (labels >= 0) & (labels < class_count)
     if not is_valid.all():
         raise InvalidInputError(

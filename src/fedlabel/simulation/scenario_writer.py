@@ -12,7 +12,6 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import Shift
 from fedlabel.simulation.scenario import (
     SCENARIO_FILE_NAME,
     TEST_FILE_NAME,
@@ -20,6 +19,7 @@ from fedlabel.simulation.scenario import (
     Arrival,
     LabeledSet,
     Scenario,
+    ScenarioShift,
     ScenarioSite,
 )
 
@@ -135,7 +135,7 @@ def _create_sites(settings: AllianceSettings) -> tuple[ScenarioSite, ...]:
         start_hours = [index * _SHIFT_HOURS for index in range(shift_count)]
         if settings.time_zones:
             start_hours = [(site * _SHIFT_HOURS + site // _SHIFTS_PER_DAY * 2) % 24]
-        shifts = tuple(Shift(hour, _SHIFT_HOURS, shift_size) for hour in start_hours)
+        shifts = tuple(ScenarioShift(hour, _SHIFT_HOURS, shift_size) for hour in start_hours)
         sites.append(ScenarioSite(site, f"site_{site}", shift_size * shift_count, shifts))
     return tuple(sites)
 

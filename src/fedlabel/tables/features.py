@@ -70,6 +70,9 @@ def _convert_to_lists(column: pa.Array) -> pa.Array:
     if column.type in (pa.string(), pa.large_string()):
         texts = pc.split_pattern_regex(pc.utf8_trim(column, "[](){} "), r"\s*[,;]\s*|\s+")
         return pa.ListArray.from_arrays(texts.offsets, parse_numbers(texts.values, NumberFormat()))
+    if pa.types.is_null(column.type):
+        # pandas writes this type for the list column of an empty DataFrame.
+        return column.cast(pa.list_(pa.float32()))
     is_list = isinstance(column, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray)
     if not (is_list and is_numeric_type(column.type.value_type)):
         raise InvalidInputError(f"column 'features' must hold lists of numbers, not {column.type}")
