@@ -16,3 +16,9 @@ def test_operating_system_error_is_one_line(tmp_path):
     arguments = ["coordinator", "init", "--host", "localhost", "--directory", tmp_path / "file/a"]
     (line,) = run_command(*arguments, expected_status=1).stderr.splitlines()
     assert line.startswith(f"Error: {tmp_path}") and line.endswith("Not a directory")
+
+
+def test_nan_option_is_a_usage_error(tmp_path):
+    arguments = ["scenario", "generate", str(tmp_path), "--clip-length", "nan"]
+    result = CliRunner().invoke(root_command, arguments, catch_exceptions=False)
+    assert result.exit_code == 2 and "nan is not a finite number" in result.stderr

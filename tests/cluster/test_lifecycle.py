@@ -33,9 +33,11 @@ def find_processes(tmp_path, monkeypatch):
 def test_up_restarts_only_dead_nodes_and_down_keeps_data(tmp_path, find_processes, request):
     directory = tmp_path / "my cluster"
     options = ["--classes", "normal,hot_spot", "--feature-count", 8, "--sites", 3]
+    options += ["--image-directory", tmp_path]
     run_command("cluster", "up", "--directory", directory, "--manual-rounds", *options)
     cluster = LocalCluster(directory)
     request.addfinalizer(cluster.stop)
+    assert cluster.configs["site_2-server-1"].image_directory.samefile(tmp_path)
     description = json.loads((directory / "cluster.json").read_text())
     assert sum(len(site["expert_tokens"]) for site in description["sites"]) == 120
     assert {node["role"] for node in description["nodes"]} == set(Role)

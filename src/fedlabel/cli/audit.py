@@ -10,7 +10,7 @@ from fedlabel.audit.endurance import audit_endurance
 from fedlabel.audit.membership import MembershipOptions, audit_membership
 from fedlabel.audit.site import SiteAudit, audit_site, read_outbound_records
 from fedlabel.audit.timing import audit_timing
-from fedlabel.cli.options import DIRECTORY
+from fedlabel.cli.options import DIRECTORY, FiniteFloatRange
 from fedlabel.cli.output import format_table, json_option, print_result
 from fedlabel.cli.site_servers import find_site_servers, site_option
 from fedlabel.errors import InvalidInputError
@@ -140,7 +140,7 @@ def run_timing_audit(
 @audit.command("membership")
 @click.option(
     "--noise-scale",
-    type=click.FloatRange(0.001, 1),
+    type=FiniteFloatRange(0.001, 1),
     default=1.0,
     help="Simulate a faulty build with this fraction of the noise.",
 )
@@ -173,7 +173,7 @@ def run_membership_audit(
 
 @audit.command("endurance")
 @click.option("--days", "day_count", type=click.IntRange(1), default=365, show_default=True)
-@click.option("--retry-rate", type=click.FloatRange(0, 1), default=0.1, show_default=True)
+@click.option("--retry-rate", type=FiniteFloatRange(0, 1), default=0.1, show_default=True)
 @_seed_option
 @json_option
 def run_endurance_audit(day_count: int, retry_rate: float, seed: int, as_json: bool) -> None:

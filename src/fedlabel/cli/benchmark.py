@@ -8,6 +8,7 @@ import click
 
 from fedlabel.benchmark.rounds import BenchmarkSettings, run_benchmark
 from fedlabel.benchmark.workload import Workload
+from fedlabel.cli.options import FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.federation import MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
 from fedlabel.node.config import Role
@@ -40,7 +41,7 @@ def benchmark() -> None:
 @click.option(
     "--clip-length",
     "mean_clip_length",
-    type=click.FloatRange(1, 10_000),
+    type=FiniteFloatRange(1, 10_000),
     default=Workload.mean_clip_length,
     help="Mean frames in a group; 1 for ungrouped frames.",
 )
@@ -70,7 +71,7 @@ def benchmark() -> None:
 )
 @click.option(
     "--kill-fraction",
-    type=click.FloatRange(0, 0.5, min_open=True),
+    type=FiniteFloatRange(0, 0.5, min_open=True),
     help="Kill this fraction of all nodes of the --kill role instead of one.",
 )
 @click.option(
@@ -87,7 +88,7 @@ def benchmark() -> None:
 )
 @click.option(
     "--round-trip-ms",
-    type=click.FloatRange(0, 2000),
+    type=FiniteFloatRange(0, 2000),
     default=BenchmarkSettings.round_trip_ms,
     help="Network latency between the sites and the coordinators.",
 )

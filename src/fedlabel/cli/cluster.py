@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 from click.core import ParameterSource
 
-from fedlabel.cli.options import DIRECTORY, parse_class_names
+from fedlabel.cli.options import DIRECTORY, image_directory_option, parse_class_names
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cluster.local import LocalCluster
 from fedlabel.cluster.spec import (
@@ -33,6 +33,7 @@ def cluster() -> None:
 def _reject_changed_options(local_cluster: LocalCluster) -> None:
     context = click.get_current_context()
     federation = local_cluster.federation
+    server_name = local_cluster.find_nodes(Role.SITE_SERVER)[0]
     stored_values = {
         "classes": federation.classes,
         "feature_count": federation.feature_count,
@@ -40,6 +41,7 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
         "workers": len(local_cluster.find_nodes(Role.WORKER, federation.site_names[0])),
         "daily_label_budget": federation.daily_label_budget,
         "manual_rounds": federation.timing.manual_rounds,
+        "image_directory": local_cluster.configs[server_name].image_directory,
     }
     for name, stored_value in stored_values.items():
         is_given = context.get_parameter_source(name) != ParameterSource.DEFAULT
@@ -70,6 +72,7 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
 )
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
 @click.option("--manual-rounds", is_flag=True, help="Start rounds only on request.")
+@image_directory_option
 @json_option
 def start_cluster(
     directory: Path,
@@ -79,6 +82,7 @@ def start_cluster(
     workers: int,
     daily_label_budget: int,
     manual_rounds: bool,
+    image_directory: Path | None,
     as_json: bool,
 ) -> None:
     """Create and start a cluster, or restart the nodes that are not running."""
@@ -95,7 +99,10 @@ def start_cluster(
             "daily_label_budget": daily_label_budget,
             "timing": TimingSettings(manual_rounds=manual_rounds),
         }
-        spec = ClusterSpec(classes, feature_count, create_site_specs(sites, workers), overrides)
+        site_specs = create_site_specs(sites, workers)
+        spec = ClusterSpec(
+            classes, feature_count, site_specs, overrides, image_directory=image_directory
+        )
         local_cluster = LocalCluster.create(directory, spec)
     print_progress(f"Waiting for {len(local_cluster.configs)} nodes")
     started_names = local_cluster.start_detached()

@@ -11,7 +11,7 @@ import msgspec
 from tqdm import tqdm
 
 from fedlabel.cli.connection import client_options
-from fedlabel.cli.options import OUTPUT_FILE
+from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
@@ -134,7 +134,7 @@ class _Uploader:
 @click.option("--watch", is_flag=True, help="Keep uploading new and modified files until Ctrl-C.")
 @click.option(
     "--interval-seconds",
-    type=click.FloatRange(0.1, 86_400),
+    type=FiniteFloatRange(0.1, 86_400),
     default=5.0,
     help="With --watch: how long a file must be unchanged before its upload.",
 )

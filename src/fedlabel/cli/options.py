@@ -1,12 +1,26 @@
 """Parameter types that several commands share."""
 
+import math
 from pathlib import Path
+from typing import Any
 
 import click
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+class FiniteFloatRange(click.FloatRange):
+    """Also rejects NaN, which passes the bound checks of `click.FloatRange`."""
+
+    def convert(
+        self, value: Any, param: click.Parameter | None, ctx: click.Context | None
+    ) -> float:
+        number: float = super().convert(value, param, ctx)
+        if not math.isfinite(number):
+            self.fail(f"{number} is not a finite number.", param, ctx)
+        return number
 
 
 def parse_class_names(text: str) -> tuple[str, ...]:
@@ -20,4 +34,10 @@ organization_option = click.option(
     envvar="FEDLABEL_DIRECTORY",
     show_envvar=True,
     help="The organization's directory.",
+)
+
+image_directory_option = click.option(
+    "--image-directory",
+    type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
+    help="The only directory from which the labeling page shows images.",
 )

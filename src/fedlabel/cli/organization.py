@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from fedlabel.cli.options import organization_option
+from fedlabel.cli.options import image_directory_option, organization_option
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.deployment.membership import compute_fingerprint
 from fedlabel.deployment.organization import Organization
@@ -85,11 +85,7 @@ def site() -> None:
     help="A daily labeling period, from the UTC hour START (public). Repeat it for more.",
 )
 @click.option("--workers", default=2, help="The number of workers.")
-@click.option(
-    "--image-directory",
-    type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
-    help="The only directory from which the labeling page shows images.",
-)
+@image_directory_option
 @json_option
 def initialize_site(
     directory: Path,

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import click
 
+from fedlabel.cli.options import FiniteFloatRange
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
 from fedlabel.simulation.from_table import DEFAULT_TEST_FRACTION, load_labeled_table, split_table
@@ -16,8 +17,8 @@ from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
 Command = TypeVar("Command", bound=Callable[..., None])
 
 _POSITIVE = click.IntRange(1)
-_FRACTION = click.FloatRange(0, 1)
-_OPEN_FRACTION = click.FloatRange(0, 1, min_open=True, max_open=True)
+_FRACTION = FiniteFloatRange(0, 1)
+_OPEN_FRACTION = FiniteFloatRange(0, 1, min_open=True, max_open=True)
 _UNIT_COUNT = click.IntRange(100, 10_000_000)
 
 # Option name -> (settings field, type, help).
@@ -40,11 +41,11 @@ _SYNTHETIC_OPTIONS: _OptionTable = {
     "--class-count": ("class_count", click.IntRange(2, MAX_CLASS_COUNT), "Classes, with normal."),
     "--max-defect-rate": ("max_defect_rate", _OPEN_FRACTION, "Share of the commonest defect."),
     "--min-defect-rate": ("min_defect_rate", _OPEN_FRACTION, "Share of the rarest defect."),
-    "--clip-length": ("mean_clip_length", click.FloatRange(1, 100), "Mean frames in a clip."),
+    "--clip-length": ("mean_clip_length", FiniteFloatRange(1, 100), "Mean frames in a clip."),
     "--exclusive-classes": ("exclusive_class_count", click.IntRange(0), "Single-site defects."),
     "--late-defect-round": ("late_defect_round", click.IntRange(0), "Onset of the rarest defect."),
     "--glitch-rate": ("glitch_rate", _FRACTION, "Share of normal clips with a sensor glitch."),
-    "--drift": ("drift", click.FloatRange(0, 100), "Camera drift in standard deviations."),
+    "--drift": ("drift", FiniteFloatRange(0, 100), "Camera drift in standard deviations."),
     "--nonlinear": ("nonlinear", bool, "Make the defects inseparable for a linear model."),
     "--unscaled": ("unscaled", bool, "Give features very different scales and offsets."),
 }

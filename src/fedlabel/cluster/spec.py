@@ -48,6 +48,8 @@ class ClusterSpec:
     """Fields of `Federation`, such as `{"timing": TimingSettings(manual_rounds=True)}`."""
     record_transcript: bool = False
     """Makes each coordinator append its messages to its `NodeConfig.transcript_file`."""
+    image_directory: Path | None = None
+    """The `NodeConfig.image_directory` of every site server."""
 
 
 class CoordinatorDescription(msgspec.Struct, frozen=True):
