@@ -1,0 +1,64 @@
+# What the attribution audit found
+
+## Method
+
+A generic classifier on raw sums would find nothing, because the learner's embedding differs in
+every trial. So the adversary projects each label sum onto the vector that a typical frame of each
+class would contribute, and gets running totals and burst sizes as features. Without masks the same
+classifier is right in nearly every trial. `docs/audits.md` has the current results.
+
+## Leak 1: a small site's labeling rate
+
+With equal shifts, and 3 experts at one site against 57 at the other, the guess was right in 59 of 60
+trials of 16 rounds. Selection finds a defect in a burst. The large site labels it in one round, and
+the small one needs 16. We had expected the shift defence to be enough.
+
+`python -m experiments.selection_control.capacity_leak`, 100 trials each, so ±10 points:
+
+| Small site's experts | Defence | Correct |
+|---|---|---|
+| 3 | Train every 16 rounds | 77% |
+| 3 | All sites withhold each assignment for a random time up to 8 hours | 63% |
+| 3 | The same, up to 18 hours | 50% |
+| 3 | **Train once in 24 hours** | 52% |
+| 12 | None | 39% |
+| 24 | None | 47% |
+
+Any defence must slow all sites to the rate of the slowest. Withholding delays labels about as much
+as the daily window, leaves experts idle, and needs new code. So the existing window now also applies
+when a site needs more than 5 rounds for one round's picks. The `borderline` setting audits a site
+just inside that limit.
+
+The cost is the median macro AP over 10 benchmark scenarios with 3 seeds, for the learner of that
+time:
+
+| Training | 1,200 labels | 2,000 | 4,000 | 6,000 |
+|---|---|---|---|---|
+| Every round | 0.54 | 0.61 | 0.67 | 0.69 |
+| Once in 24 hours | 0.01 | 0.58 | 0.68 | 0.71 |
+
+We had expected a lasting loss. The cost is only that the first day has no trained model.
+
+## Leak 2: reply times
+
+Replies were already delayed to 25 ms times a power of two. On real processes the guess was still
+right in 85% of 60 trials on a loaded machine, and in 62% of 100 on a quiet one. Without delays the
+reservation, the commit and the scan each gave 78 to 90%.
+
+With every interval raised to 150 ms it was 60% of 80 trials. That is not significant, but it
+suggested differences below a millisecond after the timer. Two changes went in together and were not
+measured apart: steps that read or write picks and labels wait four intervals, and every reply adds
+up to 8 ms of random delay. The result was 54.3% of 600 trials, on a machine with several runnable
+processes for each core. By calculation they add about 0.28 s to a round.
+
+## Not covered
+
+The defect is present from the first round, and fits in the small site's daily capacity. A defect
+that is picked just before the window ends, or that exceeds a day's capacity, can still show the
+site's rate. Only a window as long as the backlog would hide that.
+
+## Membership
+
+A distribution-free bound on ε is at most about ln(trials/4), so it cannot flag a faulty build at
+ε = 8 with hundreds of trials. The audit therefore also reports the bound for a Gaussian trade-off
+curve, and uses that for its verdict.
