@@ -63,10 +63,10 @@ class Posterior(NamedTuple):
 
 def create_prior(max_unit_count: float, generator: np.random.Generator) -> Posterior:
     """Return hypotheses for a pool that is too small to show in a broad histogram."""
-    edges = np.array([-MAX_COORDINATE, -5.0, -2.5, -1.0, 1.0, 2.5, 5.0])
+    edges = np.array([-MAX_COORDINATE, -9.0, -6.0, -4.0, -2.5, -1.0, 1.0, 2.5, 5.0])
     shape = (PARTICLE_COUNT, 1)
     totals = max_unit_count ** generator.beta(2.5, 1, shape)
-    centers, scales = generator.normal(0, 2, shape), generator.lognormal(-0.5, 0.8, shape)
+    centers, scales = generator.normal(-1, 3, shape), generator.lognormal(-0.5, 0.8, shape)
     tails = totals * (1 - np.tanh((edges - centers) / scales)) / 2
     return _draw_shapes(edges, -np.diff(tails, append=0), generator)
 

@@ -3,7 +3,7 @@
 Each histogram covers fewer units than the last, with less noise. A broad histogram charges all
 units one small scalar; a narrow one charges only the units that it covers. Noise changes how many
 units are picked, never their order, so the search uses as much noise as pacing tolerates: a unit
-that exhausts its budget can no longer be picked. See journal/threshold-search.md.
+that exhausts its budget can no longer be counted. See journal/threshold-search.md.
 """
 
 import functools
@@ -38,6 +38,7 @@ _CROWDED_FACTOR = 12
 _SUBDIVISION_BIN_COUNT = 96
 _MAX_REFINEMENT_BIN_COUNT = 5
 _MAX_OVERSHOOT_FACTOR = 12
+_MAX_CAUTIOUS_FACTOR = 1.5
 _MAX_ERROR_STDS = 1.3
 _VERIFIABLE_STDS = 2.4
 """A smaller target, in standard deviations of the finest histogram, is lost in the noise."""
@@ -192,7 +193,9 @@ def _choose_threshold(state: SearchState) -> tuple[float, np.ndarray]:
     candidates = thresholds[:: len(thresholds) // 16]
     if state.target_count >= _VERIFIABLE_STDS * state.min_noise_std:
         # No particle may have guessed where the scores end, so stay where units were observed.
-        candidates = np.minimum(candidates, _find_highest_occupied_edge(state))
+        # In a small pool that can be the lowest edge, so limit the overshoot that it may cause.
+        floor = np.median(posterior.find_coordinates(_MAX_CAUTIOUS_FACTOR * state.target_count))
+        candidates = np.minimum(candidates, max(float(floor), _find_highest_occupied_edge(state)))
     counts = posterior.count_above(candidates)
     index = _compute_losses(counts, state.target_count).argmin()
     return float(candidates[index]), counts[:, index]
