@@ -4,6 +4,7 @@ A unit's contribution depends only on that unit and on published values, and nev
 unit can still pay.
 """
 
+import functools
 import math
 from collections.abc import Awaitable, Callable
 from typing import Protocol, TypeVar
@@ -32,6 +33,9 @@ from fedlabel.site.round_inputs import read_new_labels
 from fedlabel.site.state import SiteState, get_budget_day
 from fedlabel.store.interface import Store
 from fedlabel.training.interface import CountQuery, LabelBatch, LabelQuery, PoolQuery
+
+_CHUNK_ROW_COUNT = 2048
+"""Bounds the memory of a sum over a pool sample."""
 
 T = TypeVar("T")
 Result = tuple[np.ndarray, Contribution]
@@ -99,12 +103,13 @@ class Contributor:
         salt = compute_salt("sample", state.public.next_index)
         features = await self._pool.sample_features(view, query.sample_rate, salt)
 
-        def sum_vectors() -> np.ndarray:
+        def sum_chunk(chunk: np.ndarray) -> np.ndarray:
             learner = get_learner(state.public.get_federation())
-            blocks = learner.compute_pool_vectors(state.public.learner, query, features)
-            return sum_contributions(blocks, np.full(len(features), charge, np.int64))[0]
+            blocks = learner.compute_pool_vectors(state.public.learner, query, chunk)
+            return sum_contributions(blocks, np.full(len(chunk), charge, np.int64))[0]
 
-        return await self._run_blocking(sum_vectors)
+        chunks = np.array_split(features, 1 + len(features) // _CHUNK_ROW_COUNT)
+        return await self._run_blocking(lambda: functools.reduce(np.add, map(sum_chunk, chunks)))
 
     async def _sum_labels(self, state: SiteState, query: LabelQuery) -> Result:
         new_labels, imported_units = None, None

@@ -27,7 +27,9 @@ _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
 
 def create_logarithmic_edges(feature_count: int) -> np.ndarray:
     """Return `[feature_count, edge_count]` bin edges for magnitudes from 4e-15 to 1e17."""
-    return np.tile(np.concatenate([-_MAGNITUDES[::-1], _MAGNITUDES]), (feature_count, 1))
+    # The last edge makes 72 bins, which `compute_histogram_vectors` can factor; 71 is prime.
+    edges = np.concatenate([-_MAGNITUDES[::-1], _MAGNITUDES, 8 * _MAGNITUDES[-1:]])
+    return np.tile(edges, (feature_count, 1))
 
 
 def create_linear_edges(ranges: np.ndarray) -> np.ndarray:
