@@ -24,8 +24,8 @@ from fedlabel.tables.frames import read_frame_batches
 
 _BATCH_SIZE = 50
 _KERNEL_COMPONENT_COUNT = 256
-_MARGIN_C_VALUES = (0.01, 0.1, 1.0, 10.0, 1000.0)
-_RANDOM_C_VALUES = (0.001, *_MARGIN_C_VALUES, 100_000.0)
+_C_VALUES = (0.01, 0.1, 1.0, 10.0, 1000.0)
+_LINEAR_RANDOM_C_VALUES = (0.001, *_C_VALUES, 100_000.0)
 
 
 class CentralMethod(NamedTuple):
@@ -35,7 +35,7 @@ class CentralMethod(NamedTuple):
 
     def measure_quality(self, directory: Path, seed: int) -> Measurement:
         learner = _CentralLearner(directory, seed, self)
-        c_values = _MARGIN_C_VALUES if self.uses_margin else _RANDOM_C_VALUES
+        c_values = _C_VALUES if self.uses_margin or self.uses_kernel else _LINEAR_RANDOM_C_VALUES
         with warnings.catch_warnings(action="ignore", category=ConvergenceWarning):
             return Measurement({f"C={c:g}": learner.compute_curve(c) for c in c_values})
 
