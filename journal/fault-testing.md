@@ -57,3 +57,27 @@ Each bug of `tests/faults/bugs/` alone, on real processes, with 3 faults and 24 
 test, one cluster ran with `fsync` disabled in the Python nodes. It came back with 322 empty segment
 files, and its run failed because the shards never regained their replicas. The unmodified cluster
 that I inspected lost only logs, caches and the harness's clock files.
+
+## The campaign
+
+The code kept changing, and 1,000 faults cost about 9 core-hours, so the total spans several commits.
+
+| Commit | Faults without a violation |
+|---|---|
+| `ba0b7f1` | 104 |
+| `2634b8f` | 59 |
+| `74ecf50` | 555 |
+| `282a194` | 220 |
+| `b1bb296` | 180, and the 10,000 schedules |
+| `69fff82` | 59, of which 35 on nine sites |
+
+The power losses ran at `a857bda`. Not counted: three runs with the first learner (the P1 finding),
+the four harness stalls, runs that I stopped to fix or speed up the harness or to free the machine,
+and these two:
+
+- A worker exited cleanly in the middle of a run. At that second, another job on the shared machine
+  sent SIGTERM to a stale pid, very likely by then one of the worker's threads. Nodes now log the
+  signal that stops them. The same seed then passed.
+- On 8 cores at a load average of 60 to 90, a round of over 30 steps advanced steadily but took 61 s
+  with one coordinator frozen, against the limit of 60 s. I resumed that run and checked its history:
+  the overrun was its only violation. The deadline bounds scoring, not a whole round.
