@@ -11,9 +11,13 @@ from fedlabel.protocol.shifts import compute_training_interval
         ((120, None, None), (), True, True),
         ((120, 2000, 2000), (), False, False),
         ((120, 120, 120), (), True, False),
-        ((400, 2000, None), (), True, False),
+        ((480, 2000, None), (), True, True),
+        ((480, 600, 600), (), True, False),
+        ((480, 600, 720), (), True, True),
+        ((120, 160, 160), (), True, True),
+        ((680, 2000, None), (), True, False),
         ((0, 2000, 2000), (), True, False),
-        ((160, 2000, 2000), (Shift(8, 8, 4),), True, False),
+        ((240, 2000, 2000), (Shift(8, 8, 6),), True, False),
     ],
 )
 def test_slow_site_delays_training(capacities, shifts, is_enabled, has_window):

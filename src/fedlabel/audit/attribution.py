@@ -49,8 +49,9 @@ class Setting(NamedTuple):
 SETTINGS = {
     "equal": Setting((30, 30, 30, 30)),
     "unequal": Setting((3, 57, 30, 30)),
-    # The smallest site that does not trigger the capacity defence.
-    "borderline": Setting((10, 50, 30, 30)),
+    # Two unequal alliances that just avoid the capacity defence.
+    "borderline": Setting((17, 43, 30, 30)),
+    "similar": Setting((12, 15, 45, 48)),
     "time-zones": Setting((30, 30, 30, 30), (0, 8, 16, 16)),
 }
 

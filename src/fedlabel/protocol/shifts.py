@@ -15,8 +15,12 @@ from fedlabel.federation import Federation, Shift
 from fedlabel.selection.pacing import compute_round_share
 
 _MINUTES_PER_DAY = 1440
-_MAX_LABELING_ROUND_COUNT = 5
-"""For one round's picks at one site. journal/attribution-audit.md has the measurements."""
+# By the rounds that the slowest site needs for one round's picks: up to 3, any rates are allowed;
+# up to 5, rates within a factor of 1.25; beyond that, only equal rates.
+# See journal/attribution-audit.md.
+_FAST_ROUND_COUNT = 3
+_SLOW_ROUND_COUNT = 5
+_MAX_RATE_RATIO = 1.25
 
 
 @functools.lru_cache(maxsize=256)
@@ -38,9 +42,13 @@ def _has_slow_site(federation: Federation) -> bool:
         for member in federation.members
         if member.daily_label_capacity != 0 and (minutes := _compute_staffed_minutes(member.shifts))
     }
-    max_minutes = _MAX_LABELING_ROUND_COUNT * federation.timing.round_seconds / 60
-    min_rate = math.floor(compute_round_share(federation)) / max_minutes
-    return len(labels_per_minute) > 1 and min(labels_per_minute) < min_rate
+    if len(labels_per_minute) < 2:
+        return False
+    slowest, fastest = min(labels_per_minute), max(labels_per_minute)
+    round_minutes = federation.timing.round_seconds / 60
+    round_count = math.floor(compute_round_share(federation)) / (slowest * round_minutes)
+    has_similar_rates = round(fastest / slowest, 6) <= _MAX_RATE_RATIO
+    return round_count > (_SLOW_ROUND_COUNT if has_similar_rates else _FAST_ROUND_COUNT)
 
 
 def compute_training_interval(federation: Federation) -> int:
