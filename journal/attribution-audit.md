@@ -26,8 +26,22 @@ the small one needs 16. We had expected the shift defence to be enough.
 
 Any defence must slow all sites to the rate of the slowest. Withholding delays labels about as much
 as the daily window, leaves experts idle, and needs new code. So the existing window now also applies
-when a site needs more than 5 rounds for one round's picks. The `borderline` setting audits a site
-just inside that limit.
+to a slow site.
+
+The first limit was 5 rounds for one round's picks, chosen from the 39% above. That was wrong: 100
+trials are too few to train the classifier. With more, and no window:
+
+| Experts | Rounds for one round's picks | Trials | Correct |
+|---|---|---|---|
+| 10, 50 | 5.0 | 600 of 52 rounds | 65.3% (61.4 to 69.0) |
+| 12, 48 | 4.2 | 400 of 24 rounds | 59.2% (54.4 to 64.0) |
+| 17, 43 | 2.9 | 400 of 24 rounds | 50.7% (45.9 to 55.6) |
+| 25, 35 | 2.0 | 400 of 24 rounds | 48.2% (43.4 to 53.1) |
+| 12, 18 | 4.2 | 400 of 24 rounds | 55.2% (50.4 to 60.0) |
+| 12, 15 | 4.2 | 400 of 24 rounds | 49.0% (44.1 to 53.9) |
+
+The limit is now 3 rounds, or 5 if all rates are within a factor of 1.25. Similar teams of 10 or 11
+experts were not audited. An adversary with more trials might still find a smaller leak.
 
 The cost is the median macro AP over 10 benchmark scenarios with 3 seeds, for the learner of that
 time:

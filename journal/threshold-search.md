@@ -64,6 +64,13 @@ Measured on about 130 smooth and 50 to 100 hard searches, so differences under 3
 
 Traces of the true count at each edge found these causes. Parameter sweeps found none.
 
+## Small pools with the real scorers
+
+On 300 units, of 48 rounds, 16 picked fewer than 5 units and 12 more than 120. Capping the cautious
+threshold at 1.5 times the target made that 17 and 0. Empty novelty bands score under −74, so a prior
+that reaches below coordinate −5 then made it 2 and 1. On 1,500 units, of 80 rounds, it went from 2
+and 3 to 3 and 1. The tables above predate these two changes.
+
 ## Exhaustion
 
 At first a unit without narrow budget sat out the whole round. On the product, recall fell from 0.98
