@@ -71,6 +71,8 @@ The code kept changing, and 1,000 faults cost about 9 core-hours, so the total s
 | `b1bb296` | 180, and the 10,000 schedules |
 | `69fff82` | 59, of which 35 on nine sites |
 
+A further run of every kind (35 faults) at `225d2d8` also had no violation.
+
 The power losses ran at `a857bda`. Not counted: three runs with the first learner (the P1 finding),
 the four harness stalls, runs that I stopped to fix or speed up the harness or to free the machine,
 and these two:
