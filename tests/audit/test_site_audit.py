@@ -22,7 +22,7 @@ MASKING_KEY = derive_masking_key("site_0")
 
 
 async def run_site(round_count=3, noise_scale=1.0):
-    members = [create_member(index, 40) for index in range(3)]
+    members = [create_member(index, 20) for index in range(3)]
     wrappers = Wrappers(wrap_noise=lambda _, noise: ScaledNoise(noise, noise_scale))
     alliance = StaffedAlliance(members, PrivacySettings(), 0, wrappers)
     alliance.sites["site_0"].pool.ingest(draw_ordinary_frames(3000, np.random.default_rng(0)))
