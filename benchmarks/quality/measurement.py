@@ -26,8 +26,8 @@ class Operations(msgspec.Struct, frozen=True):
     redundant_assignment_count: int
     mean_recall: float
     epsilon_spent: float
-    versions: list[int]
-    """The model version that was evaluated for each of `LABEL_COUNTS`."""
+    round_indices: list[int]
+    """The round that published the model evaluated for each of `LABEL_COUNTS`."""
 
 
 class Measurement(msgspec.Struct, frozen=True):

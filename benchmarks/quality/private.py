@@ -48,7 +48,7 @@ class PrivateMethod(NamedTuple):
             pool.count_redundant_frames([row.frame_id for row in result.assignments]),
             float(np.mean(list(recalls.values()) or [0])),
             max(site.privacy.epsilon_spent for site in result.sites),
-            [_find_version(result, label_count) for label_count in LABEL_COUNTS],
+            [_find_training_round(result, label_count) for label_count in LABEL_COUNTS],
         )
         return Measurement(curves, operations)
 
@@ -116,6 +116,13 @@ def _compute_curve(directory: Path, result: SimulationResult) -> list[list[float
     versions = [_find_version(result, label_count) for label_count in LABEL_COUNTS]
     points = {version: evaluate_version(result, version, test_set) for version in set(versions)}
     return [points[version].class_average_precision[1:] for version in versions]
+
+
+def _find_training_round(result: SimulationResult, max_label_count: int) -> int:
+    """Return the round after the last label that the evaluated version includes."""
+    version = _find_version(result, max_label_count)
+    rows = [row for row in result.labels if 0 < (row.first_model_version or 0) <= version]
+    return max((result.labeling_rounds[row.frame_id] + 1 for row in rows), default=0)
 
 
 def _find_version(result: SimulationResult, max_label_count: int) -> int:

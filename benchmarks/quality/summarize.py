@@ -176,7 +176,7 @@ def print_table(results: Results, title: str, columns: Sequence[Column]) -> None
 
 def print_late_defect(results: Results) -> None:
     for run in results.runs["late_defect", "default"]:
-        hours = (np.array(run.operations.versions) - 1 - LATE_DEFECT_ROUND) / 2
+        hours = (np.array(run.operations.round_indices) - LATE_DEFECT_ROUND) / 2
         precisions = np.array(run.curves["default"])[:, -1]
         first_hour = hours[(hours > 0) & (precisions >= 0.5)].min(initial=np.inf)
         click.echo(
