@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from fedlabel.clock import SECONDS_PER_DAY
+from fedlabel.errors import FedlabelError
 from fedlabel.faults.checker import check_promises
 from fedlabel.faults.evidence import collect_evidence
 from fedlabel.faults.history import LabelSave, select_events
@@ -96,8 +97,8 @@ async def _simulate_schedule(schedule: Schedule) -> ScheduleResult:
     try:
         async with asyncio.timeout(_VIRTUAL_TIMEOUT_SECONDS):
             await _run_workload(nodes, Workload(nodes, schedule.seed))
-    except TimeoutError:
-        violations = [f"the rounds did not finish in {_VIRTUAL_TIMEOUT_SECONDS} virtual seconds"]
+    except* (TimeoutError, FedlabelError) as errors:
+        violations = [f"the workload did not finish: {error!r}" for error in errors.exceptions]
     else:
         stores = {name: site.store for name, site in alliance.sites.items()}
         evidence = await collect_evidence(alliance.store, stores)
