@@ -34,7 +34,7 @@ from fedlabel.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.errors import FedlabelError
 from fedlabel.faults.network import Network, move_listeners
 from fedlabel.faults.proxy import Rule
-from fedlabel.federation import TimingSettings
+from fedlabel.federation import PrivacySettings, TimingSettings
 from fedlabel.node.config import Role
 from fedlabel.pool.cache import CACHE_DIRECTORY_NAME
 from fedlabel.store.etcd import open_store
@@ -124,11 +124,17 @@ def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec
     timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=500)
     if not settings.has_reply_delays:
         timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
+    # No frames arrive during the run, so the pool must not expire before its end.
+    round_count = settings.warmup_round_count + settings.round_count
+    run_days = round_count * timing.round_seconds / SECONDS_PER_DAY
+    privacy = PrivacySettings(
+        unit_lifetime_days=max(PrivacySettings().unit_lifetime_days, run_days)
+    )
     return ClusterSpec(
         CLASSES,
         workload.feature_count,
         sites,
-        {"timing": timing},
+        {"timing": timing, "privacy": privacy},
         record_transcript=not settings.kill_roles,
     )
 
