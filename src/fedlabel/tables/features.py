@@ -27,6 +27,12 @@ def count_features(chunk: TableChunk, reserved_columns: Collection[str]) -> int:
     return len(_list_feature_columns(chunk, reserved_columns))
 
 
+def list_feature_names(chunk: TableChunk, reserved_columns: Collection[str]) -> tuple[str, ...]:
+    """Return the feature columns in the order of their use, or nothing for a list column."""
+    is_list = "features" in chunk.columns
+    return () if is_list else tuple(_list_feature_columns(chunk, reserved_columns))
+
+
 def extract_features(
     chunk: TableChunk, feature_count: int, reserved_columns: Collection[str], errors: RowErrors
 ) -> np.ndarray:

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedlabel.tables.chunk import TableChunk
-from fedlabel.tables.features import extract_features
+from fedlabel.tables.features import extract_features, list_feature_names
 from fedlabel.tables.source import TableSource, read_chunks
 from fedlabel.tables.texts import MAX_ID_BYTES, MAX_URI_BYTES, extract_ids, extract_texts
 from fedlabel.tables.times import TimeParser
@@ -65,6 +65,8 @@ class FrameBatch:
     rejections: tuple[RejectedRow, ...] = ()
     row_numbers: np.ndarray | None = None
     """As in `RejectedRow`, or `None` if the batch is not from a file."""
+    feature_names: tuple[str, ...] = ()
+    """Empty unless each feature has its own column."""
 
     def __len__(self) -> int:
         return len(self.features)
@@ -119,6 +121,7 @@ class FrameParser:
             batch.take_rows(np.flatnonzero(~errors.is_invalid)) if len(invalid_indices) else batch,
             rejected_count=len(invalid_indices) + len(chunk.malformed_rows),
             rejections=tuple(rejections[:MAX_REPORTED_REJECTIONS]),
+            feature_names=list_feature_names(chunk, self._reserved_columns),
         )
 
     def _extract_columns(self, chunk: TableChunk, errors: RowErrors) -> FrameBatch:

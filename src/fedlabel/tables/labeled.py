@@ -110,4 +110,5 @@ def _concatenate_batches(batches: Sequence[FrameBatch]) -> FrameBatch:
         concatenate_texts([batch.group_ids for batch in batches]),
         np.concatenate(times) if times else None,
         concatenate_texts([batch.image_uris for batch in batches]),
+        feature_names=batches[0].feature_names,
     )
