@@ -28,3 +28,10 @@ the event loop, which does all TLS. The stages ran one after another. Each worke
 
 I expected the first two changes to double the rate. Timing each stage showed that the write was the
 longest one, and that eager merges competed with it for the disk.
+
+## The disk is not the limit
+
+An idle 32-core machine whose disk synced 2.1 GB/s reached 413k frames/s, and the idle VM reached
+363k on tmpfs. There, 1M frames cost 4.4 CPU seconds in the site server, which kept only 1.6 cores
+busy, and 2.8 in each worker. A repeated upload, which builds and writes nothing, reached 781k. So one
+site server process is the bottleneck. Building segments on the workers has not been tried.

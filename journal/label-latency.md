@@ -42,3 +42,5 @@ was not isolated.
   the queue and keeps it below 2,000. That version has not been timed on an idle machine.
 - The median of 13 ms is a linearizable read and then a transaction, both through etcd's JSON
   gateway. Caching the revision from the claim would remove the read. This was not tried.
+- Two later runs with the short queue, on an idle VM, did not finish in 90 and 110 s. The second logged
+  no error, but some steps of its rounds took 8 s while the upload ran. That cause is unknown too.
