@@ -83,3 +83,10 @@ and these two:
 - On 8 cores at a load average of 60 to 90, a round of over 30 steps advanced steadily but took 61 s
   with one coordinator frozen, against the limit of 60 s. I resumed that run and checked its history:
   the overrun was its only violation. The deadline bounds scoring, not a whole round.
+
+## Repeat at `d0b4af6`
+
+After the last change to the protocol, three runs shared the VM at load averages of 50 to 150, and none
+found a violation: every fault kind once (seed 901; 35 faults, 146 rounds, 8,812 labels), 10,000
+schedules, and three worker kills at 1,004 nodes. The last needs about 10 minutes under that load; an
+earlier attempt had a limit of 200 s.
