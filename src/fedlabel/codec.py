@@ -59,9 +59,13 @@ def decode(data: bytes, value_type: type[T]) -> T:
     return value
 
 
+def normalize_value(value: T) -> T:
+    """Return `value` as its readers see it: decoding converts an int in a float field."""
+    return decode(encode(value), type(value))
+
+
 def compute_digest(value: object) -> bytes:
     """Return the SHA-256 digest of the encoding of `value`."""
     if isinstance(value, msgspec.Struct):
-        # Decoding converts an int in a float field, so hash the form that every reader sees.
-        value = decode(encode(value), type(value))
+        value = normalize_value(value)
     return hashlib.sha256(encode(value)).digest()

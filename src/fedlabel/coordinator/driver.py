@@ -247,23 +247,23 @@ class RoundDriver:
     ) -> tuple[StoredRound, PublicState]:
         """Append `entry`. A closing entry publishes its version and summary in the same write."""
         writes: dict[str, bytes] = {}
+        next_state = apply_entry(state, entry)
         if isinstance(entry.action, Closing):
-            closed = apply_entry(state, entry)
-            is_published = closed.lineage.version > state.lineage.version
+            is_published = next_state.lineage.version > state.lineage.version
             summary = replace(
                 stored.current.summary,
                 state=entry.action.state,
                 finished_at=entry.time,
-                model_version=closed.lineage.version if is_published else None,
+                model_version=next_state.lineage.version if is_published else None,
                 releases_picks=entry.action.releases_picks,
-                budget_day=closed.budget.day or None,
-                budget_upper_bound=closed.budget.upper_bound,
+                budget_day=next_state.budget.day or None,
+                budget_upper_bound=next_state.budget.upper_bound,
             )
             writes = stored.current.create_writes(summary)
             if is_published:
-                writes |= create_lineage_writes(closed.lineage)
-        next_state = await self.log.append(state, entry, {CURRENT_KEY: stored.revision}, writes)
-        if next_state is None:
+                writes |= create_lineage_writes(next_state.lineage)
+        expected = {CURRENT_KEY: stored.revision}
+        if await self.log.append(state, entry, expected, writes, next_state) is None:
             raise _InterruptedError
         if writes:
             stored = StoredRound(replace(stored.current, summary=summary), self.log.revision)

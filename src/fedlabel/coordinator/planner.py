@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel import codec
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation
 from fedlabel.privacy.accounting import NOISE_STD
@@ -44,6 +45,10 @@ def plan_entry(state: PublicState, time: int, total: np.ndarray, opening: Openin
         state.next_index, state.head_digest, time, Closing("committed"), total, {}, opening
     )
     entry = replace(entry, learner_changes=compute_learner_changes(state, entry))
+    return codec.normalize_value(_plan_action(state, entry))
+
+
+def _plan_action(state: PublicState, entry: Entry) -> Entry:
     if isinstance(state.pending_query, ReservationQuery):
         return _plan_release(state, state.pending_query, entry)
     current = apply_results(state, entry)

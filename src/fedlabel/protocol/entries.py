@@ -1,10 +1,13 @@
 """The entries of the alliance's public, hash-chained log."""
 
+import functools
+import hashlib
 from typing import Literal
 
 import msgspec
 import numpy as np
 
+from fedlabel import codec
 from fedlabel.federation import Federation
 from fedlabel.selection.pacing import BudgetState
 from fedlabel.selection.threshold import HistogramQuery, SearchState
@@ -48,7 +51,7 @@ class Opening(msgspec.Struct, frozen=True):
     leaving_sites: tuple[str, ...] = ()
 
 
-class Entry(msgspec.Struct, frozen=True):
+class Entry(msgspec.Struct, frozen=True, dict=True):
     """The result of the previous step and the next action. Masks are bound to its digest."""
 
     index: int
@@ -62,6 +65,11 @@ class Entry(msgspec.Struct, frozen=True):
     opening: Opening | None = None
     search: SearchState | None = None
     budget: BudgetState | None = None
+
+    @functools.cached_property
+    def digest(self) -> bytes:
+        """SHA-256 of the encoding. The planner normalizes an entry, so all readers agree on it."""
+        return hashlib.sha256(codec.encode(self)).digest()
 
 
 def get_vector_length(query: Query) -> int:

@@ -4,7 +4,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel import codec
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.errors import ConflictError
 from fedlabel.federation import Federation
@@ -81,12 +80,16 @@ class PublicState(msgspec.Struct, frozen=True):
 
 
 def apply_entry(state: PublicState, entry: Entry) -> PublicState:
-    state = apply_results(state, entry)
+    return apply_action(apply_results(state, entry), entry)
+
+
+def apply_action(state: PublicState, entry: Entry) -> PublicState:
+    """Apply the rest of `entry` to the result of `apply_results`."""
     if isinstance(entry.action, Step):
         state = _apply_query(state, entry.action.query)
     else:
         state = _close_round(state, entry.action)
-    return replace(state, next_index=entry.index + 1, head_digest=codec.compute_digest(entry))
+    return replace(state, next_index=entry.index + 1, head_digest=entry.digest)
 
 
 def apply_results(state: PublicState, entry: Entry) -> PublicState:

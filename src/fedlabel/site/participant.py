@@ -17,7 +17,7 @@ from fedlabel.privacy.noise import NoiseSource
 from fedlabel.protocol.entries import Entry, Query, ReservationQuery, Step, get_vector_length
 from fedlabel.protocol.messages import Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.protocol.models import ModelRegistry
-from fedlabel.protocol.state import PublicState, apply_results
+from fedlabel.protocol.state import PublicState
 from fedlabel.secagg.masks import MaskingKey
 from fedlabel.site.assignments import REGRESSION_KEY, UNPUBLISHED_PREFIX
 from fedlabel.site.contributions import BlockingRunner, Contributor
@@ -31,7 +31,7 @@ from fedlabel.site.reports import (
 )
 from fedlabel.site.round_inputs import estimate_capacity
 from fedlabel.site.round_outputs import mark_labels_published, write_round_outputs
-from fedlabel.site.state import SiteState, open_site_log, prepare_action
+from fedlabel.site.state import SiteState, apply_pin, finish_action, open_site_log
 from fedlabel.site.validation import RefusalError, validate_entry
 from fedlabel.store.interface import Store, iterate_items
 
@@ -134,7 +134,7 @@ class Participant:
             await self._refuse_regression(state, entry.index)
         if entry.index == state.public.next_index:
             state = await self._apply_entry(state, entry, answers_step=True)
-        elif codec.compute_digest(entry) != state.public.head_digest:
+        elif entry.digest != state.public.head_digest:
             raise RefusalError("diverged_log", f"entry {entry.index} is not this site's last entry")
         return replace(self._create_reply("ok"), vector=state.message)
 
@@ -203,22 +203,21 @@ class Participant:
     async def _apply_entry(self, state: SiteState, entry: Entry, answers_step: bool) -> SiteState:
         federation = self._get_federation()
         self._reply_interval = get_reply_interval(federation.timing, state.public, entry)
-        await self._run_blocking(lambda: validate_entry(state, entry, federation))
+        public = await self._run_blocking(lambda: validate_entry(state, entry, federation))
         record = EntryRecord(entry)
         if entry.opening:
-            public = apply_results(state.public, entry)
             sequence, capacity = await asyncio.gather(
                 self._pool.get_sequence(),
                 estimate_capacity(self._store, public, state.capacity, self.name, self._noise),
             )
             record = EntryRecord(entry, RoundPin(sequence, *capacity))
-        if not isinstance(entry.action, Step):
-            await write_round_outputs(self._store, self._models, state, entry)
-        elif answers_step:
-            record = await self._answer_query(
-                prepare_action(state, record), record, entry.action.query
-            )
-        return await self._append_record(state, record)
+        prepared, action = apply_pin(state, public, record), entry.action
+        if isinstance(action, Step) and answers_step:
+            record = await self._answer_query(prepared, record, action.query)
+        next_state = finish_action(prepared, record)
+        if not isinstance(action, Step):
+            await write_round_outputs(self._store, self._models, state, action, next_state.public)
+        return await self._append_record(state, record, next_state)
 
     async def _answer_query(
         self, state: SiteState, record: EntryRecord, query: Query
@@ -237,7 +236,7 @@ class Participant:
                 )
             else:
                 noise = self._noise.draw_gaussian(len(vector), federation.honest_site_count)
-            digest = codec.compute_digest(record.entry)
+            digest = record.entry.digest
             message = self._masking_key.mask_vector(vector + noise, public_keys, digest)
             return EntryRecord(
                 record.entry, record.pin, contribution, message, noise.astype(np.int32)
@@ -245,8 +244,10 @@ class Participant:
 
         return await self._run_blocking(add_noise_and_masks)
 
-    async def _append_record(self, state: SiteState, record: SiteRecord) -> SiteState:
-        next_state = await self.log.append(state, record)
+    async def _append_record(
+        self, state: SiteState, record: SiteRecord, next_state: SiteState | None = None
+    ) -> SiteState:
+        next_state = await self.log.append(state, record, next_state=next_state)
         if next_state is None:
             raise _StaleStateError
         return next_state

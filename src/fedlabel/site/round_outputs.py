@@ -10,10 +10,10 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.protocol.entries import Closing, Entry
+from fedlabel.protocol.entries import Closing
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.protocol.plugins import export_classifier
-from fedlabel.protocol.state import apply_entry
+from fedlabel.protocol.state import PublicState
 from fedlabel.site.assignments import (
     Assignment,
     create_assignments,
@@ -25,13 +25,12 @@ from fedlabel.store.interface import Store
 
 
 async def write_round_outputs(
-    store: Store, models: ModelRegistry, state: SiteState, entry: Entry
+    store: Store, models: ModelRegistry, state: SiteState, closing: Closing, public: PublicState
 ) -> None:
-    """Apply the closing `entry`, which follows `state`, to the queue and the model registry."""
-    public = apply_entry(state.public, entry)
+    """Apply `closing`, which leads from `state` to `public`, to the queue and the models."""
 
     async def release_picks() -> None:
-        if entry.action == Closing("committed", releases_picks=True):
+        if closing == Closing("committed", releases_picks=True):
             round_index, day = state.public.get_round().context.round_index, state.budget_day.day
             assignments = [
                 Assignment(format_assignment_id(frame.unit), frame, "queued", round_index, day)

@@ -10,7 +10,7 @@ from fedlabel.pool.interface import Frame, PoolView
 from fedlabel.privacy.accounting import Purpose, compute_budgets
 from fedlabel.protocol.cohorts import COHORT_PURPOSES
 from fedlabel.protocol.entries import Closing, Query, ReservationQuery, Step
-from fedlabel.protocol.state import PublicState, apply_entry, apply_results, removes_member
+from fedlabel.protocol.state import PublicState, apply_action, apply_results, removes_member
 from fedlabel.selection.capacity import CapacityState
 from fedlabel.selection.threshold import compute_round_allowances
 from fedlabel.site.ledger import LabelLedger, PinnedSequences, SearchLedger, UnitCharges
@@ -84,8 +84,12 @@ def apply_record(state: SiteState, record: SiteRecord) -> SiteState:
         return replace(state, restored_sequence=record.sequence)
     if isinstance(record, AdoptionRecord):
         return _apply_adoption(state, record)
-    public = apply_entry(state.public, record.entry)
-    state, action = prepare_action(state, record), record.entry.action
+    return finish_action(prepare_action(state, record), record)
+
+
+def finish_action(state: SiteState, record: EntryRecord) -> SiteState:
+    """Apply the rest of `record` to the result of `prepare_action`."""
+    public, action = apply_action(state.public, record.entry), record.entry.action
     if not isinstance(action, Step):
         state = _close_round(state, action)
     elif record.contribution:
@@ -99,7 +103,11 @@ def apply_record(state: SiteState, record: SiteRecord) -> SiteState:
 
 def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     """Return the state in which the action of `record.entry` runs."""
-    public = apply_results(state.public, record.entry)
+    return apply_pin(state, apply_results(state.public, record.entry), record)
+
+
+def apply_pin(state: SiteState, public: PublicState, record: EntryRecord) -> SiteState:
+    """Like `prepare_action`, where `public` is the result of `apply_results`."""
     if record.pin is None:
         return replace(state, public=public)
     if record.entry.opening and removes_member(state.public, record.entry.opening):

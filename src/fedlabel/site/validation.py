@@ -49,8 +49,8 @@ def _require(condition: object, message: str, refusal: Refusal = "invalid_plan")
         raise RefusalError(refusal, message)
 
 
-def validate_entry(state: SiteState, entry: Entry, local_federation: Federation) -> None:
-    """Raise `RefusalError` unless `entry` may follow `state`."""
+def validate_entry(state: SiteState, entry: Entry, local_federation: Federation) -> PublicState:
+    """Return the result of `apply_results`, or raise `RefusalError` if `entry` may not follow."""
     previous = state.public
     _require(
         (entry.index, entry.previous_digest) == (previous.next_index, previous.head_digest),
@@ -69,6 +69,7 @@ def validate_entry(state: SiteState, entry: Entry, local_federation: Federation)
         _validate_step(state, current, entry.action)
     else:
         _validate_closing(previous, current, entry, entry.action)
+    return current
 
 
 def _validate_opening(state: SiteState, opening: Opening, local: Federation) -> None:

@@ -87,15 +87,18 @@ class ReplicatedLog(Generic[State, Record]):
         record: Record,
         expected: Mapping[str, int] | None = None,
         writes: Mapping[str, bytes | None] | None = None,
+        next_state: State | None = None,
     ) -> State | None:
         """Append `record` directly after `state`, atomically with `writes`. Return the new state.
 
+        A caller that has already applied `record` to `state` passes the result as `next_state`.
         After `None`, call `refresh`: the log may have advanced, possibly by this very record.
         """
         if state is not self.state:
             return None
         head, head_revision = self._head, self.revision
-        next_state = self._apply_record(state, record)
+        if next_state is None:
+            next_state = self._apply_record(state, record)
         data = codec.encode(record)
         next_head = _Head(head.record_count + 1, head.byte_count + len(data))
         blob = await write_blob(self._store, _format_key("chunks", head.record_count), data)
