@@ -2,17 +2,21 @@
 
     python -m benchmarks.latency.label_save
 
-All experts work at that one site. Rounds run back to back, and the upload runs at full speed.
+All experts work at that one site. Each phase adds its loads: `rounds` runs rounds back to back,
+`upload` sends files at full speed, and `same_server` sends them to the server that the experts use,
+as when the other one is down.
 """
 
 import argparse
+import itertools
 import multiprocessing
-import random
 import time
 import uuid
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
-from threading import Event
+from typing import NamedTuple
+
+import numpy as np
 
 from benchmarks.latency.common import (
     SITE_FRAME_COUNT,
@@ -20,112 +24,135 @@ from benchmarks.latency.common import (
     print_latency,
     write_frame_file,
 )
+from benchmarks.latency.label_probes import SITE_NAME, Samples, run_experts, run_probes
 from fedlabel import Client
 from fedlabel.cluster.local import LocalCluster, SiteSpec
 from fedlabel.federation import TimingSettings
 from tests.support.api import queue_frames, send_request
 
-SITE_NAME = "site_0"
 FILE_ROW_COUNT = 1_000_000
-REFILL_FRAME_COUNT = 1000
-"""The queue stays below twice this, which is the default daily budget of all sites together."""
-MEAN_THINK_SECONDS = 1.0
+MIN_QUEUED_COUNT = 1000
+"""Half of the default daily budget of all sites together."""
+REFILL_INTERVAL_SECONDS = 0.25
+WARM_UP_SECONDS = 4.0
+PHASES = ("idle", "rounds", "upload", "rounds+upload", "rounds+upload+same_server")
 
 
-def label_frames(client: Client, stop_event: Event) -> list[tuple[str, str, float, float]]:
-    """Return the frame id, the label, and the start and end time of each save."""
-    saves = []
-    while not stop_event.wait(random.expovariate(1 / MEAN_THINK_SECONDS)):
-        claim = client.claim_assignment()
-        assert claim is not None, "the queue was not refilled in time"
-        # A save right after its claim would never arrive while the server is stalled.
-        time.sleep(random.uniform(0, 0.2))
-        label, start_time = random.choice(claim["classes"]), time.monotonic()
-        client.save_label(claim["assignment_id"], label)
-        saves.append((claim["frame_id"], label, start_time, time.monotonic()))
-    return saves
+class PhaseResult(NamedTuple):
+    start_time: float
+    end_time: float
+    details: dict[str, object]
 
 
-def refill_queue(cluster: LocalCluster) -> None:
+def refill_queue(cluster: LocalCluster, frame_count: int) -> None:
     site = cluster.description.get_site(SITE_NAME)
     queue = send_request(cluster, "GET", f"{site.urls[0]}/v1/queue", site.operator_token).json()
-    if queue["queued_count"] < REFILL_FRAME_COUNT:
-        queue_frames(cluster, SITE_NAME, [uuid.uuid4().hex for _ in range(REFILL_FRAME_COUNT)])
+    if queue["queued_count"] < MIN_QUEUED_COUNT:
+        queue_frames(cluster, SITE_NAME, [uuid.uuid4().hex for _ in range(frame_count)])
 
 
-def run_load(directory: Path, paths: list[Path]) -> tuple[float, float, int]:
-    """Upload `paths` during rounds. Return the start and end time, and the round count."""
-    cluster = LocalCluster(directory)
-    operator, coordinator = (
-        cluster.create_site_client(SITE_NAME),
-        cluster.create_coordinator_client(),
-    )
+def write_upload_files(processes: Executor, directory: Path, file_count: int) -> list[Path]:
+    paths = [directory / f"upload-{index}.parquet" for index in range(file_count)]
+    first_frames = itertools.count(100 * SITE_FRAME_COUNT, FILE_ROW_COUNT)
+    return list(processes.map(write_frame_file, paths, first_frames, [FILE_ROW_COUNT] * file_count))
 
-    def upload_files() -> float:
+
+def upload_files(cluster: LocalCluster, paths: list[Path], uses_first_server: bool) -> None:
+    site = cluster.description.get_site(SITE_NAME)
+    urls = site.urls[:1] if uses_first_server else site.urls
+    with Client(urls, site.operator_token, cluster.ca_file) as client:
         for path in paths:
-            assert operator.upload_frames(path)["accepted_count"] == FILE_ROW_COUNT
-        return time.monotonic()
+            assert client.upload_frames(path)["accepted_count"] == FILE_ROW_COUNT
 
-    def run_rounds() -> int:
-        round_count = 0
-        while not upload.done():
+
+def run_rounds(cluster: LocalCluster, load: Future[None]) -> list[float]:
+    """Run rounds until `load` is done, and return the seconds of each."""
+    durations = []
+    with cluster.create_coordinator_client() as coordinator:
+        while not load.done():
+            start_time = time.monotonic()
             assert coordinator.run_round()["state"] == "committed"
-            round_count += 1
-        return round_count
+            durations.append(time.monotonic() - start_time)
+    return durations
 
+
+def run_phase(
+    cluster: LocalCluster, phase: str, paths: list[Path], options: argparse.Namespace
+) -> PhaseResult:
     start_time = time.monotonic()
     with ThreadPoolExecutor(2) as executor:
-        upload = executor.submit(upload_files)
-        rounds = executor.submit(run_rounds)
-        while wait([rounds], timeout=0.5).not_done:
-            refill_queue(cluster)
-    return start_time, upload.result(), rounds.result()
+        if paths:
+            load = executor.submit(upload_files, cluster, paths, "same_server" in phase)
+        else:
+            load = executor.submit(time.sleep, options.seconds)
+        rounds = executor.submit(run_rounds, cluster, load) if "rounds" in phase else None
+        end_times: list[float] = []
+        load.add_done_callback(lambda _: end_times.append(time.monotonic()))
+        while wait([rounds or load], timeout=REFILL_INTERVAL_SECONDS).not_done:
+            refill_queue(cluster, options.refill_frames)
+    load.result()
+    details: dict[str, object] = {}
+    if paths:
+        seconds = end_times[0] - start_time
+        details["frames_per_second"] = round(len(paths) * FILE_ROW_COUNT / seconds)
+    if rounds:
+        details["round_count"] = len(rounds.result())
+        details["round_p50_max_s"] = np.percentile(rounds.result(), [50, 100]).round(2).tolist()
+    return PhaseResult(start_time, end_times[0], details)
 
 
-def measure_saves(cluster: LocalCluster, expert_count: int, file_count: int) -> None:
-    paths = [cluster.directory / f"upload-{index}.parquet" for index in range(file_count)]
-    first_frames = [100 * SITE_FRAME_COUNT + index * FILE_ROW_COUNT for index in range(file_count)]
-    clients = [cluster.create_site_client(SITE_NAME, index) for index in range(expert_count)]
-    stop_event = Event()
-    with (
-        ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as processes,
-        ThreadPoolExecutor(expert_count) as threads,
-    ):
-        list(processes.map(write_frame_file, paths, first_frames, [FILE_ROW_COUNT] * file_count))
-        experts = [threads.submit(label_frames, client, stop_event) for client in clients]
+def print_phase(phase: str, result: PhaseResult, samples: Samples) -> None:
+    durations = {
+        name: [seconds for start, seconds in timings if result.start_time < start < result.end_time]
+        for name, timings in samples.items()
+    }
+    saves = durations.pop("label_save")
+    probes = {name: round(1e3 * np.percentile(values, 99), 1) for name, values in durations.items()}
+    print_latency(phase, saves, **result.details, probe_p99_ms=probes)
+
+
+def measure_saves(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    stop_file = cluster.directory / "stop"
+    file_counts = [options.files if "upload" in phase else 0 for phase in options.phases]
+    with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as processes:
+        paths = iter(write_upload_files(processes, cluster.directory, sum(file_counts)))
+        experts = processes.submit(run_experts, cluster.directory, stop_file)
+        probes = processes.submit(run_probes, cluster.directory, stop_file)
         try:
-            time.sleep(4 * MEAN_THINK_SECONDS)
-            load_start, load_end, round_count = processes.submit(
-                run_load, cluster.directory, paths
-            ).result()
+            time.sleep(WARM_UP_SECONDS)
+            results = [
+                run_phase(cluster, phase, list(itertools.islice(paths, file_count)), options)
+                for phase, file_count in zip(options.phases, file_counts, strict=True)
+            ]
         finally:
-            stop_event.set()
-    saves = [save for expert in experts for save in expert.result()]
+            stop_file.touch()
+    samples, labels = experts.result()
     stored = cluster.create_site_client(SITE_NAME).list_labels()
-    assert sorted(save[:2] for save in saves) == sorted(
-        (item["frame_id"], item["label"]) for item in stored
-    )
-    print_latency(
-        "label_save",
-        [end - start for *_, start, end in saves if load_start <= start <= load_end],
-        round_count=round_count,
-        upload_frames_per_second=round(file_count * FILE_ROW_COUNT / (load_end - load_start)),
-    )
+    assert sorted(labels) == sorted((item["frame_id"], item["label"]) for item in stored)
+    for phase, result in zip(options.phases, results, strict=True):
+        print_phase(phase, result, samples | probes.result())
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sites", type=int, default=9)
     parser.add_argument("--experts", type=int, default=120)
-    parser.add_argument("--files", type=int, default=8, help="Files of a million frames each.")
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=["rounds", "rounds+upload"])
+    parser.add_argument("--files", type=int, default=16, help="Million-frame files in an upload.")
+    parser.add_argument("--seconds", type=float, default=15, help="Of a phase without an upload.")
+    parser.add_argument(
+        "--refill-frames",
+        type=int,
+        default=42,
+        help="Frames queued at once. The default is one round's budget for all sites.",
+    )
     options = parser.parse_args()
     sites = [SiteSpec(SITE_NAME, worker_count=4, expert_count=options.experts)]
     sites += [SiteSpec(f"site_{index}") for index in range(1, options.sites)]
-    timing = TimingSettings(manual_rounds=True)
-    with open_cluster(sites, timing=timing) as cluster:
+    with open_cluster(sites, timing=TimingSettings(manual_rounds=True)) as cluster:
         cluster.create_coordinator_client().run_round()
-        refill_queue(cluster)
-        measure_saves(cluster, options.experts, options.files)
+        refill_queue(cluster, MIN_QUEUED_COUNT)
+        measure_saves(cluster, options)
 
 
 if __name__ == "__main__":
