@@ -11,6 +11,7 @@ import msgspec
 
 from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.node.config import NodeConfig
+from fedlabel.node.connections import ShrinkingConnector
 from fedlabel.node.tls import create_internal_client_context
 
 REQUEST_TIMEOUT_SECONDS = 5.0
@@ -140,11 +141,11 @@ class Gateway:
 
 @contextlib.asynccontextmanager
 async def open_gateway(config: NodeConfig) -> AsyncIterator[Gateway]:
-    connector = aiohttp.TCPConnector(
+    connector = ShrinkingConnector(
         ssl=create_internal_client_context(config.tls),
         limit=0,
         limit_per_host=_MAX_CONNECTIONS_PER_MEMBER,
-        keepalive_timeout=3600,
+        keepalive_timeout=60,
     )
     async with aiohttp.ClientSession(connector=connector) as session:
         gateway = Gateway(session, [member.client_address.url for member in config.store_members])

@@ -12,6 +12,7 @@ import aiohttp
 import urllib3
 
 from fedlabel.errors import UnavailableError
+from fedlabel.node.connections import ShrinkingConnector
 from fedlabel.worker.messages import SEGMENTS_PATH
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
@@ -27,9 +28,7 @@ def create_session(
     ssl_context: ssl.SSLContext, idle_timeout_seconds: float | None = None
 ) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(
-            ssl=ssl_context, limit=0, keepalive_timeout=KEEPALIVE_SECONDS
-        ),
+        connector=ShrinkingConnector(ssl=ssl_context, limit=0, keepalive_timeout=KEEPALIVE_SECONDS),
         timeout=aiohttp.ClientTimeout(connect=idle_timeout_seconds, sock_read=idle_timeout_seconds),
         read_bufsize=CHUNK_BYTES,
     )
