@@ -1,7 +1,7 @@
 """Claims and labels. They need only the site store, so they continue during a partition."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 import xxhash
@@ -49,6 +49,8 @@ class LabelingQueue:
         self._store = store
         self._window: list[Item] = []
         self._window_lock = asyncio.Lock()
+        self._claimed_items: dict[str, Item] = {}
+        """Each expert's open assignment. It may be stale, so a commit must compare its revision."""
 
     async def claim(self, expert: str) -> Assignment | None:
         """Return the expert's open assignment, or else bind a queued one to the expert."""
@@ -63,25 +65,35 @@ class LabelingQueue:
             item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
             old = codec.decode(item.value, Assignment)
             if old.state == "claimed" and old.expert == expert:
+                self._claimed_items[expert] = item
                 return old
             if old.state == "queued":
                 new = replace_fields(old, state="claimed", expert=expert)
                 expected = {claim_key: ABSENT, item.key: item.revision}
-                if await self._store.commit(expected, create_writes(old, new)):
+                writes = create_writes(old, new)
+                if revision := await self._store.commit(expected, writes):
+                    self._claimed_items[expert] = Item(item.key, codec.encode(new), revision)
                     return new
 
     async def save_label(
         self, assignment_id: str, expert: str, label: int | None, replace: bool = False
     ) -> Assignment:
         """Durably store `label`, where `None` means that the frame cannot be labeled."""
+        key = ASSIGNMENT_PREFIX + assignment_id
+        claimed = self._claimed_items.pop(expert, None)
+        if claimed and claimed.key == key:
+            old = codec.decode(claimed.value, Assignment)
+            expected = {key: claimed.revision, REGRESSION_KEY: ABSENT}
+            if saved := await self._commit_label(old, label, expected):
+                return saved
         while True:
             found, cutoff, regression = await self._store.get_many(
-                [ASSIGNMENT_PREFIX + assignment_id, CUTOFF_KEY, REGRESSION_KEY]
+                [key, CUTOFF_KEY, REGRESSION_KEY]
             )
             _check_regression(regression)
             item = _require_item(found)
             old = codec.decode(item.value, Assignment)
-            expected = {item.key: item.revision}
+            expected = {key: item.revision}
             if old.expert != expert:
                 raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
             if old.state == "cancelled":
@@ -91,10 +103,15 @@ class LabelingQueue:
                     return old
                 expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
                 _check_replacement(old, replace, item.revision < expected[CUTOFF_KEY])
-            state: AssignmentState = "unlabelable" if label is None else "labeled"
-            new = replace_fields(old, state=state, label=label)
-            if await self._store.commit(expected, create_writes(old, new)):
-                return new
+            if saved := await self._commit_label(old, label, expected):
+                return saved
+
+    async def _commit_label(
+        self, old: Assignment, label: int | None, expected: Mapping[str, int]
+    ) -> Assignment | None:
+        state: AssignmentState = "unlabelable" if label is None else "labeled"
+        new = replace_fields(old, state=state, label=label)
+        return new if await self._store.commit(expected, create_writes(old, new)) else None
 
     async def import_labels(self, labeled_frames: Sequence[tuple[Frame, int]]) -> int:
         """Store existing labels, and return how many were for a unit with no assignment yet."""

@@ -45,11 +45,15 @@ class AccountRegistry:
     async def authenticate_token(self, token: str) -> Account:
         """Return the account of `token`, and count the request against its rate limit."""
         token_hash = hash_token(token)
-        if time.monotonic() >= self._cache_expiry_time:
+        remaining_seconds = self._cache_expiry_time - time.monotonic()
+        if remaining_seconds <= 0:
             await self._refresh.read()
         elif token_hash not in self._accounts_by_hash:
             self._failure_bucket.take_token()
             await self._refresh.read()
+        elif remaining_seconds < CACHE_SECONDS / 2:
+            # Under steady traffic the cache never expires, so no request waits for the store.
+            self._refresh.start_read()
         account = self._accounts_by_hash.get(token_hash)
         if account is None:
             raise UnauthorizedError("the token is unknown here or has been revoked")

@@ -47,10 +47,13 @@ class CoalescedRead(Generic[T]):
         self._next_task: asyncio.Task[T] | None = None
 
     async def read(self) -> T:
+        return await asyncio.shield(self.start_read())
+
+    def start_read(self) -> asyncio.Task[T]:
         if self._next_task is None:
             self._next_task = asyncio.create_task(self._run_next_read())
             self._next_task.add_done_callback(discard_result)
-        return await asyncio.shield(self._next_task)
+        return self._next_task
 
     async def _run_next_read(self) -> T:
         async with self._lock:
