@@ -110,6 +110,8 @@ class Federation(_Settings, frozen=True):
     classes: tuple[str, ...]
     feature_count: int
     members: tuple[Member, ...]
+    feature_names: tuple[str, ...] = ()
+    """The model's inputs, for files with named columns. They can be set later, but not changed."""
     daily_label_budget: int = 2000
     strategy: str = "default"
     learner: str = "default"
@@ -129,6 +131,12 @@ class Federation(_Settings, frozen=True):
         _check_range("feature_count", self.feature_count, 1, MAX_FEATURE_COUNT)
         _check_range("daily_label_budget", self.daily_label_budget, 1, 1_000_000)
         _check_unique("class names", list(self.classes))
+        _check_unique("feature_names", list(self.feature_names))
+        if len(self.feature_names) not in (0, self.feature_count):
+            raise InvalidInputError(
+                f"feature_names has {len(self.feature_names)} names, "
+                f"but feature_count is {self.feature_count}"
+            )
         _check_unique("site names", list(self.site_names))
         _check_unique("masking keys", [member.masking_key for member in self.members])
 
@@ -143,7 +151,9 @@ class Federation(_Settings, frozen=True):
 
     def can_replace(self, previous: "Federation | None") -> bool:
         """Return whether this federation keeps the settings that the first round fixed."""
-        return previous is None or all(
+        if previous is None:
+            return True
+        return previous.feature_names in ((), self.feature_names) and all(
             getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS
         )
 

@@ -221,14 +221,3 @@ def test_both_schedulers_start_one_round_for_each_period_unless_paused(cluster):
     coordinator.set_rounds_paused(False)
     advance_clock(1, expected_count=2)
     write_federation(cluster.federation_file, federation)
-
-
-def test_reordered_feature_columns_are_refused(cluster, tmp_path):
-    operator, path = cluster.create_site_client("site_1"), tmp_path / "named.csv"
-    names = [f"sensor_{letter}" for letter in "abcdefghijklmnop"[:FEATURE_COUNT]]
-    row = ",".join(str(index + 0.125) for index in range(FEATURE_COUNT))
-    path.write_text(f"frame_id,{','.join(names)}\nordered,{row}\n")
-    assert operator.upload_frames(path)["accepted_count"] == 1
-    path.write_text(f"frame_id,{','.join(names[::-1])}\nreordered,{row}\n")
-    with pytest.raises(InvalidInputError, match="earlier files had 'sensor_a'"):
-        operator.upload_frames(path)

@@ -5,7 +5,12 @@ from pathlib import Path
 import click
 from click.core import ParameterSource
 
-from fedlabel.cli.options import DIRECTORY, image_directory_option, parse_class_names
+from fedlabel.cli.options import (
+    DIRECTORY,
+    feature_names_option,
+    image_directory_option,
+    parse_names,
+)
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cluster.local import LocalCluster
 from fedlabel.cluster.spec import (
@@ -37,6 +42,7 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
     stored_values = {
         "classes": federation.classes,
         "feature_count": federation.feature_count,
+        "feature_names": federation.feature_names,
         "sites": len(federation.members),
         "workers": len(local_cluster.find_nodes(Role.WORKER, federation.site_names[0])),
         "daily_label_budget": federation.daily_label_budget,
@@ -55,9 +61,10 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
 @cluster.command("up")
 @_directory_option
 @click.option(
-    "--classes", type=parse_class_names, metavar="A,B,C", help="Class names. The first is normal."
+    "--classes", type=parse_names, metavar="A,B,C", help="Class names. The first is normal."
 )
 @click.option("--feature-count", type=int, help="Features per frame.")
+@feature_names_option
 @click.option(
     "--sites",
     type=click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT),
@@ -78,6 +85,7 @@ def start_cluster(
     directory: Path,
     classes: tuple[str, ...] | None,
     feature_count: int | None,
+    feature_names: tuple[str, ...] | None,
     sites: int,
     workers: int,
     daily_label_budget: int,
@@ -96,6 +104,7 @@ def start_cluster(
         )
     else:
         overrides = {
+            "feature_names": feature_names or (),
             "daily_label_budget": daily_label_budget,
             "timing": TimingSettings(manual_rounds=manual_rounds),
         }

@@ -5,7 +5,13 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option, parse_class_names
+from fedlabel.cli.options import (
+    INPUT_FILE,
+    OUTPUT_FILE,
+    feature_names_option,
+    organization_option,
+    parse_names,
+)
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.deployment.membership import (
     DEPLOYMENT_TIMING,
@@ -34,6 +40,7 @@ def _print_summary(settings: Federation, as_json: bool, changes: list[str] | Non
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
+        f"Features:     {', '.join(settings.feature_names) or 'a list, or numbered columns'}",
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
@@ -62,12 +69,13 @@ def federation() -> None:
 @click.option("--coordinator", type=INPUT_FILE, required=True, help="The coordinator.toml file.")
 @click.option(
     "--classes",
-    type=parse_class_names,
+    type=parse_names,
     metavar="A,B,C",
     required=True,
     help="Class names. The first is normal.",
 )
 @click.option("--feature-count", type=int, required=True, help="Features per frame.")
+@feature_names_option
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
 @click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
 @click.option("--round-seconds", default=DEPLOYMENT_TIMING.round_seconds, help="The round period.")
@@ -78,6 +86,7 @@ def create_file(
     coordinator: Path,
     classes: tuple[str, ...],
     feature_count: int,
+    feature_names: tuple[str, ...] | None,
     daily_label_budget: int,
     epsilon: float,
     round_seconds: int,
@@ -89,6 +98,7 @@ def create_file(
     settings = Federation(
         classes=classes,
         feature_count=feature_count,
+        feature_names=feature_names or (),
         members=tuple(read_toml(path, Member) for path in member_files),
         daily_label_budget=daily_label_budget,
         privacy=PrivacySettings(epsilon=epsilon),

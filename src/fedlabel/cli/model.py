@@ -14,9 +14,11 @@ from fedlabel.cli.rows import print_rejections, write_rows
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError
 from fedlabel.model.metrics import compute_class_average_precision, summarize_quality
-from fedlabel.model.onnx_inference import OnnxModel, add_class_names
+from fedlabel.model.onnx_inference import CLASSES_KEY, OnnxModel, add_metadata
 from fedlabel.node.files import write_file
-from fedlabel.tables.frames import IngestResult, read_frame_batches
+from fedlabel.tables.chunk import format_names
+from fedlabel.tables.feature_order import FeatureOrder, list_unnumbered_names
+from fedlabel.tables.frames import FrameBatch, IngestResult, read_frame_batches
 from fedlabel.tables.labeled import read_labeled_frames
 
 _model_option = click.option(
@@ -26,6 +28,16 @@ _model_option = click.option(
     required=True,
     help="An ONNX file from `fedlabel model export` or `fedlabel simulate`.",
 )
+
+
+def _predict_batch(classifier: OnnxModel, batch: FrameBatch) -> np.ndarray:
+    if not classifier.feature_names and (names := list_unnumbered_names(batch)):
+        raise InvalidInputError(
+            f"the model has no feature names, so the order of {format_names(names)} is unknown; "
+            "name the columns f0, f1, ... in the order of the training frames"
+        )
+    aligned = FeatureOrder(classifier.feature_names).align_batch(batch)
+    return classifier.predict_probabilities(aligned.features)
 
 
 @click.group()
@@ -42,7 +54,8 @@ def export_model(client: Client, output: Path, version: int | None, as_json: boo
     """Write a model version to OUTPUT as ONNX: raw features in, class probabilities out."""
     lineage = client.get_model(version)
     classes = client.get_session()["classes"]
-    write_file(output, add_class_names(client.download_model(lineage["version"]), classes))
+    content = client.download_model(lineage["version"])
+    write_file(output, add_metadata(content, CLASSES_KEY, classes))
     text = (
         f"Wrote version {lineage['version']} to {output}. "
         f"Rounds included: {len(lineage['rounds'])}. Sites: {', '.join(lineage['sites'])}."
@@ -72,7 +85,7 @@ def predict(file: Path, model_file: Path, output: Path, as_json: bool) -> None:
         for batch in read_frame_batches(file, classifier.feature_count, require_ids=False):
             result += batch.create_result(len(batch))
             if len(batch):
-                probabilities = classifier.predict_probabilities(batch.features)
+                probabilities = _predict_batch(classifier, batch)
                 predictions = class_names.take(probabilities.argmax(axis=1))
                 yield pa.table([batch.frame_ids, predictions, *probabilities.T], schema=schema)
         print_rejections(result)
@@ -103,9 +116,7 @@ def evaluate(file: Path, model_file: Path, as_json: bool) -> None:
     classifier = OnnxModel(model_file.read_bytes())
     classes = classifier.classes
     batch, labels = read_labeled_frames(file, classifier.feature_count, classes, require_ids=False)
-    precisions = compute_class_average_precision(
-        labels, classifier.predict_probabilities(batch.features)
-    )
+    precisions = compute_class_average_precision(labels, _predict_batch(classifier, batch))
     macro_precision, worst_precision = summarize_quality(precisions)
     row_counts = np.bincount(labels, minlength=len(classes))
     rows = list(zip(classes, row_counts.tolist(), precisions.tolist(), strict=True))

@@ -23,9 +23,16 @@ class FiniteFloatRange(click.FloatRange):
         return number
 
 
-def parse_class_names(text: str) -> tuple[str, ...]:
+def parse_names(text: str) -> tuple[str, ...]:
     return tuple(name.strip() for name in text.split(","))
 
+
+feature_names_option = click.option(
+    "--feature-names",
+    type=parse_names,
+    metavar="A,B,C",
+    help="The feature columns, in the order of the model's input. Files may have any order.",
+)
 
 organization_option = click.option(
     "--directory",

@@ -62,6 +62,7 @@ class ClusterBuilder:
             config,
             federation_file=self._directory / FEDERATION_FILE_NAME,
             clock_file=config.config_file.with_name("clock.json"),
+            feature_order_file=self._directory / "feature-order.bin",
             transcript_file=transcript_file if has_transcript else None,
             image_directory=self._spec.image_directory if config.role == Role.SITE_SERVER else None,
             is_local_cluster=True,

@@ -93,8 +93,8 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
         has_started = any(config.data_directory.exists() for config in organization.read_configs())
         if has_started and not federation.can_replace(previous):
             raise InvalidInputError(
-                f"{', '.join(FIXED_SETTINGS)} are fixed once the nodes have started, "
-                f"but in {path}: {'; '.join(changes)}"
+                f"{', '.join(FIXED_SETTINGS)} and any feature_names are fixed once the nodes have "
+                f"started, but in {path}: {'; '.join(changes)}"
             )
     write_file(organization.federation_file, path.read_bytes())
     return changes

@@ -9,13 +9,16 @@ from onnx.reference import ReferenceEvaluator
 
 from fedlabel.errors import InvalidInputError
 
-_CLASSES_KEY = "classes"
+CLASSES_KEY = "classes"
+FEATURE_NAMES_KEY = "feature_names"
 
 
-def add_class_names(content: bytes, classes: Sequence[str]) -> bytes:
-    """Return the ONNX file `content` with `classes` as a JSON list in its metadata."""
+def add_metadata(content: bytes, key: str, names: Sequence[str]) -> bytes:
+    """Return the ONNX file `content` with `names`, if any, as a JSON list under `key`."""
+    if not names:
+        return content
     model = onnx.load_model_from_string(content)
-    onnx.helper.set_model_props(model, {_CLASSES_KEY: json.dumps(list(classes))})
+    model.metadata_props.add(key=key, value=json.dumps(list(names)))
     return bytes(model.SerializeToString())
 
 
@@ -35,7 +38,8 @@ class OnnxModel:
         self.feature_count: int = model.graph.input[0].type.tensor_type.shape.dim[1].dim_value
         class_count = model.graph.output[0].type.tensor_type.shape.dim[1].dim_value
         metadata = {entry.key: entry.value for entry in model.metadata_props}
-        names = json.loads(metadata.get(_CLASSES_KEY, "[]"))
+        self.feature_names = tuple(map(str, json.loads(metadata.get(FEATURE_NAMES_KEY, "[]"))))
+        names = json.loads(metadata.get(CLASSES_KEY, "[]"))
         self.classes = [str(name) for name in names or range(class_count)]
 
     def predict_probabilities(self, features: np.ndarray) -> np.ndarray:

@@ -107,6 +107,8 @@ class NodeConfig(_Config, frozen=True):
     """The only directory from which a site server serves frame images."""
     initial_tokens: tuple[InitialToken, ...] = ()
     clock_file: Path | None = None
+    feature_order_file: Path | None = None
+    """Shared by the sites of a local cluster, where it substitutes for `feature_names`."""
     transcript_file: Path | None = None
     """If set, a coordinator appends every message that it sees to this file."""
     is_local_cluster: bool = False

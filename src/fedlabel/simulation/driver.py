@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fedlabel.errors import InvalidInputError
+from fedlabel.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
 from fedlabel.simulation.engine import Engine, SimulationOptions
 from fedlabel.simulation.experts import ExpertTeam, LabelOracle
 from fedlabel.simulation.result import (
@@ -66,7 +67,9 @@ class Simulation:
             if stale_path.stem.isdigit():
                 stale_path.unlink()
         for version in range(1, result.version_count + 1):
-            result.get_model_path(version).write_bytes(engine.sites[0].download_model(version))
+            content = engine.sites[0].download_model(version)
+            content = add_metadata(content, FEATURE_NAMES_KEY, self.scenario.feature_names)
+            result.get_model_path(version).write_bytes(content)
         write_tables(result, self._truth.id_type)
         return result
 

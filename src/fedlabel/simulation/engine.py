@@ -31,6 +31,7 @@ class SimulationOptions:
     def create_federation_fields(self, scenario: Scenario) -> dict[str, Any]:
         """Return the fields of `Federation` that both engines share, apart from the data shape."""
         return {
+            "feature_names": scenario.feature_names,
             "daily_label_budget": scenario.daily_label_budget,
             "strategy": self.strategy,
             "allocation": self.allocation,

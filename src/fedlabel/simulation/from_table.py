@@ -9,6 +9,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT
 from fedlabel.simulation.scenario import LabeledSet, Scenario, name_file_in_errors
 from fedlabel.simulation.scenario_writer import AllianceSettings, ScenarioFrames, write_scenario
+from fedlabel.tables.feature_order import list_unnumbered_names
 from fedlabel.tables.labeled import read_table
 
 DEFAULT_TEST_FRACTION = 0.3
@@ -21,6 +22,7 @@ class LabeledTable(NamedTuple):
     features: np.ndarray
     labels: np.ndarray
     groups: np.ndarray
+    feature_names: tuple[str, ...] = ()
 
 
 def load_labeled_table(path: Path, label_column: str) -> LabeledTable:
@@ -44,7 +46,8 @@ def load_labeled_table(path: Path, label_column: str) -> LabeledTable:
         codes = np.asarray(batch.group_ids.dictionary_encode().indices.fill_null(-1))
         groups = np.where(codes < 0, groups, len(batch) + codes)
     order = np.argsort(-counts, kind="stable")
-    return LabeledTable(names[order].tolist(), batch.features, np.argsort(order)[labels], groups)
+    classes, feature_names = names[order].tolist(), list_unnumbered_names(batch)
+    return LabeledTable(classes, batch.features, np.argsort(order)[labels], groups, feature_names)
 
 
 def split_table(
@@ -84,4 +87,4 @@ def split_table(
         round_indices[pool_units],
     )
     test_set = LabeledSet(table.features[is_test[units]], table.labels[is_test[units]])
-    return write_scenario(directory, table.classes, frames, test_set, alliance)
+    return write_scenario(directory, table.classes, frames, test_set, alliance, table.feature_names)

@@ -26,6 +26,7 @@ from fedlabel.simulation.in_process import (
 from fedlabel.simulation.scenario import Scenario
 from fedlabel.site.assignments import Assignment
 from fedlabel.site.labeling import AssignmentPage
+from fedlabel.tables.feature_order import FeatureOrder
 from fedlabel.tables.frames import IngestResult, read_frame_batches
 
 
@@ -59,14 +60,16 @@ class _FailFastLink:
 
 
 class _SiteHandle:
-    def __init__(self, site: InProcessSite, feature_count: int, runner: asyncio.Runner) -> None:
+    def __init__(self, site: InProcessSite, federation: Federation, runner: asyncio.Runner) -> None:
         self._site = site
-        self._feature_count = feature_count
+        self._feature_count = federation.feature_count
+        self._feature_order = FeatureOrder(federation.feature_names)
         self._run = runner.get_loop().run_until_complete
 
     def upload_frames(self, path: Path) -> IngestResult:
         batches = read_frame_batches(path, self._feature_count)
-        return sum(map(self._site.pool.ingest, batches), IngestResult())
+        aligned = map(self._feature_order.align_batch, batches)
+        return sum(map(self._site.pool.ingest, aligned), IngestResult())
 
     def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
         expert, queue = f"expert_{expert_index}", self._site.queue
@@ -130,7 +133,7 @@ class InProcessEngine:
             ),
         )
         sites = self.alliance.sites.values()
-        self.sites = [_SiteHandle(site, scenario.feature_count, runner) for site in sites]
+        self.sites = [_SiteHandle(site, self.alliance.federation, runner) for site in sites]
 
     def set_time(self, time: float) -> None:
         self.alliance.time = time

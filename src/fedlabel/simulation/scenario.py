@@ -9,10 +9,12 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.federation import Shift
+from fedlabel.tables.feature_order import FeatureOrder, list_unnumbered_names
+from fedlabel.tables.frames import read_frame_batches
 from fedlabel.tables.labeled import read_table
 from fedlabel.tables.source import read_chunks
 from fedlabel.tables.texts import convert_to_texts
@@ -57,6 +59,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     classes: tuple[str, ...]
     feature_count: _PositiveCount
+    feature_names: tuple[str, ...] = ()
+    """By default, the named feature columns of the first frame file."""
     start_time: datetime = DEFAULT_START_TIME
     round_seconds: _PositiveCount = 1800
     round_count: _PositiveCount = 48
@@ -124,7 +128,11 @@ def load_scenario(directory: Path) -> Scenario:
                 raise InvalidInputError(f"arrival_schedule names the unknown site {arrival.site}")
             if not (directory / arrival.path).is_file():
                 raise InvalidInputError(f"arrival_schedule names the missing file {arrival.path!r}")
-    return scenario
+    if scenario.feature_names or not scenario.arrival_schedule:
+        return scenario
+    with name_file_in_errors(directory / scenario.arrival_schedule[0].path) as path:
+        batches = read_frame_batches(path, scenario.feature_count)
+        return replace(scenario, feature_names=next(map(list_unnumbered_names, batches), ()))
 
 
 def load_test_set(directory: Path, scenario: Scenario) -> LabeledSet | None:
@@ -132,6 +140,7 @@ def load_test_set(directory: Path, scenario: Scenario) -> LabeledSet | None:
         return None
     with name_file_in_errors(directory / TEST_FILE_NAME) as path:
         batch, labels = read_table(path, feature_count=scenario.feature_count)
+        batch = FeatureOrder(scenario.feature_names).align_batch(batch)
         return LabeledSet(batch.features, _convert_labels(labels, len(scenario.classes)))
 
 

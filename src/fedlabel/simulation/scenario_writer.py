@@ -75,6 +75,7 @@ def write_scenario(
     frames: ScenarioFrames,
     test_set: LabeledSet,
     settings: AllianceSettings,
+    feature_names: tuple[str, ...] = (),
 ) -> Scenario:
     """Write a scenario to `directory`, which must be new, empty or an earlier scenario."""
     directory.mkdir(parents=True, exist_ok=True)
@@ -88,6 +89,7 @@ def write_scenario(
     scenario = Scenario(
         classes=tuple(classes),
         feature_count=frames.features.shape[1],
+        feature_names=feature_names,
         round_count=settings.round_count,
         daily_label_budget=settings.daily_label_budget,
         max_labels_per_expert_per_day=settings.max_labels_per_expert_per_day,

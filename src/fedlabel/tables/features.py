@@ -59,10 +59,16 @@ def _list_feature_columns(chunk: TableChunk, reserved_columns: Collection[str]) 
         for name, column in chunk.columns.items()
         if name not in reserved_columns and is_numeric_type(column.type)
     ]
+    return sort_numbered_names(names) or names
+
+
+def sort_numbered_names(names: Collection[str]) -> list[str] | None:
+    """Return `names` by number, or `None` unless they are one prefix with distinct numbers."""
     matches = [match for name in names if (match := re.fullmatch(r"(\D*)(\d{1,9})", name))]
-    if len(matches) == len(names) and len({match[1] for match in matches}) == 1:
-        return [match[0] for match in sorted(matches, key=lambda match: int(match[2]))]
-    return names
+    names_by_number = {int(match[2]): match[0] for match in matches}
+    if len(names_by_number) == len(names) and len({match[1] for match in matches}) == 1:
+        return [name for _, name in sorted(names_by_number.items())]
+    return None
 
 
 def _convert_to_float32(values: pa.Array) -> np.ndarray:

@@ -6,6 +6,7 @@ import contextlib
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.model.classifier import Classifier
 from fedlabel.site.api.services import SiteServices
+from fedlabel.tables.feature_order import FeatureOrder
 from fedlabel.web.documents import ModelVersion, describe_model
 from fedlabel.web.endpoints import EXPERT, OPERATOR, Download, Index, endpoint
 
@@ -14,17 +15,19 @@ _DELIVERY_POLL_COUNT = 40
 _DELIVERY_POLL_SECONDS = 0.05
 
 
-def _export_classifier(classifier: Classifier) -> bytes:
+def _export_classifier(classifier: Classifier, feature_order: FeatureOrder) -> bytes:
     # Imported on first use, because most site servers never need the onnx library.
     from fedlabel.model.onnx_export import export_onnx
+    from fedlabel.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
 
-    return export_onnx(classifier)
+    return add_metadata(export_onnx(classifier), FEATURE_NAMES_KEY, feature_order.get_names())
 
 
 class ModelApi:
     def __init__(self, services: SiteServices) -> None:
         self._models = services.models
         self._uplink = services.uplink
+        self._get_feature_order = services.get_feature_order
 
     @endpoint("GET", "/v1/models/latest", OPERATOR + EXPERT)
     async def get_latest_model(self) -> ModelVersion:
@@ -50,7 +53,8 @@ class ModelApi:
     async def download_model(self, version: Index) -> Download:
         """Return a version as ONNX: raw float32 features in, class probabilities out."""
         classifier = await self._models.get_classifier(version)
-        return Download(await asyncio.to_thread(_export_classifier, classifier), _ONNX_TYPE)
+        content = await asyncio.to_thread(_export_classifier, classifier, self._get_feature_order())
+        return Download(content, _ONNX_TYPE)
 
     async def _confirm_version(self) -> int | None:
         """Return the alliance's latest version, unless its store lacks one that this site has."""

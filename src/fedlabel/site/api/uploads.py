@@ -1,19 +1,16 @@
 """Uploads of frames and of existing labels."""
 
 import asyncio
-import itertools
 import math
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
-from fedlabel import codec
 from fedlabel.errors import InvalidInputError
 from fedlabel.pool.hashing import hash_unit
 from fedlabel.pool.interface import Frame
 from fedlabel.site.api.services import SiteServices
-from fedlabel.store.interface import ABSENT, Store
 from fedlabel.tables.frames import FrameBatch, IngestResult, read_frame_batches
 from fedlabel.tables.labeled import read_labeled_frames
 from fedlabel.web.endpoints import OPERATOR, endpoint
@@ -40,10 +37,8 @@ class UploadApi:
         """Add a Parquet or CSV file of frames to the pool, and respond once they are durable."""
         feature_count = self._services.get_federation().feature_count
         batches = read_frame_batches(upload, feature_count)
-        if (first_batch := await asyncio.to_thread(next, batches, None)) is None:
-            return IngestResult()
-        await _check_feature_order(self._services.store, first_batch.feature_names)
-        return await self._services.pool.ingest(itertools.chain([first_batch], batches))
+        align_batch = self._services.get_feature_order().align_batch
+        return await self._services.pool.ingest(map(align_batch, batches))
 
     @endpoint("POST", "/v1/labels", OPERATOR)
     async def import_labels(
@@ -67,26 +62,11 @@ class UploadApi:
                 f"the file has {len(batch):,} labels; split it into files of at most "
                 f"{MAX_LABEL_FILE_ROW_COUNT:,}"
             )
-        await _check_feature_order(self._services.store, batch.feature_names)
+        batch = await asyncio.to_thread(self._services.get_feature_order().align_batch, batch)
         pool_frames = await self._services.pool.find_frames(batch.frame_ids.to_pylist())
         labeled_frames = await asyncio.to_thread(_match_frames, batch, labels.tolist(), pool_frames)
         imported_count = await self._services.queue.import_labels(labeled_frames)
         return LabelImportResult(imported_count, len(batch) - imported_count)
-
-
-async def _check_feature_order(store: Store, names: tuple[str, ...]) -> None:
-    """Refuse columns that an earlier file had in another order, because features are positional."""
-    if not names:
-        return
-    key = f"uploads/feature_order/{codec.compute_digest(sorted(names)).hex()}"
-    while (item := await store.get(key)) is None:
-        await store.commit({key: ABSENT}, {key: codec.encode(names)})
-    for name, expected in zip(names, codec.decode(item.value, list[str]), strict=True):
-        if name != expected:
-            raise InvalidInputError(
-                f"feature column {name!r} is where earlier files had {expected!r}; "
-                "put the columns in the same order"
-            )
 
 
 def _convert_row(batch: FrameBatch, row_index: int) -> Frame:

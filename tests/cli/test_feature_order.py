@@ -1,0 +1,92 @@
+"""Named feature columns mean the same at every site, and in `predict` and `evaluate`."""
+
+import json
+
+import numpy as np
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.tables.feature_order import FeatureOrder
+from fedlabel.tables.frames import read_frame_batches
+from tests.support.cluster import wait_until
+from tests.support.commands import create_labeled_table, run_command, run_json_command
+
+NAMES = ["width", "peak", "mean", "slope", "area", "noise", "depth", "edge"]
+
+
+def write_table(path, names, seed, row_count=3000):
+    table = create_labeled_table(row_count, seed).rename_columns(["frame_id", *NAMES, "label"])
+    pyarrow.csv.write_csv(table.select(["frame_id", *names, "label"]), path)
+    return path
+
+
+def check_model_matches_names(model_file, directory):
+    outputs = []
+    for names in NAMES, NAMES[::-1]:
+        arguments = write_table(directory / "test.csv", names, seed=9), "--model", model_file
+        run_command("predict", *arguments, "--output", directory / "output.parquet")
+        outputs.append(pq.read_table(directory / "output.parquet"))
+    assert outputs[0] == outputs[1]
+    assert len(outputs[0].columns[-1].unique()) > 100
+
+
+def test_sites_and_predictions_share_the_first_order(running_cluster, tmp_path):
+    first, second = (running_cluster.create_site_client(f"site_{index}") for index in (0, 1))
+    first.import_labels(write_table(tmp_path / "first.csv", NAMES, seed=0, row_count=10))
+    second.import_labels(write_table(tmp_path / "second.csv", NAMES[::-1], seed=1))
+    second.upload_frames(write_table(tmp_path / "frames.csv", NAMES[::-1], seed=2))
+    coordinator = running_cluster.create_coordinator_client()
+    expert = running_cluster.create_site_client("site_1", 0)
+    claim = wait_until(lambda: coordinator.run_round() and expert.claim_assignment(), 300)
+    rows = pyarrow.csv.read_csv(tmp_path / "frames.csv").to_pandas().set_index("frame_id")
+    np.testing.assert_allclose(claim["features"], rows[NAMES].loc[claim["frame_id"]], atol=1e-2)
+    model_file = tmp_path / "model.onnx"
+    site_options = "--directory", running_cluster.directory, "--site", "site_2"
+    run_command("model", "export", model_file, *site_options)
+    check_model_matches_names(model_file, tmp_path)
+    test_file = write_table(tmp_path / "test.csv", sorted(NAMES), seed=3)
+    report = run_json_command("evaluate", test_file, "--model", model_file)
+    assert report["worst_average_precision"] > 0.7
+
+
+def test_model_of_a_simulation_keeps_the_names_of_its_table(tmp_path):
+    table_file = write_table(tmp_path / "table.csv", NAMES, seed=0, row_count=20_000)
+    scenario, output = tmp_path / "scenario", tmp_path / "output"
+    options = "--label-column", "label", "--sites", 3, "--rounds", 4
+    run_command("scenario", "from-table", table_file, scenario, *options)
+    run_command("simulate", scenario, "--output", output, "--engine", "in-process")
+    model_file = max(output.glob("models/*.onnx"), key=lambda path: int(path.stem))
+    check_model_matches_names(model_file, tmp_path)
+    assert json.loads((scenario / "scenario.json").read_text())["feature_names"] == NAMES
+
+
+def read_row(order, header):
+    (batch,) = read_frame_batches(f"frame_id,{header}\nx,1,2,3\n".encode(), 3)
+    return order.align_batch(batch).features.ravel().tolist()
+
+
+@pytest.mark.parametrize(
+    ("header", "expected"), [("c,Mean Temp,a", [2, 3, 1]), ("f2,f0,f1", [2, 3, 1])]
+)
+def test_declared_names_order_the_columns(header, expected):
+    assert read_row(FeatureOrder(("meanTemp", "A", "c")), header) == expected
+
+
+@pytest.mark.parametrize(
+    ("names", "message"), [((), "set feature_names"), (("a", "b", "d"), "lacks .* 'd'.* 'c'")]
+)
+def test_columns_without_a_known_order_are_refused(names, message):
+    with pytest.raises(InvalidInputError, match=message):
+        read_row(FeatureOrder(names), "a,b,c")
+
+
+def test_shared_file_records_only_valid_files(tmp_path):
+    order = FeatureOrder((), tmp_path / "orders")
+    assert read_row(order, "a,b,group_id") == []
+    rows = [read_row(order, header) for header in ("b,a,c", "x,y,z", "a,b,c", "z,y,x")]
+    assert rows == [[1, 2, 3], [1, 2, 3], [2, 1, 3], [3, 2, 1]]
+    assert order.get_names() == ("b", "a", "c")
+    with pytest.raises(InvalidInputError, match="lacks"):
+        read_row(order, "c,a,renamed")
