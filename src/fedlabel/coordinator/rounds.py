@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from fedlabel import codec
 from fedlabel.errors import ConflictError, NotFoundError
+from fedlabel.protocol.models import ModelRegistry
 from fedlabel.store.interface import ABSENT, Store, format_descending_key
 
 CURRENT_KEY = "rounds/current"
-_HISTORY_PREFIX = "rounds/history/"
+HISTORY_PREFIX = "rounds/history/"
 _PAUSED_KEY = "rounds/paused"
 # Only recent ticks are remembered, so a clock that was wrong by a day cannot block later ticks.
 _RECENT_TICK_COUNT = 4
@@ -41,7 +42,7 @@ class CurrentRound(msgspec.Struct, frozen=True):
         """Return the writes that replace the summary. They need a comparison on `CURRENT_KEY`."""
         return {
             CURRENT_KEY: codec.encode(replace(self, summary=summary)),
-            format_descending_key(_HISTORY_PREFIX, summary.round_index): codec.encode(summary),
+            format_descending_key(HISTORY_PREFIX, summary.round_index): codec.encode(summary),
         }
 
 
@@ -80,7 +81,7 @@ class RoundRegistry:
         return await self._store.commit({CURRENT_KEY: stored.revision}, writes) is not None
 
     async def get_round(self, round_index: int) -> RoundSummary:
-        item = await self._store.get(format_descending_key(_HISTORY_PREFIX, round_index))
+        item = await self._store.get(format_descending_key(HISTORY_PREFIX, round_index))
         if item is None:
             raise NotFoundError(f"round {round_index} does not exist")
         return codec.decode(item.value, RoundSummary)
@@ -89,9 +90,9 @@ class RoundRegistry:
         self, cursor: str | None = None, limit: int = 100
     ) -> tuple[list[RoundSummary], str | None]:
         """Return a page of rounds, newest first, and the cursor of the next page."""
-        after = _HISTORY_PREFIX + cursor if cursor else ""
-        items = await self._store.list_items(_HISTORY_PREFIX, after=after, limit=limit)
-        next_cursor = items[-1].key.removeprefix(_HISTORY_PREFIX) if len(items) == limit else None
+        after = HISTORY_PREFIX + cursor if cursor else ""
+        items = await self._store.list_items(HISTORY_PREFIX, after=after, limit=limit)
+        next_cursor = items[-1].key.removeprefix(HISTORY_PREFIX) if len(items) == limit else None
         return [codec.decode(item.value, RoundSummary) for item in items], next_cursor
 
     async def request_abort(self, round_index: int) -> RoundSummary:
@@ -111,3 +112,28 @@ class RoundRegistry:
 
     async def is_paused(self) -> bool:
         return await self._store.get(_PAUSED_KEY) is not None
+
+
+class VersionReader:
+    """Serves heartbeats with a point read, because etcd visits every key of a listed range."""
+
+    def __init__(self, rounds: RoundRegistry, models: ModelRegistry) -> None:
+        self._rounds = rounds
+        self._models = models
+        self._version: int | None = None
+        self._next_round_index = 0
+        """`_version` accounts for every round before this one."""
+
+    async def read_latest_version(self) -> int | None:
+        """The write that publishes a version also ends the current round."""
+        stored = await self._rounds.get_current()
+        if stored is None:
+            return None
+        summary = stored.current.summary
+        next_round_index = summary.round_index + (summary.state != "running")
+        if summary.model_version:
+            self._version = summary.model_version
+        elif self._next_round_index not in (summary.round_index, next_round_index):
+            self._version = await self._models.get_latest_version()
+        self._next_round_index = next_round_index
+        return self._version

@@ -9,7 +9,7 @@ from fedlabel.clock import create_clock
 from fedlabel.coordinator.api import CoordinatorApi
 from fedlabel.coordinator.driver import RoundDriver
 from fedlabel.coordinator.links import WebSocketSiteLink
-from fedlabel.coordinator.rounds import RoundRegistry, StoredRound
+from fedlabel.coordinator.rounds import RoundRegistry, VersionReader
 from fedlabel.coordinator.scheduler import Scheduler
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.federation import Member
@@ -29,24 +29,6 @@ _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _SCHEDULE_POLL_SECONDS = 0.5
 
 
-class _VersionReader:
-    """Serves heartbeats with a point read, because etcd visits every key of a listed range."""
-
-    def __init__(self, rounds: RoundRegistry, models: ModelRegistry) -> None:
-        self._rounds = rounds
-        self._models = models
-        self._stored_round: StoredRound | None = None
-        self._version: int | None = None
-
-    async def read_latest_version(self) -> int | None:
-        """The write that publishes a version also changes the current round."""
-        stored_round = await self._rounds.get_current()
-        if stored_round != self._stored_round:
-            self._version = await self._models.get_latest_version()
-            self._stored_round = stored_round
-        return self._version
-
-
 class _Coordinator:
     def __init__(self, config: NodeConfig, store: Store, transcript: TextIO | None) -> None:
         self._config = config
@@ -54,7 +36,7 @@ class _Coordinator:
         rounds, models = RoundRegistry(store), ModelRegistry(store)
         self._link = WebSocketSiteLink(
             self._get_members,
-            _VersionReader(rounds, models).read_latest_version,
+            VersionReader(rounds, models).read_latest_version,
             lambda: self._scheduler.is_paused,
             lambda site_name: self._driver.check_site(site_name),
         )
