@@ -1,10 +1,11 @@
-"""Fills a cluster's pools in parallel, with the product's code but without HTTP uploads.
+"""Fills a cluster's pools in parallel.
 
-The result is what uploads and compaction would leave: merged segments on both replicas of each
-shard, listed in the site's manifest.
+The initial load uses the product's code without HTTP. Its result is what uploads and compaction
+would leave: merged segments on both replicas of each shard, listed in the site's manifest.
 """
 
 import asyncio
+import io
 import math
 import multiprocessing
 import os
@@ -12,6 +13,9 @@ import tempfile
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from fedlabel.benchmark.workload import Workload, generate_batch
 from fedlabel.cluster.local import LocalCluster
@@ -51,6 +55,24 @@ async def load_frames(
             first_frame = frames.stop
     # Otherwise writeback would compete with the first timed rounds.
     await asyncio.to_thread(os.sync)
+
+
+def upload_arrivals(cluster: LocalCluster, workload: Workload, day: int) -> None:
+    """Upload the new frames of `day` > 0 over HTTP. In a unit's lifetime, they replace the pool."""
+    first_frame = day * workload.frame_count
+    frame_counts = workload.list_site_frame_counts()
+    for site_name, frame_count in zip(cluster.federation.site_names, frame_counts, strict=True):
+        row_count = math.ceil(frame_count / cluster.federation.privacy.unit_lifetime_days)
+        batch = generate_batch(workload, first_frame, row_count)
+        features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), workload.feature_count)
+        columns = {"frame_id": batch.frame_ids, "features": features}
+        if batch.group_ids is not None:
+            columns["group_id"] = batch.group_ids
+        file = io.BytesIO()
+        pq.write_table(pa.table(columns), file)
+        with cluster.create_site_client(site_name) as client:
+            client.upload_frames(file.getvalue())
+        first_frame += row_count
 
 
 async def _load_site(

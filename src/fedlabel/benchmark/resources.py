@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import msgspec
@@ -9,6 +10,7 @@ import psutil
 
 from fedlabel.cluster.local import LocalCluster
 from fedlabel.node.config import STORE_ROLES, Role
+from fedlabel.store.interface import Store, iterate_items
 
 _IDLE_WINDOW_SECONDS = 1.5
 _IDLE_CORES_PER_WORKER = 0.02
@@ -22,9 +24,27 @@ class RoleUsage(msgspec.Struct):
     """Includes mapped files, and counts a shared page once for each process."""
     anonymous_bytes: int = 0
     descriptor_count: int = 0
+    socket_count: int = 0
+    """The TCP sockets among the descriptors."""
     cpu_seconds: float = 0.0
     max_database_bytes: int = 0
     """The largest etcd database file, which is what the store's quota limits."""
+
+
+class KeyUsage(msgspec.Struct):
+    key_count: int = 0
+    byte_count: int = 0
+    """Keys and values, without the store's own overhead."""
+
+
+async def measure_store_contents(store: Store) -> dict[str, KeyUsage]:
+    """Return the live contents of `store`, by the first two parts of their keys."""
+    contents: defaultdict[str, KeyUsage] = defaultdict(KeyUsage)
+    async for item in iterate_items(store, "", page_size=128):
+        usage = contents["/".join(item.key.split("/")[:2])]
+        usage.key_count += 1
+        usage.byte_count += len(item.key) + len(item.value)
+    return contents
 
 
 def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Process]]:
@@ -37,11 +57,13 @@ def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Pro
 
 def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
     usage = {role: RoleUsage() for role in Role}
+    socket_counts = Counter(connection.pid for connection in psutil.net_connections("tcp"))
     for role, process in _iterate_processes(cluster):
         memory, cpu_times = process.memory_info(), process.cpu_times()
         usage[role].resident_bytes += memory.rss
         usage[role].anonymous_bytes += memory.rss - memory.shared
         usage[role].descriptor_count += process.num_fds()
+        usage[role].socket_count += socket_counts[process.pid]
         usage[role].cpu_seconds += cpu_times.user + cpu_times.system
     for config in cluster.configs.values():
         paths = config.data_directory.glob("**/snap/db") if config.role in STORE_ROLES else ()
@@ -54,10 +76,17 @@ def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
 def format_usage(usage: dict[Role, RoleUsage]) -> str:
     roles = usage.values()
     return (
-        f"Cluster: {sum(role.anonymous_bytes for role in roles) / 1e6:.0f} MB of anonymous memory, "
-        f"{sum(role.descriptor_count for role in roles)} descriptors, "
-        f"largest store {max(role.max_database_bytes for role in roles) / 1e6:.1f} MB"
+        f"{sum(role.anonymous_bytes for role in roles) / 1e6:.0f} MB of anonymous memory, "
+        f"{sum(role.descriptor_count for role in roles)} descriptors "
+        f"({sum(role.socket_count for role in roles)} sockets), "
+        f"alliance store {usage[Role.ALLIANCE_STORE].max_database_bytes / 1e6:.1f} MB, "
+        f"largest site store {usage[Role.SITE_STORE].max_database_bytes / 1e6:.1f} MB"
     )
+
+
+def _measure_worker_cpu_seconds(cluster: LocalCluster) -> float:
+    workers = (process for role, process in _iterate_processes(cluster) if role == Role.WORKER)
+    return float(sum(sum(process.cpu_times()[:2]) for process in workers))
 
 
 def wait_for_idle_workers(cluster: LocalCluster) -> None:
@@ -66,7 +95,7 @@ def wait_for_idle_workers(cluster: LocalCluster) -> None:
     idle_cpu_seconds = _IDLE_WINDOW_SECONDS * _IDLE_CORES_PER_WORKER * worker_count
     deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
-        start_seconds = measure_usage(cluster)[Role.WORKER].cpu_seconds
+        start_seconds = _measure_worker_cpu_seconds(cluster)
         time.sleep(_IDLE_WINDOW_SECONDS)
-        if measure_usage(cluster)[Role.WORKER].cpu_seconds - start_seconds < idle_cpu_seconds:
+        if _measure_worker_cpu_seconds(cluster) - start_seconds < idle_cpu_seconds:
             return

@@ -7,60 +7,41 @@ import math
 import os
 import random
 import statistics
-import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
-from pathlib import Path
+from collections.abc import Callable, Mapping
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
-from fedlabel.benchmark.loading import load_frames
+from fedlabel.benchmark.loading import load_frames, upload_arrivals
 from fedlabel.benchmark.resources import (
+    KeyUsage,
     RoleUsage,
     format_usage,
+    measure_store_contents,
     measure_usage,
     wait_for_idle_workers,
 )
+from fedlabel.benchmark.setup import (
+    EXPERTS_PER_SITE,
+    START_TIME,
+    BenchmarkSettings,
+    open_cluster,
+    open_stores,
+)
 from fedlabel.benchmark.steps import measure_step_seconds
 from fedlabel.benchmark.verification import RoundCheck, RoundVerifier
-from fedlabel.benchmark.workload import CLASSES, Workload, get_true_class
+from fedlabel.benchmark.workload import Workload, get_true_class
 from fedlabel.client import Client
 from fedlabel.clock import SECONDS_PER_DAY, ClockSetting
-from fedlabel.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.cluster.local import LocalCluster
 from fedlabel.errors import FedlabelError
-from fedlabel.faults.network import Network, move_listeners
-from fedlabel.faults.proxy import Rule
-from fedlabel.federation import PrivacySettings, TimingSettings
+from fedlabel.federation import TimingSettings
 from fedlabel.node.config import Role
-from fedlabel.pool.cache import CACHE_DIRECTORY_NAME
-from fedlabel.store.etcd import open_store
 from fedlabel.store.interface import Store
 
-_START_TIME = 20_000 * SECONDS_PER_DAY
-_FRAMES_PER_WORKER = 11_000_000
-_EXPERTS_PER_SITE = 3
 _USAGE_SAMPLE_COUNT = 10
-
-
-@dataclass(frozen=True)
-class BenchmarkSettings:
-    round_count: int = 10
-    warmup_round_count: int = 4
-    """The first rounds learn the encoder and encode the pool. They are reported separately."""
-    kill_roles: tuple[Role, ...] = ()
-    """Each timed round loses a node of the next of these roles."""
-    kill_fraction: float | None = None
-    """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
-    workers_per_site: int | None = None
-    has_reply_delays: bool = True
-    round_trip_ms: float = 0.0
-    """Added between the sites and the coordinators."""
-    directory: Path | None = None
-    cache_directory: Path | None = None
 
 
 class BenchmarkResult(msgspec.Struct, frozen=True):
@@ -88,6 +69,9 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     mid_round_kill_count: int
     usage: dict[int, dict[Role, RoleUsage]]
     """Samples by the number of completed timed rounds."""
+    alliance_store_contents: dict[str, KeyUsage]
+    site_store_contents: dict[str, KeyUsage]
+    """Of the largest site after the last round, by key prefix."""
 
 
 def run_benchmark(
@@ -96,78 +80,13 @@ def run_benchmark(
     """Start a temporary cluster, load `workload`, and time rounds of the default strategy."""
 
     async def measure_cluster(cluster: LocalCluster) -> BenchmarkResult:
-        async with contextlib.AsyncExitStack() as stack:
-            stores: dict[str, Store] = {}
-            for name in cluster.federation.site_names:
-                config = cluster.configs[cluster.find_nodes(Role.SITE_SERVER, name)[0]]
-                stores[name] = await stack.enter_async_context(open_store(config))
-            runner = _RoundRunner(cluster, stores, stack, report_progress)
-            return await runner.measure_rounds(workload, settings)
+        async with open_stores(cluster) as stores, contextlib.AsyncExitStack() as stack:
+            runner = RoundRunner(cluster, *stores, stack, settings, report_progress)
+            return await runner.measure_rounds(workload)
 
     report_progress(f"Starting {workload.site_count} sites")
-    with _open_cluster(workload, settings) as cluster:
+    with open_cluster(workload, settings) as cluster:
         return asyncio.run(measure_cluster(cluster))
-
-
-def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
-    frames_per_worker = _FRAMES_PER_WORKER * 64 / max(64, workload.feature_count)
-    sites = [
-        SiteSpec(
-            f"site_{index}",
-            worker_count=settings.workers_per_site
-            or max(2, round(frame_count / frames_per_worker)),
-            expert_count=_EXPERTS_PER_SITE,
-        )
-        for index, frame_count in enumerate(workload.list_site_frame_counts())
-    ]
-    # A generous deadline makes a slow scan show as time, not as partial coverage.
-    timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=500)
-    if not settings.has_reply_delays:
-        timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
-    # No frames arrive during the run, so the pool must not expire before its end.
-    round_count = settings.warmup_round_count + settings.round_count
-    run_days = round_count * timing.round_seconds / SECONDS_PER_DAY
-    privacy = PrivacySettings(
-        unit_lifetime_days=max(PrivacySettings().unit_lifetime_days, run_days)
-    )
-    return ClusterSpec(
-        CLASSES,
-        workload.feature_count,
-        sites,
-        {"timing": timing, "privacy": privacy},
-        record_transcript=not settings.kill_roles,
-    )
-
-
-@contextlib.contextmanager
-def _delay_site_links(cluster: LocalCluster, one_way_seconds: float) -> Iterator[None]:
-    coordinators = [cluster.configs[name] for name in cluster.find_nodes(Role.COORDINATOR)]
-    addresses = [config.peer_listen_address for config in coordinators]
-    ports = frozenset(address.port for address in addresses if address)
-    move_listeners(cluster)
-    network = Network(cluster)
-    with network.run_proxies(), network.apply_rules(Rule(ports, delay_seconds=one_way_seconds)):
-        yield
-
-
-@contextlib.contextmanager
-def _open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[LocalCluster]:
-    with contextlib.ExitStack() as stack:
-
-        def create_directory(parent: Path | None) -> Path:
-            temporary = tempfile.TemporaryDirectory(prefix="fedlabel-", dir=parent)
-            return Path(stack.enter_context(temporary)).resolve()
-
-        spec = _create_spec(workload, settings)
-        cluster = LocalCluster.create(create_directory(settings.directory), spec)
-        for name in cluster.find_nodes(Role.WORKER) if settings.cache_directory else ():
-            link = cluster.configs[name].data_directory / CACHE_DIRECTORY_NAME
-            link.parent.mkdir(parents=True, exist_ok=True)
-            link.symlink_to(create_directory(settings.cache_directory))
-        if settings.round_trip_ms:
-            stack.enter_context(_delay_site_links(cluster, settings.round_trip_ms / 2000))
-        cluster.set_clock(ClockSetting(fixed_time=_START_TIME))
-        yield stack.enter_context(cluster)
 
 
 def _label_queue(expert: Client) -> list[str]:
@@ -179,48 +98,67 @@ def _label_queue(expert: Client) -> list[str]:
     return frame_ids
 
 
-class _RoundRunner:
+class RoundRunner:
     def __init__(
         self,
         cluster: LocalCluster,
+        alliance_store: Store,
         stores: Mapping[str, Store],
         stack: contextlib.AsyncExitStack,
+        settings: BenchmarkSettings,
         report_progress: Callable[[str], None],
     ) -> None:
         self._cluster = cluster
+        self._alliance_store = alliance_store
         self._stores = stores
+        self._settings = settings
         self._report_progress = report_progress
         self._coordinator = stack.enter_context(cluster.create_coordinator_client())
         self._experts = [
             stack.enter_context(cluster.create_site_client(name, index))
             for name in stores
-            for index in range(_EXPERTS_PER_SITE)
+            for index in range(EXPERTS_PER_SITE)
         ]
-        self._verifier = RoundVerifier(cluster, stores)
+        self._verifier = RoundVerifier(cluster, stores, shares_caches=not settings.has_arrivals)
         self._seconds: list[float] = []
         self._pick_counts: list[int] = []
         self._checks: list[RoundCheck | None] = []
         self._kill_count = 0
         self._kill_turns: Counter[Role] = Counter()
 
-    async def measure_rounds(
-        self, workload: Workload, settings: BenchmarkSettings
-    ) -> BenchmarkResult:
+    async def measure_rounds(self, workload: Workload) -> BenchmarkResult:
         start_time = time.perf_counter()
         await load_frames(self._cluster, self._stores, workload, self._report_progress)
         load_seconds = time.perf_counter() - start_time
-        for _ in range(settings.warmup_round_count):
-            await self._run_round(kill_role=None)
+        for _ in range(self._settings.warmup_round_count):
+            await self.run_round()
         await asyncio.to_thread(wait_for_idle_workers, self._cluster)
-        usage = {0: measure_usage(self._cluster)}
+        usage = await self._run_timed_rounds(workload)
+        return await self._create_result(workload, load_seconds, usage)
+
+    async def _run_timed_rounds(self, workload: Workload) -> dict[int, dict[Role, RoleUsage]]:
+        """Return `BenchmarkResult.usage`."""
+        cluster, settings = self._cluster, self._settings
+        usage = {0: measure_usage(cluster)}
         kill_roles = itertools.cycle(settings.kill_roles)
         for count in range(1, settings.round_count + 1):
-            await self._run_round(next(kill_roles, None), settings.kill_fraction)
+            day, seconds = divmod(count * TimingSettings().round_seconds, SECONDS_PER_DAY)
+            if settings.has_arrivals and not seconds:
+                await asyncio.to_thread(upload_arrivals, cluster, workload, day)
+            await self.run_round(next(kill_roles, None))
             if count * _USAGE_SAMPLE_COUNT >= len(usage) * settings.round_count:
-                usage[count] = measure_usage(self._cluster)
-                self._report_progress(format_usage(usage[count]))
+                median_seconds = statistics.median(self._seconds[max(usage) - count :])
+                usage[count] = measure_usage(cluster)
+                self._report_progress(
+                    f"Up to timed round {count}: median {median_seconds:.3f} s, "
+                    f"{format_usage(usage[count])}"
+                )
+        return usage
 
-        first = settings.warmup_round_count
+    async def _create_result(
+        self, workload: Workload, load_seconds: float, usage: dict[int, dict[Role, RoleUsage]]
+    ) -> BenchmarkResult:
+        first = self._settings.warmup_round_count
         checks = [check for check in self._checks[first:] if check]
         if not checks:
             raise FedlabelError("no timed round picked a frame; increase --frames or --rounds")
@@ -249,15 +187,18 @@ class _RoundRunner:
             step_seconds=measure_step_seconds(self._cluster),
             mid_round_kill_count=self._kill_count,
             usage=usage,
+            alliance_store_contents=await measure_store_contents(self._alliance_store),
+            site_store_contents=await measure_store_contents(next(iter(self._stores.values()))),
         )
 
-    async def _run_round(self, kill_role: Role | None, kill_fraction: float | None = None) -> None:
+    async def run_round(self, kill_role: Role | None = None) -> float:
+        """Run a round, label and check its picks, and return its duration in seconds."""
         index = len(self._seconds)
-        round_time = _START_TIME + index * TimingSettings().round_seconds
+        round_time = START_TIME + index * TimingSettings().round_seconds
         self._cluster.set_clock(ClockSetting(fixed_time=round_time))
         timed_round = asyncio.create_task(asyncio.to_thread(self._time_round))
         if kill_role is not None:
-            await self._kill_nodes(kill_role, kill_fraction, timed_round)
+            await self._kill_nodes(kill_role, self._settings.kill_fraction, timed_round)
         self._seconds.append(await timed_round)
         queues = await asyncio.gather(
             *(asyncio.to_thread(_label_queue, expert) for expert in self._experts)
@@ -271,6 +212,7 @@ class _RoundRunner:
             f"Round {index}: {self._seconds[-1]:.3f} s, "
             f"{self._verifier.step_counts[-1]} private sums, {len(frame_ids)} picks{recall}"
         )
+        return self._seconds[-1]
 
     def _time_round(self) -> float:
         start_time = time.perf_counter()

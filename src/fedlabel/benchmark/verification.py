@@ -7,6 +7,7 @@ privacy budget is exhausted, and involves no noise, threshold search, worker or 
 import asyncio
 import os
 import time
+from collections import ChainMap
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -33,6 +34,7 @@ from fedlabel.site.contributions import create_scan_request
 from fedlabel.site.records import EntryRecord
 from fedlabel.site.state import apply_record, open_site_log, prepare_action
 from fedlabel.store.interface import Store
+from fedlabel.worker.manifest import ManifestStore
 from fedlabel.worker.storage import get_segment_path
 
 
@@ -51,17 +53,27 @@ class _ShardRanking(NamedTuple):
     cpu_seconds: float
 
 
+class _Shard(NamedTuple):
+    segments: dict[str, Segment]
+    cache: EncodedCache
+    view: PoolView
+
+
 class RoundVerifier:
-    def __init__(self, cluster: LocalCluster, stores: Mapping[str, Store]) -> None:
+    def __init__(
+        self, cluster: LocalCluster, stores: Mapping[str, Store], shares_caches: bool
+    ) -> None:
+        """`shares_caches` reads the workers' encoded files. It needs a constant pool."""
         self._logs = [open_site_log(store) for store in stores.values()]
         self._manifests = [open_manifests(cluster, *item) for item in stores.items()]
         self._directories = {
             name: cluster.configs[name].data_directory for name in cluster.find_nodes(Role.WORKER)
         }
         self._caches = {
-            name: EncodedCache(directory / CACHE_DIRECTORY_NAME)
+            name: EncodedCache(directory / CACHE_DIRECTORY_NAME if shares_caches else None)
             for name, directory in self._directories.items()
         }
+        self._shares_caches = shares_caches
         self._segments: dict[str, Segment] = {}
         self._assigned_units = np.empty(0, np.uint64)
         self.step_counts: list[int] = []
@@ -78,17 +90,45 @@ class RoundVerifier:
         if request is None or not picks:
             return None
         units = np.array([frame.unit for frame in picks], np.uint64)
-        view = PoolView(0, request.view.max_sequence)
-        request = replace(request, view=view, excluded_units=self._assigned_units)
+        request = replace(request, excluded_units=self._assigned_units)
         self._assigned_units = np.union1d(self._assigned_units, units)
         if len(self._assigned_units) != len(request.excluded_units) + len(units):
             raise FedlabelError("a unit was assigned twice")
+        return await asyncio.to_thread(
+            self._compare_picks, request, picks, await self._open_shards()
+        )
+
+    async def _open_shards(self) -> list[_Shard]:
         shards = []
-        for manifests in self._manifests:
+        for log, manifests in zip(self._logs, self._manifests, strict=True):
+            view = log.state.get_pool_view(int(log.state.public.cohorts.round_indexes[0]))
+            shards += await self._open_site_shards(manifests, view)
+        self._segments = dict(ChainMap(*(shard.segments for shard in shards)))
+        if not self._shares_caches:
+            for cache in self._caches.values():
+                cache.retain({segment.digest for segment in self._segments.values()})
+        return shards
+
+    async def _open_site_shards(self, manifests: ManifestStore, view: PoolView) -> list[_Shard]:
+        def open_shard(worker: str, file_names: list[str]) -> _Shard:
+            directory = self._directories[worker]
+            segments = {
+                name: self._segments.get(name) or open_segment(get_segment_path(directory, name))
+                for name in file_names
+            }
+            return _Shard(segments, self._caches[worker], view)
+
+        while True:
             manifest = await manifests.read()
-            for shard in manifest.shards:
-                shards.append((shard.replicas[0], manifest.list_file_names(shard.segments)))
-        return await asyncio.to_thread(self._compare_picks, request, picks, shards)
+            try:
+                return [
+                    open_shard(shard.replicas[0], manifest.list_file_names(shard.segments))
+                    for shard in manifest.shards
+                ]
+            except FileNotFoundError:
+                # Only a merge since the read explains a missing file.
+                if (await manifests.read()).shards == manifest.shards:
+                    raise
 
     async def _read_round(self) -> tuple[ScanRequest | None, list[Frame]]:
         """Replay the sites' new log records. Return the round's scan and its released picks."""
@@ -111,11 +151,11 @@ class RoundVerifier:
         return request, picks
 
     def _compare_picks(
-        self, request: ScanRequest, picks: list[Frame], shards: list[tuple[str, list[str]]]
+        self, request: ScanRequest, picks: list[Frame], shards: list[_Shard]
     ) -> RoundCheck:
         with ThreadPoolExecutor(os.cpu_count()) as executor:
             rankings = list(
-                executor.map(lambda shard: self._rank_shard(request, len(picks), *shard), shards)
+                executor.map(lambda shard: _rank_shard(request, len(picks), shard), shards)
             )
         top = merge_candidates([ranking.top for ranking in rankings], len(picks))
         best_frames = {
@@ -134,14 +174,10 @@ class RoundVerifier:
             / sum(ranking.cpu_seconds for ranking in rankings),
         )
 
-    def _rank_shard(
-        self, request: ScanRequest, limit: int, worker: str, file_names: list[str]
-    ) -> _ShardRanking:
-        for name in set(file_names) - self._segments.keys():
-            self._segments[name] = open_segment(get_segment_path(self._directories[worker], name))
-        segments = [self._segments[name] for name in file_names]
-        start_time = time.thread_time()
-        scan = scan_shard(segments, request, self._caches[worker])
-        top = scan.list_candidates(0, limit)
-        frame_count = sum(segment.row_count for segment in segments)
-        return _ShardRanking(scan, top, frame_count, time.thread_time() - start_time)
+
+def _rank_shard(request: ScanRequest, limit: int, shard: _Shard) -> _ShardRanking:
+    segments, start_time = list(shard.segments.values()), time.thread_time()
+    scan = scan_shard(segments, replace(request, view=shard.view), shard.cache)
+    top = scan.list_candidates(0, limit)
+    frame_count = sum(segment.row_count for segment in segments)
+    return _ShardRanking(scan, top, frame_count, time.thread_time() - start_time)

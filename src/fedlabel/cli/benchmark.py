@@ -6,7 +6,8 @@ from typing import Any
 
 import click
 
-from fedlabel.benchmark.rounds import BenchmarkSettings, run_benchmark
+from fedlabel.benchmark.rounds import run_benchmark
+from fedlabel.benchmark.setup import BenchmarkSettings
 from fedlabel.benchmark.workload import Workload
 from fedlabel.cli.options import FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
@@ -85,6 +86,12 @@ def benchmark() -> None:
     "has_reply_delays",
     default=True,
     help="The delays that hide each site's workload.",
+)
+@click.option(
+    "--arrivals",
+    "has_arrivals",
+    is_flag=True,
+    help="Upload new frames once in each simulated day, and let old ones expire.",
 )
 @click.option(
     "--round-trip-ms",
