@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -15,6 +16,7 @@ from fedlabel.store.limits import check_operation_count, check_transaction
 
 RESERVED_PREFIX = b"\xff"
 """No UTF-8 text contains this byte, so it sorts after every key of the application."""
+SEQUENCER_LEASE_SECONDS = 6 * 3600
 _LATEST_REVISION = 0
 _SNAPSHOT_PAGE_SIZE = 128
 
@@ -50,15 +52,30 @@ class _TransactionResponse(msgspec.Struct):
     responses: tuple[_OperationResponse, ...] = ()
 
 
+class _LeaseResponse(msgspec.Struct):
+    lease_id: str = msgspec.field(name="ID")
+
+
+class _Lease(NamedTuple):
+    lease_id: str
+    replacement_time: float
+    """Monotonic, and half of the lease's duration before etcd can let it expire."""
+
+
 class _Sequencer(NamedTuple):
     """A key that one commit at a time compares and rewrites, so that it applies at most once.
 
     Without it, a hedged copy of a commit that waits in the socket buffer of a paused member could
-    overwrite a later commit when that member resumes.
+    overwrite a later commit when that member resumes. The key expires with its lease, and etcd
+    then refuses every transaction that would write it again.
     """
 
     key: bytes
     revision: int
+    lease: _Lease
+
+    def build_write(self, value: bytes) -> dict[str, object]:
+        return {"request_put": {"key": self.key, "value": value, "lease": self.lease.lease_id}}
 
 
 def _build_comparison(key: bytes, revision: int) -> dict[str, object]:
@@ -84,6 +101,7 @@ class EtcdStore:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
         self._idle_sequencers: list[_Sequencer] = []
+        self._lease: _Lease | None = None
 
     async def _call(self, method: str, request: object, response_type: type[T]) -> T:
         body = await self._gateway.call(f"/v3/kv/{method}", request)
@@ -158,37 +176,48 @@ class EtcdStore:
     async def _apply_once(
         self, comparisons: Sequence[object], operations: Sequence[object]
     ) -> int | None:
-        sequencer = self._take_sequencer()
+        sequencer = await self._take_sequencer()
+        is_first_copy = _build_comparison(sequencer.key, sequencer.revision)
         request = {
-            "compare": [_build_comparison(*sequencer), *comparisons],
-            "success": [_build_write(sequencer.key, b""), *operations],
+            "compare": [is_first_copy, *comparisons],
+            "success": [sequencer.build_write(b""), *operations],
             # A failure advances the sequencer too, so that a delayed copy cannot succeed later.
             "failure": [
                 {
                     "request_txn": {
-                        "compare": [_build_comparison(*sequencer)],
-                        "success": [_build_write(sequencer.key, b"failed")],
+                        "compare": [is_first_copy],
+                        "success": [sequencer.build_write(b"failed")],
                     }
                 },
                 {"request_range": {"key": sequencer.key}},
             ],
         }
-        # After an exception the outcome is unknown, and the sequencer is never used again.
-        response = await self._call("txn", request, _TransactionResponse)
+        try:
+            response = await self._call("txn", request, _TransactionResponse)
+        except UnavailableError:
+            # The outcome is unknown, so the sequencer is never used again. Its lease may be gone.
+            self._lease = None
+            raise
         is_applied, revision = True, response.header.revision
         if not response.succeeded:
             outcomes = response.responses[1].response_range.kvs
             if not outcomes or outcomes[0].mod_revision < sequencer.revision:
-                self._idle_sequencers.clear()
+                self._idle_sequencers, self._lease = [], None
                 raise UnavailableError("the store was erased or rolled back since the last write")
             is_applied, revision = not outcomes[0].value, outcomes[0].mod_revision
-        self._idle_sequencers.append(_Sequencer(sequencer.key, revision))
+        self._idle_sequencers.append(sequencer._replace(revision=revision))
         return revision if is_applied else None
 
-    def _take_sequencer(self) -> _Sequencer:
-        if self._idle_sequencers:
-            return self._idle_sequencers.pop()
-        return _Sequencer(RESERVED_PREFIX + secrets.token_bytes(12), ABSENT)
+    async def _take_sequencer(self) -> _Sequencer:
+        now = time.monotonic()
+        while self._idle_sequencers:
+            if (sequencer := self._idle_sequencers.pop()).lease.replacement_time > now:
+                return sequencer
+        if self._lease is None or self._lease.replacement_time <= now:
+            body = await self._gateway.call("/v3/lease/grant", {"TTL": SEQUENCER_LEASE_SECONDS})
+            lease_id = msgspec.json.decode(body, type=_LeaseResponse).lease_id
+            self._lease = _Lease(lease_id, now + SEQUENCER_LEASE_SECONDS / 2)
+        return _Sequencer(RESERVED_PREFIX + secrets.token_bytes(12), ABSENT, self._lease)
 
     async def delete_range(self, start: str, end: str) -> None:
         if start < end:
