@@ -1,10 +1,15 @@
 """Sites that join, leave, are evicted, regress or are restored."""
 
+import asyncio
 import copy
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.pool.interface import Frame
+from fedlabel.protocol.entries import ReservationQuery
+from fedlabel.protocol.messages import StepRequest
 from fedlabel.simulation.in_process import InProcessSite
 from fedlabel.site.restore import mark_restored
 from fedlabel.store.memory import MemoryStore
@@ -14,6 +19,7 @@ from tests.support.protocol import (
     create_alliance,
     create_member,
     get_label_versions,
+    has_query,
     label_queue,
     list_assignments,
     read_site_records,
@@ -127,3 +133,91 @@ async def test_restore_of_a_complete_backup_keeps_the_pool_and_cancels_open_assi
     assert await site.queue.claim("expert") is None
     await alliance.run_next_round()
     assert {item.round_index for item in await label_queue(site)} == {1}
+
+
+async def back_up_during_round(alliance, site, query_type, before_backup=None):
+    """Run a round, and return the site's store as it was after its first step of `query_type`."""
+    backups = []
+
+    async def intercept(target, request):
+        reply = await target.participant.handle(request)
+        if target is site and has_query(request, query_type) and not backups:
+            if before_backup:
+                await before_backup()
+            backups.append(copy.deepcopy(site.store))
+        return reply
+
+    alliance.intercept = intercept
+    await alliance.run_next_round()
+    return backups[0]
+
+
+async def restore_store(alliance, site, backup):
+    roll_back_store(site, backup)
+    await mark_restored(site.store, await site.pool.get_sequence(), alliance.time)
+
+
+async def import_label(alliance, site):
+    frame = Frame(1, "imported", np.ones(4, np.float32), captured_at=alliance.time + 1)
+    assert await site.queue.import_labels([(frame, 1)]) == 1
+
+
+async def test_picks_that_were_released_after_the_backup_are_not_queued_again():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    backup = await back_up_during_round(alliance, site, ReservationQuery)
+    labeled = {item.assignment_id for item in await label_queue(site)}
+    await restore_store(alliance, site, backup)
+    await alliance.run_next_round()
+    assert labeled and labeled.isdisjoint(item.assignment_id for item in await label_queue(site))
+
+
+async def test_label_imported_after_a_restore_is_trained_on():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    backup = copy.deepcopy(site.store)
+    await alliance.run_next_round()
+    await restore_store(alliance, site, backup)
+    await import_label(alliance, site)
+    await alliance.run_next_round()
+    assert [item.first_model_version for item in (await site.queue.list_labels())[0]] == [2]
+
+
+async def test_restored_label_does_not_report_a_version_that_preceded_its_use():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    backup = await back_up_during_round(
+        alliance, site, ReservationQuery, lambda: import_label(alliance, site)
+    )
+    await alliance.run_next_round()
+    await restore_store(alliance, site, backup)
+    await alliance.run_next_round()
+    assert [item.first_model_version for item in (await site.queue.list_labels())[0]] == [2]
+
+
+async def test_federation_file_may_change_between_the_roll_call_and_the_first_step():
+    alliance = create_alliance()
+
+    async def intercept(site, request):
+        if isinstance(request, StepRequest):
+            alliance.federation = replace(alliance.federation, daily_label_budget=3000)
+        return await site.create_participant().handle(request)
+
+    alliance.intercept = intercept
+    async with asyncio.timeout(30):
+        assert (await alliance.run_next_round()).state == "committed"
+
+
+async def test_labels_of_an_abandoned_sum_enter_the_next_version():
+    alliance = create_alliance(tuple(map(create_member, "abcd")))
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    labeled = await label_queue(site)
+    alliance.cut_off("d", LabelQuery)
+    blocked_round = await alliance.start_blocked_round()
+    set_members(alliance, "abc", evicted_sites=("d",))
+    await blocked_round
+    record_count = len(await read_site_records(site))
+    await alliance.run_next_round()
+    steps = [item.contribution for item in (await read_site_records(site))[record_count:]]
+    assert max(np.count_nonzero(step.label_charges) for step in steps if step) == len(labeled) > 0

@@ -29,3 +29,14 @@ async def retry_call(function, *arguments):
         while True:
             with contextlib.suppress(UnavailableError):
                 return await function(*arguments)
+
+
+def copy_disks(cluster, names, source_name, target_name):
+    """Kill the nodes `names`, copy one subdirectory of each over another, and restart them."""
+    cluster.kill(names)
+    for name in names:
+        directory = cluster.configs[name].data_directory.parent
+        shutil.rmtree(directory / target_name, ignore_errors=True)
+        ignore = shutil.ignore_patterns("*.tmp")
+        shutil.copytree(directory / source_name, directory / target_name, ignore=ignore)
+    cluster.start(names)

@@ -59,6 +59,8 @@ class PublicState(msgspec.Struct, frozen=True):
     last_training_time: int = 0
     last_training_round: int = -1
     last_label_step_index: int = -1
+    has_abandoned_labels: bool = False
+    """A sum over labels was never opened, and no version has been published since."""
     schedule_start_round: int = 0
     """The first round with the current `round_seconds`."""
     departed_sites: tuple[str, ...] = ()
@@ -98,6 +100,8 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
         context = state.get_round().context
         context = context._replace(query_index=context.query_index + 1)
         state = replace(state, round=replace(state.get_round(), context=context))
+    if isinstance(state.pending_query, LabelQuery) and entry.action == Closing("aborted"):
+        state = replace(state, has_abandoned_labels=True)
     budget = entry.budget or state.budget
     if budget.day != state.budget.day:
         estimate = state.earlier_days_estimate + state.budget.estimate
@@ -139,7 +143,7 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         is_training_round=state.lineage.version == 0 or state.time >= next_training_time,
         rounds_since_training=opening.round_index - state.last_training_round,
         assigned_estimate=state.earlier_days_estimate + state.budget.estimate,
-        has_leaving_site=bool(opening.leaving_sites),
+        has_leaving_site=bool(opening.leaving_sites) or state.has_abandoned_labels,
     )
     new_round = Round(
         context=context,
@@ -209,5 +213,6 @@ def _close_round(state: PublicState, closing: Closing) -> PublicState:
     return replace(
         state,
         lineage=replace(lineage, version=lineage.version + 1, published_at=state.time),
+        has_abandoned_labels=False,
         departed_sites=tuple(sorted({*state.departed_sites, *current.leaving_sites})),
     )

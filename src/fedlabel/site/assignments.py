@@ -24,6 +24,12 @@ CUTOFF_KEY = "labeling/cutoff"
 """Labels written before this key's revision belong to a round and cannot be replaced."""
 REGRESSION_KEY = "labeling/regression"
 """Exists if the store has lost writes, so that its queue may hold frames that were delivered."""
+REGRESSION_MESSAGE = (
+    "this site's store was erased or rolled back; "
+    "the operator must run `fedlabel restore` before labeling, uploads and rounds can continue"
+)
+GENERATION_KEY = "labeling/generation"
+"""The system time of the last restore in ns. It supersedes the watermarks of the replaced store."""
 RESTORE_TIME_KEY = "labeling/restore_time"
 """The Unix time of the last restore. An older frame may have been trained on after the backup."""
 

@@ -17,6 +17,7 @@ from fedlabel.site.assignments import (
     DISCARDED_PREFIX,
     QUEUE_PREFIX,
     REGRESSION_KEY,
+    REGRESSION_MESSAGE,
     RESTORE_TIME_KEY,
     UNPUBLISHED_PREFIX,
     Assignment,
@@ -187,10 +188,7 @@ def _require_item(item: Item | None) -> Item:
 
 def _check_regression(regression: Item | None) -> None:
     if regression:
-        raise ConflictError(
-            "this site's store is older than the alliance's log; "
-            "the operator must run `fedlabel restore` before labeling can continue"
-        )
+        raise ConflictError(REGRESSION_MESSAGE)
 
 
 def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Frame, int]]) -> None:

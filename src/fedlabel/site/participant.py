@@ -19,7 +19,8 @@ from fedlabel.protocol.messages import Reply, Request, Status, StepRequest, Sync
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.protocol.state import PublicState
 from fedlabel.secagg.masks import MaskingKey
-from fedlabel.site.assignments import REGRESSION_KEY, UNPUBLISHED_PREFIX
+from fedlabel.site.approvals import approve_roll_call, find_approved_federation
+from fedlabel.site.assignments import REGRESSION_KEY
 from fedlabel.site.contributions import BlockingRunner, Contributor
 from fedlabel.site.records import AdoptionRecord, EntryRecord, RoundPin, SiteRecord
 from fedlabel.site.reply_delay import get_reply_interval, wait_for_reply_time
@@ -29,11 +30,12 @@ from fedlabel.site.reports import (
     create_privacy_report,
     create_status,
 )
+from fedlabel.site.restore import mark_used_labels
 from fedlabel.site.round_inputs import estimate_capacity
-from fedlabel.site.round_outputs import mark_labels_published, write_round_outputs
+from fedlabel.site.round_outputs import write_round_outputs
 from fedlabel.site.state import SiteState, apply_pin, finish_action, open_site_log
 from fedlabel.site.validation import RefusalError, validate_entry
-from fedlabel.store.interface import Store, iterate_items
+from fedlabel.store.interface import Store
 
 _logger = logging.getLogger(__name__)
 
@@ -157,9 +159,8 @@ class Participant:
             await self._refuse_regression(state, request.public_state.next_index)
         if state.restored_sequence is not None:
             await self._append_record(state, AdoptionRecord(None))
-        approved = map(codec.compute_digest, [self._get_federation(), state.public.federation])
-        if request.federation_digest and request.federation_digest not in approved:
-            raise RefusalError("unapproved_federation", "the coordinator's federation file differs")
+        if digest := request.federation_digest:
+            await approve_roll_call(self._store, state, self._get_federation(), digest)
         return "ok"
 
     async def _refuse_regression(self, state: SiteState, alliance_entry_count: int) -> NoReturn:
@@ -192,16 +193,13 @@ class Participant:
             or public.last_label_step_index < state.public.next_index
         )
         if not keeps_labels:
-            # The first label step after the backup has used these labels already.
-            items = iterate_items(self._store, UNPUBLISHED_PREFIX)
-            assignment_ids = [item.key.removeprefix(UNPUBLISHED_PREFIX) async for item in items]
-            await mark_labels_published(
-                self._store, assignment_ids, state.public.lineage.version + 1
-            )
+            await mark_used_labels(self._store, state, public)
         return await self._append_record(state, AdoptionRecord(public, keeps_labels))
 
     async def _apply_entry(self, state: SiteState, entry: Entry, answers_step: bool) -> SiteState:
         federation = self._get_federation()
+        if opening := entry.opening:
+            federation = await find_approved_federation(self._store, state, federation, opening)
         self._reply_interval = get_reply_interval(federation.timing, state.public, entry)
         public = await self._run_blocking(lambda: validate_entry(state, entry, federation))
         record = EntryRecord(entry)

@@ -16,6 +16,7 @@ from fedlabel.protocol.plugins import export_classifier
 from fedlabel.protocol.state import PublicState
 from fedlabel.site.assignments import (
     Assignment,
+    AssignmentState,
     create_assignments,
     format_assignment_id,
     update_assignments,
@@ -32,8 +33,10 @@ async def write_round_outputs(
     async def release_picks() -> None:
         if closing == Closing("committed", releases_picks=True):
             round_index, day = state.public.get_round().context.round_index, state.budget_day.day
+            # Before a restore, the site may have released these picks and delivered them.
+            initial: AssignmentState = "queued" if state.restored_sequence is None else "cancelled"
             assignments = [
-                Assignment(format_assignment_id(frame.unit), frame, "queued", round_index, day)
+                Assignment(format_assignment_id(frame.unit), frame, initial, round_index, day)
                 for frame in state.picks
             ]
             await create_assignments(store, assignments)

@@ -18,6 +18,7 @@ from fedlabel.site.api.status import StatusApi
 from fedlabel.site.api.uploads import UploadApi
 from fedlabel.site.labeling import LabelingQueue
 from fedlabel.site.participant import Participant
+from fedlabel.site.rollback import guard_store
 from fedlabel.site.uplink import Uplink
 from fedlabel.store.etcd import open_store
 from fedlabel.web.application import create_application, serve_application
@@ -36,7 +37,8 @@ async def run_site_server(config: NodeConfig) -> None:
     get_federation, clock = watch_federation(config), create_clock(config.clock_file)
     masking_key = MaskingKey.from_bytes(config.masking_key_file.read_bytes())
     async with (
-        open_store(config) as store,
+        open_store(config) as etcd_store,
+        guard_store(config, etcd_store) as store,
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
         participant = Participant(
@@ -62,6 +64,6 @@ async def _serve_site(services: SiteServices) -> None:
         asyncio.TaskGroup() as tasks,
     ):
         tasks.create_task(services.uplink.maintain_links())
-        tasks.create_task(services.pool.run_maintenance())
+        tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

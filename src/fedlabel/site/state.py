@@ -197,6 +197,8 @@ def _apply_adoption(state: SiteState, record: AdoptionRecord) -> SiteState:
         budget_day=BudgetDay(public.budget.day, assigned_count),
         max_charges=state.max_charges,
         imported_units=state.imported_units,
+        is_federation_approved=state.is_federation_approved
+        and public.federation == state.public.federation,
     )
     if not record.keeps_labels:
         return adopted

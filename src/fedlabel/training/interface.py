@@ -44,7 +44,7 @@ class RoundContext(NamedTuple):
     assigned_estimate: float
     """A noisy count of all assignments since the first round."""
     has_leaving_site: bool = False
-    """Some labels are offered for the last time in this round."""
+    """Some labels are offered for the last time, or were in a sum that was never opened."""
 
 
 class CountQuery(msgspec.Struct, frozen=True, tag="count"):

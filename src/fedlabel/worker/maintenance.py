@@ -64,18 +64,21 @@ class Maintenance:
         self.reports: dict[str, WorkerReport] = {}
         """The last report of each reachable worker."""
 
-    async def run(self) -> None:
+    async def run(self, verify_store: Callable[[], Awaitable[None]] | None) -> None:
+        run_pass = partial(self._run_pass, verify_store)
         try:
-            await run_periodically("pool maintenance", self._run_pass, HEARTBEAT_INTERVAL_SECONDS)
+            await run_periodically("pool maintenance", run_pass, HEARTBEAT_INTERVAL_SECONDS)
         finally:
             for task in self._tasks.values():
                 task.cancel()
             await asyncio.gather(*self._tasks.values(), return_exceptions=True)
 
-    async def _run_pass(self) -> None:
+    async def _run_pass(self, verify_store: Callable[[], Awaitable[None]] | None) -> None:
         # The tokens must be older than the manifest read. See `Replica.handle_heartbeat`.
         tokens = {worker: report.fencing_token for worker, report in self.reports.items()}
         manifest = await self._manifests.read()
+        if verify_store:
+            await verify_store()  # Workers would delete the files that an old manifest lacks.
         reports = await self._collect_reports(manifest, tokens)
         self._start_task("hints", partial(self._writer.deliver_hints, manifest, reports))
         if {report.maintainer for report in reports.values()} != {self._server_name}:

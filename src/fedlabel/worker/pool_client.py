@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -85,9 +85,11 @@ class WorkerPool:
         results = await self._reader.read_all_shards(manifest, read)
         return [frame for frames in results for frame in frames]
 
-    async def run_maintenance(self) -> None:
+    async def run_maintenance(
+        self, verify_store: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
         """Repair, balance and compact the pool until cancelled. Run it on every site server."""
-        await self._maintenance.run()
+        await self._maintenance.run(verify_store)
 
     async def get_status(self) -> PoolStatus:
         return describe_pool(

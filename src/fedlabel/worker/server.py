@@ -17,6 +17,7 @@ from fedlabel.worker.manifest import SegmentEntry, describe_segment
 from fedlabel.worker.queries import QueryRunner
 from fedlabel.worker.replica import Replica
 from fedlabel.worker.storage import FileName, SegmentStorage, parse_file_name
+from fedlabel.worker.witness import WITNESS_PATH, Watermark, Witness
 
 MAX_REQUEST_BYTES = 1 << 30
 RECONCILE_INTERVAL_SECONDS = 1.0
@@ -38,10 +39,13 @@ async def _translate_errors(request: web.Request, handler: Handler) -> web.Strea
 
 
 class _WorkerApi:
-    def __init__(self, storage: SegmentStorage, queries: QueryRunner, replica: Replica) -> None:
+    def __init__(
+        self, storage: SegmentStorage, queries: QueryRunner, replica: Replica, witness: Witness
+    ) -> None:
         self._storage = storage
         self._queries = queries
         self._replica = replica
+        self._witness = witness
         self._merge_lock = asyncio.Lock()
 
     def create_application(self) -> web.Application:
@@ -55,6 +59,7 @@ class _WorkerApi:
                 web.post(messages.READ_PATH, self._read_shards),
                 web.post(messages.MERGE_PATH, self._merge_segments),
                 web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
+                web.post(WITNESS_PATH, self._exchange_watermark),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
                 web.get(segment_path, self._get_segment),
                 web.put(segment_path, self._put_segment),
@@ -72,6 +77,10 @@ class _WorkerApi:
     async def _handle_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat = codec.decode(await request.read(), messages.Heartbeat)
         return _create_response(self._replica.handle_heartbeat(heartbeat))
+
+    async def _exchange_watermark(self, request: web.Request) -> web.Response:
+        watermark = codec.decode(await request.read(), Watermark)
+        return _create_response(await self._witness.exchange_watermark(watermark))
 
     async def _list_segments(self, _: web.Request) -> web.Response:
         return _create_response(await asyncio.to_thread(self._storage.list_names))
@@ -111,8 +120,9 @@ async def run_worker(config: NodeConfig) -> None:
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
         replica = Replica(storage, cache, session)
+        api = _WorkerApi(storage, queries, replica, Witness(config.data_directory))
         runner = web.AppRunner(
-            _WorkerApi(storage, queries, replica).create_application(),
+            api.create_application(),
             access_log=None,
             handler_cancellation=True,
             keepalive_timeout=2 * transport.KEEPALIVE_SECONDS,

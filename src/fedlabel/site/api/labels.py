@@ -61,6 +61,7 @@ class AssignmentItem(msgspec.Struct, frozen=True):
 class LabelApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
+        self._store = services.store
         self._get_federation = services.get_federation
         self._image_directory = services.config.image_directory
 
@@ -70,6 +71,7 @@ class LabelApi:
         assignment = await self._queue.claim(account.name)
         if assignment is None:
             return None
+        await self._store.verify_watermarks()  # Witnesses must know the claim before the expert.
         image_url = f"/v1/assignments/{assignment.assignment_id}/image"
         return Claim(
             assignment.assignment_id,

@@ -9,8 +9,8 @@ from fedlabel.node.config import NodeConfig
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.site.labeling import LabelingQueue
 from fedlabel.site.participant import Participant
+from fedlabel.site.rollback import GuardedStore
 from fedlabel.site.uplink import Uplink
-from fedlabel.store.interface import Store
 from fedlabel.tables.feature_order import FeatureOrder
 from fedlabel.worker.pool_client import WorkerPool
 
@@ -20,7 +20,7 @@ class SiteServices:
     config: NodeConfig
     get_federation: Callable[[], Federation]
     clock: Clock
-    store: Store
+    store: GuardedStore
     pool: WorkerPool
     participant: Participant
     queue: LabelingQueue

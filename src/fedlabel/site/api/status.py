@@ -9,7 +9,7 @@ from prometheus_client.core import Metric
 
 from fedlabel.node.config import Role
 from fedlabel.site.api.services import SiteServices
-from fedlabel.site.assignments import QUEUE_PREFIX
+from fedlabel.site.assignments import QUEUE_PREFIX, REGRESSION_KEY, REGRESSION_MESSAGE
 from fedlabel.site.labeling import LabelingCounts
 from fedlabel.site.reports import ParticipantStatus, PrivacyReport
 from fedlabel.web.concurrency import CoalescedRead
@@ -90,6 +90,8 @@ class StatusApi:
             *_list_warnings(pool, protocol, links),
             *list_health_warnings(services.config, nodes),
         ]
+        if await services.store.get(REGRESSION_KEY):
+            warnings.insert(0, f"{REGRESSION_MESSAGE.capitalize()}.")
         schedule = self._get_schedule()
         return SiteStatus(name, warnings, schedule, counts, pool, protocol, privacy, nodes, links)
 

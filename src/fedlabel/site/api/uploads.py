@@ -38,7 +38,10 @@ class UploadApi:
         feature_count = self._services.get_federation().feature_count
         batches = read_frame_batches(upload, feature_count)
         align_batch = self._services.get_feature_order().align_batch
-        return await self._services.pool.ingest(map(align_batch, batches))
+        await self._services.store.verify_watermarks()
+        result = await self._services.pool.ingest(map(align_batch, batches))
+        await self._services.store.verify_watermarks()
+        return result
 
     @endpoint("POST", "/v1/labels", OPERATOR)
     async def import_labels(
