@@ -9,6 +9,7 @@ from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.faults.frames import create_upload
 from fedlabel.node.config import Role
 from tests.support.cluster import wait_until
+from tests.support.commands import run_command, run_json_command
 
 
 def copy_disks(cluster, role, site, source_name, target_name):
@@ -47,14 +48,36 @@ def roll_back_store(cluster, role, site):
     return Client(description.urls, description.expert_tokens[1], cluster.ca_file, retry_seconds=0)
 
 
+def rebuild_alliance_store(cluster, directory):
+    options = "--directory", cluster.directory
+    files = [directory / f"{site.name}.checkpoint" for site in cluster.description.sites]
+    for path in files:
+        arguments = "alliance", "checkpoint", path, *options, "--site", path.stem
+        assert "is running" in run_command(*arguments, expected_status=1).stderr
+        cluster.stop(cluster.find_nodes(Role.SITE_SERVER, path.stem))
+        run_command(*arguments)
+    refusal = run_command("alliance", "rebuild", *files, *options, expected_status=1)
+    assert "is running" in refusal.stderr
+    cluster.stop(cluster.find_nodes(Role.COORDINATOR))
+    result = run_json_command("alliance", "rebuild", *files, *options)
+    cluster.start()
+    return result["model_version"]
+
+
 def test_a_rolled_back_site_refuses_rounds_and_claims(stopped_cluster):
     expert = roll_back_store(stopped_cluster, Role.SITE_STORE, "site_0")
     with pytest.raises(FedlabelError, match="restore"):
         expert.claim_assignment()
 
 
-def test_sites_refuse_a_rolled_back_alliance_and_its_older_version(stopped_cluster):
+def test_sites_refuse_a_rolled_back_alliance_and_its_older_version(stopped_cluster, tmp_path):
     expert = roll_back_store(stopped_cluster, Role.ALLIANCE_STORE, None)
     with pytest.raises(UnavailableError):
         expert.get_model()
     assert expert.claim_assignment()
+
+    version = rebuild_alliance_store(stopped_cluster, tmp_path)
+    operator = stopped_cluster.create_site_client("site_0")
+    assert operator.get_model()["version"] == version
+    assert operator.list_labels()[0]["first_model_version"] == version
+    assert stopped_cluster.create_coordinator_client().run_round()["model_version"] == version + 1

@@ -6,6 +6,7 @@ segments/       the files that the snapshot's manifest lists
 
 import hashlib
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -19,6 +20,8 @@ from fedlabel.worker.storage import sync_directory
 SNAPSHOT_FILE_NAME = "snapshot.bin"
 _CHECKSUM_BYTES = 32
 
+T = TypeVar("T")
+
 
 class Snapshot(msgspec.Struct, frozen=True):
     site: str | None
@@ -29,9 +32,21 @@ class Snapshot(msgspec.Struct, frozen=True):
     """At least as new as `items`."""
 
 
+def write_checked_file(path: Path, value: object) -> None:
+    data = codec.encode(value)
+    write_file(path, hashlib.sha256(data).digest() + data, PRIVATE_MODE)
+
+
+def read_checked_file(path: Path, value_type: type[T]) -> T:
+    with path.open("rb") as file:
+        checksum, data = file.read(_CHECKSUM_BYTES), file.read()
+    if hashlib.sha256(data).digest() != checksum:
+        raise FormatError(f"{path} is corrupt or has another format; use another copy")
+    return codec.decode(data, value_type)
+
+
 def write_snapshot(directory: Path, snapshot: Snapshot) -> None:
-    data = codec.encode(snapshot)
-    write_file(directory / SNAPSHOT_FILE_NAME, hashlib.sha256(data).digest() + data, PRIVATE_MODE)
+    write_checked_file(directory / SNAPSHOT_FILE_NAME, snapshot)
     sync_directory(directory)
 
 
@@ -40,11 +55,7 @@ def read_snapshot(directory: Path, site: str | None) -> Snapshot:
     path = directory / SNAPSHOT_FILE_NAME
     if not path.exists():
         raise InvalidInputError(f"{directory} holds no complete backup: {path.name} is missing")
-    with path.open("rb") as file:
-        checksum, data = file.read(_CHECKSUM_BYTES), file.read()
-    if hashlib.sha256(data).digest() != checksum:
-        raise FormatError(f"{path} is corrupt; use another backup")
-    snapshot = codec.decode(data, Snapshot)
+    snapshot = read_checked_file(path, Snapshot)
     if snapshot.site != site:
         raise InvalidInputError(f"{directory} is a backup of site {snapshot.site}, not of {site}")
     return snapshot

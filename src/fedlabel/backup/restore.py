@@ -1,7 +1,5 @@
 """Replaces a site's store and pool with a backup, without reusing any privacy budget."""
 
-import contextlib
-import socket
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -9,16 +7,14 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.backup.archive import Snapshot, read_snapshot
+from fedlabel.backup.offline import check_servers_stopped, delete_prefix, write_in_order
 from fedlabel.backup.pool import PoolRebuilder, locate_worker_files
 from fedlabel.clock import create_clock
-from fedlabel.errors import ConflictError, FormatError, InvalidInputError, NotFoundError
+from fedlabel.errors import FormatError, InvalidInputError, NotFoundError
 from fedlabel.node.config import NodeConfig
-from fedlabel.site.assignments import CUTOFF_KEY
 from fedlabel.site.restore import mark_restored
 from fedlabel.store.etcd import open_store
 from fedlabel.store.interface import (
-    MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_OPERATIONS,
     Item,
     Store,
     iterate_items,
@@ -29,9 +25,6 @@ from fedlabel.worker.links import WorkerLinks
 from fedlabel.worker.manifest import KEY_PREFIX, Manifest
 from fedlabel.worker.pool_client import open_worker_links
 from fedlabel.worker.storage import SegmentStorage, parse_file_name
-
-_CONNECT_TIMEOUT_SECONDS = 2.0
-_MAX_CHARACTER = "\U0010ffff"
 
 
 class RestoreResult(msgspec.Struct, frozen=True):
@@ -53,16 +46,16 @@ async def restore_site(
     """
     snapshot = read_snapshot(directory, config.site)
     storage = _open_verified_segments(directory, snapshot.manifest)
-    _check_servers_stopped(config)
+    check_servers_stopped(config)
     staging = MemoryStore()
-    await _write_in_order(staging, snapshot.items)
+    await write_in_order(staging, snapshot.items)
     async with open_store(config) as store, open_worker_links(config) as links:
         await store.get(HEAD_KEY)  # Fail before the long transfer if the store is down.
         manifest, recovered_count = await _rebuild_pool(
             config, staging, links, snapshot, storage, are_workers_intact
         )
         await mark_restored(staging, manifest.sequence, create_clock(config.clock_file)())
-        _check_servers_stopped(config)
+        check_servers_stopped(config)
         await _replace_items(store, [item async for item in iterate_items(staging, "")])
     return RestoreResult(
         snapshot.created_at, manifest.count_frames(), recovered_count, manifest.min_captured_at
@@ -79,16 +72,6 @@ def _open_verified_segments(directory: Path, manifest: Manifest) -> SegmentStora
                 f"segment {name} in {directory} is missing or corrupt; use another backup"
             ) from error
     return storage
-
-
-def _check_servers_stopped(config: NodeConfig) -> None:
-    for server in config.servers:
-        address = server.address.host, server.address.port
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection(address, _CONNECT_TIMEOUT_SECONDS),
-        ):
-            raise ConflictError(f"site server {server.name} is running; stop it before a restore")
 
 
 def _check_workers_intact(
@@ -126,29 +109,11 @@ async def _rebuild_pool(
 
 async def _replace_items(store: Store, items: Sequence[Item]) -> None:
     """The pool is deleted first and written last, so no partial ledger ever has units to charge."""
-    await store.delete_range("", _MAX_CHARACTER)
+    await delete_prefix(store, "")
     final = {
         item.key: item.value
         for item in items
         if item.key == HEAD_KEY or item.key.startswith(KEY_PREFIX)
     }
-    await _write_in_order(store, [item for item in items if item.key not in final])
+    await write_in_order(store, [item for item in items if item.key not in final])
     await store.commit({}, final)
-
-
-async def _write_in_order(store: Store, items: Sequence[Item]) -> None:
-    """Write `items` in batches. Those older than the label cutoff keep a lower revision than it."""
-    writes: dict[str, bytes] = {}
-    byte_count = 0
-    for item in sorted(items, key=lambda item: item.revision):
-        item_bytes = len(item.key.encode()) + len(item.value)
-        if (
-            item.key == CUTOFF_KEY
-            or len(writes) == MAX_TRANSACTION_OPERATIONS
-            or byte_count + item_bytes > MAX_TRANSACTION_BYTES
-        ):
-            await store.commit({}, writes)
-            writes, byte_count = {}, 0
-        writes[item.key] = item.value
-        byte_count += item_bytes
-    await store.commit({}, writes)

@@ -11,6 +11,7 @@ from fedlabel.errors import FedlabelError
 
 # Command name -> ("module under fedlabel.cli:attribute", summary).
 COMMANDS = {
+    "alliance": ("alliance:alliance", "Rebuild a lost alliance store from the sites."),
     "audit": ("audit:audit", "Recompute a site's privacy spend, or run a privacy audit."),
     "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),

@@ -133,7 +133,7 @@ def initialize_coordinator(
 @click.command()
 @organization_option
 @click.option("--host", help="This machine, if the organization has several.")
-@click.option("--without-servers", is_flag=True, help="Run no site server, as a restore requires.")
+@click.option("--without-servers", is_flag=True, help="Run no server, for a restore or a rebuild.")
 def serve(directory: Path, host: str | None, without_servers: bool) -> None:
     """Run the nodes of this host in the foreground, and restart any that exits."""
     configure_logging("serve")

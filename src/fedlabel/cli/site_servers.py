@@ -1,4 +1,4 @@
-"""Finds a site's servers in an organization's directory or in a local cluster."""
+"""Finds an organization's servers in its directory or in a local cluster."""
 
 from pathlib import Path
 
@@ -31,3 +31,14 @@ def find_site_servers(directory: Path, site: str | None) -> list[NodeConfig]:
     if not configs:
         raise InvalidInputError(f"{directory} holds no server of {site or 'a site'}")
     return configs
+
+
+def find_coordinator(directory: Path) -> NodeConfig:
+    if get_description_file(directory).exists():
+        configs = list(LocalCluster(directory).configs.values())
+    else:
+        configs = Organization(directory).read_configs()
+    for config in configs:
+        if config.role == Role.COORDINATOR:
+            return config
+    raise InvalidInputError(f"{directory} holds no coordinator")

@@ -15,7 +15,7 @@ _FIRST_RETRY_SECONDS = 0.01
 _MAX_RETRY_SECONDS = 0.25
 _MAX_REPLY_AGE_SECONDS = 10
 # Every step needs every site, so a member lacks at most an unanswered step and a closing entry.
-_MAX_MISSING_ENTRY_COUNT = 2
+MAX_MISSING_ENTRY_COUNT = 2
 
 
 class Exchange:
@@ -70,7 +70,7 @@ class Exchange:
         reply = await self._link.call(site_name, request)
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):
             end_index = self._state.next_index
-            start_index = max(reply.next_index, end_index - _MAX_MISSING_ENTRY_COUNT, 0)
+            start_index = max(reply.next_index, end_index - MAX_MISSING_ENTRY_COUNT, 0)
             entries = [entry async for entry in self._log.read_records(start_index, end_index)]
             request = replace(request, entries=entries, public_state=self._state)
             reply = await self._link.call(site_name, request)

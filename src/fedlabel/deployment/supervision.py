@@ -35,11 +35,11 @@ def supervise_nodes(
             f"{organization.federation_file} is missing; run `fedlabel federation install` first"
         )
     read_federation(organization.federation_file)
-    skipped_role = Role.SITE_SERVER if without_servers else None
+    skipped_roles = (Role.SITE_SERVER, Role.COORDINATOR) if without_servers else ()
     launcher = NodeLauncher(use_log_files=False)
     try:
         while True:
-            launcher.start_nodes(config for config in configs if config.role != skipped_role)
+            launcher.start_nodes(config for config in configs if config.role not in skipped_roles)
             time.sleep(_RESTART_INTERVAL_SECONDS)
             try:
                 current_configs = _read_host_configs(organization, host)

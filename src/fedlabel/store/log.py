@@ -5,7 +5,7 @@ paused, fails the comparison and changes nothing, so no lease is needed for safe
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Generic, TypeVar
 
 import msgspec
@@ -15,6 +15,7 @@ from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.store.blobs import Blob, read_blob, write_blob
 from fedlabel.store.interface import ABSENT, Item, Store, iterate_items
 
+LOG_PREFIX = "log/"
 HEAD_KEY = "log/head"
 SNAPSHOT_INTERVAL_BYTES = 16 * 2**20
 RETAINED_SNAPSHOT_COUNT = 8
@@ -115,6 +116,21 @@ class ReplicatedLog(Generic[State, Record]):
                 return None
             self.state, self._head, self.revision = next_state, next_head, revision
             return next_state
+
+    async def initialize(
+        self, state: State, record_count: int, last_records: Sequence[Record]
+    ) -> None:
+        """Start an empty log at `state`, as if all but `last_records` had been compacted."""
+        values: dict[tuple[str, int], object] = {("states", record_count): state}
+        for index, record in enumerate(last_records, record_count - len(last_records)):
+            values["records", index] = record
+        for (kind, index), value in values.items():
+            blob = await write_blob(self._store, _format_key("chunks", index), codec.encode(value))
+            await self._store.commit({}, {_format_key(kind, index): codec.encode(blob)})
+        head = _Head(record_count)
+        await self._store.commit(
+            {}, {HEAD_KEY: codec.encode(head), "log/snapshots": codec.encode([head])}
+        )
 
     async def read_record(self, index: int) -> Record:
         (record,) = [record async for record in self.read_records(index, index + 1)]

@@ -1,0 +1,66 @@
+"""`fedlabel alliance`: recovery of a lost or rolled-back alliance store."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from fedlabel.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
+from fedlabel.backup.archive import read_checked_file, write_checked_file
+from fedlabel.backup.offline import check_servers_stopped
+from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
+from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.site_servers import find_coordinator, find_site_servers, site_option
+from fedlabel.node.federation_file import watch_federation
+from fedlabel.protocol.state import PublicState
+from fedlabel.store.etcd import open_store
+
+
+def _print_position(state: PublicState, next_step: str, as_json: bool) -> None:
+    count, version = state.next_index, state.lineage.version
+    text = f"The log has {count:,} entries, up to model version {version}. {next_step}"
+    print_result({"entry_count": count, "model_version": version}, text, as_json)
+
+
+@click.group()
+def alliance() -> None:
+    """Rebuild a lost alliance store from the sites. Stop the coordinators first."""
+
+
+@alliance.command("checkpoint")
+@click.argument("output", type=OUTPUT_FILE)
+@organization_option
+@site_option
+@json_option
+def export_checkpoint(output: Path, directory: Path, site: str | None, as_json: bool) -> None:
+    """At a site: write the end of the public log to OUTPUT. It holds no private data.
+
+    The site's store must be running, and its site servers stopped.
+    """
+    config = find_site_servers(directory, site)[0]
+    check_servers_stopped(config)  # A frozen server could still append an entry of the lost store.
+
+    async def read_from_store() -> Checkpoint:
+        async with open_store(config) as store:
+            return await read_checkpoint(store, str(config.site))
+
+    checkpoint = asyncio.run(read_from_store())
+    write_checked_file(output, checkpoint)
+    _print_position(checkpoint.state, f"Send {output} to the coordinator's operator.", as_json)
+
+
+@alliance.command("rebuild")
+@click.argument("checkpoint_files", type=INPUT_FILE, nargs=-1, required=True)
+@organization_option
+@json_option
+def rebuild_store(checkpoint_files: tuple[Path, ...], directory: Path, as_json: bool) -> None:
+    """At the coordinator: rebuild the store from the checkpoints of all sites."""
+    config = find_coordinator(directory)
+    checkpoints = [read_checked_file(path, Checkpoint) for path in checkpoint_files]
+    check_servers_stopped(config)
+
+    async def write_to_store() -> PublicState:
+        async with open_store(config) as store:
+            return await rebuild_alliance_store(store, watch_federation(config)(), checkpoints)
+
+    _print_position(asyncio.run(write_to_store()), "Start the coordinators.", as_json)
