@@ -50,7 +50,7 @@ async def test_replay_from_a_snapshot_keeps_earlier_charges():
             auditors.append(LogAuditor(auditors[0].state, MASKING_KEY))
         for auditor in auditors:
             auditor.check_record(record)
-    assert auditors[1].get_max_charges() == auditors[0].get_max_charges()
+    assert auditors[1].charges.get_max_charges() == auditors[0].charges.get_max_charges()
 
 
 async def test_reduced_noise_is_detected():

@@ -7,7 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.faults.checker import check_promises
-from fedlabel.faults.history import Claim, Fault, ModelRead, PrivacyRead, Upload, select_events
+from fedlabel.faults.history import (
+    Claim,
+    Fault,
+    ModelRead,
+    PrivacyRead,
+    RosterChange,
+    Upload,
+    select_events,
+)
 from fedlabel.faults.schedules import runner
 from fedlabel.faults.schedules.injection import Schedule
 
@@ -60,6 +68,11 @@ def exceed_budget(site, _):
     site.assignments |= dict.fromkeys(map(str, range(200)), find_published(site))
 
 
+def change_roster(_, history):
+    (roster,) = select_events(history, RosterChange)
+    history[history.index(roster)] = RosterChange((*roster.sites, "absent"))
+
+
 def drop_labels(contribution):
     rows, charges = contribution.label_rows[:0], contribution.label_charges[:0]
     return replace(contribution, new_labels=None, label_rows=rows, label_charges=charges)
@@ -80,6 +93,7 @@ ALTERATIONS = {
     "exceeded its share": alter_contributions(
         lambda item: replace(item, label_charges=item.label_charges + 2**52)
     ),
+    "no operator installed": change_roster,
     "above its cap": add_events(PrivacyRead(LATER, LATER, SITE, 8.1)),
     "fell from": add_events(PrivacyRead(0, 1, SITE, 2.0), PrivacyRead(2, 3, SITE, 1.0)),
     "had returned version": add_events(ModelRead(LATER, LATER, SITE, 0)),

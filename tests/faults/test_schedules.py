@@ -3,8 +3,12 @@
 import itertools
 import random
 
+import pytest
+
 from fedlabel.faults.schedules.injection import Schedule
 from fedlabel.faults.schedules.runner import draw_schedule, generate_schedules, run_schedule
+from fedlabel.faults.schedules.variants import VARIANTS
+from fedlabel.site import restore
 from fedlabel.store.memory import MemoryStore
 
 
@@ -39,3 +43,17 @@ def test_schedules_detect_a_log_without_fencing(monkeypatch):
     schedules = draw_schedules(100)
     monkeypatch.setattr(MemoryStore, "commit", commit_without_fencing)
     assert any(run_schedule(schedule).violations for schedule in schedules)
+
+
+@pytest.mark.parametrize("workload", sorted(VARIANTS.keys() - {"basic"}))
+def test_other_workloads_violate_no_promise(workload):
+    results = list(map(run_schedule, itertools.islice(generate_schedules(0, workload), 4)))
+    assert [result for result in results if result.violations] == []
+    assert all(result.fault_count for result in results)
+    assert sum(result.label_count for result in results) > 40
+
+
+def test_schedules_detect_a_restore_that_keeps_the_queue(monkeypatch):
+    monkeypatch.setattr(restore, "_cancel_assignment", lambda *_: None)
+    results = map(run_schedule, itertools.islice(generate_schedules(0, "restores"), 40))
+    assert any("was sent" in text for result in results for text in result.violations)

@@ -88,7 +88,7 @@ async def _run_days(day_count: int, retry_rate: float, seed: int) -> EnduranceRe
         days = [log.state.budget_day for log in logs]
         if days[0].day == alliance.driver.log.state.budget.day:
             daily_counts[index // _ROUNDS_PER_DAY] = sum(day.assigned_count for day in days)
-    charge = max(sum(auditor.get_max_charges().values()) for auditor in auditors)
+    charge = max(sum(auditor.charges.get_max_charges().values()) for auditor in auditors)
     return EnduranceResult(
         day_count * _ROUNDS_PER_DAY,
         alliance.retried_round_count,

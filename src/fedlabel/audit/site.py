@@ -57,7 +57,7 @@ async def audit_site(
     settings = state.public.get_federation().privacy
     ledger = create_privacy_report(state, settings)
     recomputed = create_privacy_report(
-        replace(state, max_charges=auditor.get_max_charges()), settings
+        replace(state, max_charges=auditor.charges.get_max_charges()), settings
     )
     if recomputed.epsilon_spent > ledger.epsilon_spent:
         violations.append(

@@ -89,6 +89,24 @@ class Fault(Operation, frozen=True):
     """`site` is intact but cannot reach the coordinator, so it must keep labeling."""
 
 
+class RosterChange(msgspec.Struct, frozen=True, tag=True):
+    """Operators installed a federation of `sites`. The initial one is recorded too."""
+
+    sites: tuple[str, ...]
+
+
+class SiteRestore(Operation, frozen=True):
+    """At `end_time`, the store of `site` was replaced by its backup from `start_time`."""
+
+    site: str
+
+    def overlaps(self, operation: Claim | LabelSave) -> bool:
+        is_concurrent = (
+            operation.end_time >= self.start_time and operation.start_time <= self.end_time
+        )
+        return is_concurrent and operation.site == self.site
+
+
 class SentMessage(msgspec.Struct, frozen=True, tag=True):
     """A masked vector that left its site."""
 
@@ -116,6 +134,8 @@ Event = (
     | Stall
     | UnexpectedError
     | Fault
+    | RosterChange
+    | SiteRestore
     | SentMessage
 )
 E = TypeVar("E")

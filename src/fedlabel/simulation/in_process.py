@@ -26,7 +26,6 @@ COORDINATOR_NAME = "coordinator"
 class Wrappers:
     """Interposes on what the protocol code uses. A string argument is the owner's name."""
 
-    wrap_store: Callable[[str, Store], Store] = lambda _, store: store
     wrap_pool: Callable[[str, Pool], Pool] = lambda _, pool: pool
     wrap_noise: Callable[[str, NoiseSource], NoiseSource] = lambda _, noise: noise
     wrap_link: Callable[[SiteLink], SiteLink] = lambda link: link
@@ -41,7 +40,7 @@ def derive_masking_key(site_name: str) -> MaskingKey:
 
 
 class InProcessSite:
-    """`store`, `pool`, `queue` and `models` bypass the wrappers; `participant` uses them."""
+    """`pool` bypasses the wrappers, and `participant` uses them."""
 
     def __init__(self, name: str, alliance: "InProcessAlliance") -> None:
         self.name = name
@@ -56,12 +55,12 @@ class InProcessSite:
         self.participant = self.create_participant()
 
     def create_participant(self, store: Store | None = None) -> Participant:
-        """Return a new replica. Assign it to `participant` to simulate a restart."""
+        """Return a new replica, which reaches the site's store through `store` if given."""
         alliance = self._alliance
         return Participant(
             self.name,
             lambda: alliance.federation,
-            store or alliance.wrappers.wrap_store(self.name, self.store),
+            store or self.store,
             alliance.wrappers.wrap_pool(self.name, self.pool),
             derive_masking_key(self.name),
             self._noise,
@@ -90,8 +89,7 @@ class InProcessAlliance:
 
     def create_driver(self) -> RoundDriver:
         """Return a new coordinator replica. Assign it to `driver` to simulate a restart."""
-        store = self.wrappers.wrap_store(COORDINATOR_NAME, self.store)
-        return RoundDriver(lambda: self.federation, store, self.wrappers.wrap_link(self))
+        return RoundDriver(lambda: self.federation, self.store, self.wrappers.wrap_link(self))
 
     async def call(self, site_name: str, request: Request) -> Reply:
         """Implement `SiteLink`."""

@@ -23,18 +23,23 @@ def check_assignments(
 
 
 def count_daily_assignments(evidence: Evidence) -> Counter[int]:
-    return Counter(
-        assignment.budget_day
-        for site in evidence.sites.values()
-        for assignment in site.assignments.values()
-        if assignment.budget_day is not None
-    )
+    counts = Counter[int]()
+    for site in evidence.sites.values():
+        replaced = {item.assignment_id: item for item in site.replaced_assignments}
+        days = (item.budget_day for item in (replaced | site.assignments).values())
+        counts.update(day for day in days if day is not None)
+    return counts
 
 
 def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     saves = sorted(select_events(history, LabelSave), key=lambda save: -save.end_time)
     first_save_times = {
         (save.site, save.assignment_id): save.end_time for save in saves if save.is_acknowledged
+    }
+    stored_claims = {
+        (name, item.assignment_id, item.frame.frame_id, item.expert)
+        for name, site in evidence.sites.items()
+        for item in site.list_all_assignments()
     }
     first_claims: dict[tuple[str, object], Claim] = {}
     for claim in select_events(history, Claim):
@@ -50,8 +55,7 @@ def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[
             < claim.start_time
         ):
             yield f"{name} was sent again after its label had been saved"
-        stored = evidence.sites[claim.site].assignments.get(claim.assignment_id)
-        if not stored or (stored.frame.frame_id, stored.expert) != (claim.frame_id, claim.expert):
+        if (claim.site, claim.assignment_id, claim.frame_id, claim.expert) not in stored_claims:
             yield f"{name} was sent to {claim.expert} without a matching stored assignment"
 
 
@@ -60,22 +64,23 @@ def _check_releases(
 ) -> Iterator[str]:
     """The assignments must be exactly the picks of the committed reservations, on their day."""
     records = site.index_entry_records()
-    released, group_counts = set(), Counter[str]()
+    released, group_counts = {}, Counter[str]()
     for _, entry, _, round_index in transitions:
         reservation = records.get(entry.index - 1)
         if entry.action == Closing("committed", True) and reservation and reservation.contribution:
             for frame in reservation.contribution.picks:
-                released.add((frame.frame_id, round_index, entry.time // SECONDS_PER_DAY))
+                released[frame.frame_id, round_index, entry.time // SECONDS_PER_DAY] = entry.index
                 group_counts[frame.group_id or frame.frame_id] += 1
     assigned = {
         (item.frame.frame_id, item.round_index, item.budget_day)
-        for item in site.assignments.values()
+        for item in site.list_all_assignments()
         if item.round_index is not None and item.budget_day is not None
     }
     for group, count in group_counts.items():
         if count > 1:
             yield f"{name} picked unit {group} {count} times"
-    for frame_id, round_index, _ in released - assigned:
-        yield f"{name} lost frame {frame_id}, which round {round_index} released"
-    for frame_id, round_index, day in assigned - released:
+    for frame_id, round_index, day in released.keys() - assigned:
+        if not site.may_lack_entry(released[frame_id, round_index, day]):
+            yield f"{name} lost frame {frame_id}, which round {round_index} released"
+    for frame_id, round_index, day in assigned - released.keys():
         yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"

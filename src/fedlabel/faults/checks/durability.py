@@ -9,8 +9,17 @@ import numpy as np
 from fedlabel.faults.checks.replay import Transition
 from fedlabel.faults.checks.training import TrainedLabel, TrainingReplay
 from fedlabel.faults.evidence import Evidence
-from fedlabel.faults.history import Claim, Event, LabelSave, RoundRead, Upload, select_events
+from fedlabel.faults.history import (
+    Claim,
+    Event,
+    LabelSave,
+    RoundRead,
+    SiteRestore,
+    Upload,
+    select_events,
+)
 from fedlabel.site.assignments import Assignment
+from fedlabel.training.interface import LabelQuery
 
 
 def check_durability(
@@ -21,6 +30,7 @@ def check_durability(
     latest_version = transitions[-1].after.lineage.version
     find_due_version = _create_version_bound(transitions, history)
     claims = {(claim.site, claim.assignment_id): claim for claim in select_events(history, Claim)}
+    restores = select_events(history, SiteRestore)
     for key, saves in _group_acknowledged_saves(history).items():
         assignment, trained = (
             evidence.sites[key[0]].assignments.get(key[1]),
@@ -28,7 +38,8 @@ def check_durability(
         )
         name = f"the acknowledged label of assignment {key[1]} at {key[0]}"
         if assignment is None or assignment.state not in ("labeled", "unlabelable"):
-            yield f"{name} is lost"
+            if not any(restore.overlaps(saves[0]) for restore in restores):
+                yield f"{name} is lost"
         elif assignment.label not in [save.label for save in saves]:
             yield f"{name} changed from {saves[0].label} to {assignment.label}"
         elif trained and not _is_trained_as_saved(trained, assignment, claims.get(key)):
@@ -36,12 +47,44 @@ def check_durability(
         else:
             version = trained.first_version if trained else None
             version = version if version and version <= latest_version else None
-            due_version = None if saves[0].label is None else find_due_version(saves[0].end_time)
+            due_version = None if saves[0].label is None else find_due_version(saves[0])
+            reported = assignment.first_model_version
+            if any(
+                item.site == key[0] and saves[0].start_time <= item.end_time for item in restores
+            ):
+                # The site assumes that a lost step used the label, in one of two versions.
+                candidates = {reported, reported - 1} if reported else set()
+                if version is None and candidates & _list_abandoned_versions(transitions):
+                    continue
+                reported = version if version in candidates else reported
             if due_version and (version is None or version > due_version):
                 yield f"{name} is missing from version {due_version}"
-            elif assignment.first_model_version != version:
-                yield f"{name} reports version {assignment.first_model_version}, not {version}"
+            elif reported != version and (
+                reported or _has_received(evidence, key[0], transitions, version)
+            ):
+                yield f"{name} reports version {reported}, not {version}"
     yield from _check_uploads(select_events(history, Upload))
+
+
+def _list_abandoned_versions(transitions: Sequence[Transition]) -> set[int]:
+    """Return the versions for which a sum over labels was started but never opened."""
+    return {
+        item.before.lineage.version + 1
+        for item in transitions
+        if isinstance(item.before.pending_query, LabelQuery) and not len(item.entry.total)
+    }
+
+
+def _has_received(
+    evidence: Evidence, site_name: str, transitions: Sequence[Transition], version: int | None
+) -> bool:
+    """Return whether `version` must have reached the site, which may have left before."""
+    return any(
+        item.published_version == version
+        and site_name in item.site_names
+        and not evidence.sites[site_name].may_lack_entry(item.entry.index)
+        for item in transitions
+    )
 
 
 def _group_acknowledged_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSave]]:
@@ -62,8 +105,8 @@ def _is_trained_as_saved(trained: TrainedLabel, saved: Assignment, claim: Claim 
 
 def _create_version_bound(
     transitions: Sequence[Transition], history: Sequence[Event]
-) -> Callable[[float], int | None]:
-    """Return a function from a time to the first version of a round that began after it."""
+) -> Callable[[LabelSave], int | None]:
+    """Return a function from a save to the first version of a later round that has its site."""
     reads = sorted(
         (read.start_time, read.round_index)
         for read in select_events(history, RoundRead)
@@ -71,13 +114,14 @@ def _create_version_bound(
     )
     publications = [item for item in transitions if item.published_version]
 
-    def find_due_version(time: float) -> int | None:
-        read_index = bisect.bisect_right(reads, time, key=lambda read: read[0])
+    def find_due_version(save: LabelSave) -> int | None:
+        read_index = bisect.bisect_right(reads, save.end_time, key=lambda read: read[0])
         if read_index == len(reads):
             return None
         running_round = reads[read_index][1]
         index = bisect.bisect_right(publications, running_round, key=lambda item: item.round_index)
-        return publications[index].published_version if index < len(publications) else None
+        is_due = index < len(publications) and save.site in publications[index].site_names
+        return publications[index].published_version if is_due else None
 
     return find_due_version
 

@@ -22,22 +22,22 @@ def check_models(
             f"{later.site} returned version {later.version} "
             f"after {earlier.site} had returned version {earlier.version}"
         )
-    yield from _check_lineages(evidence, transitions, reads)
+    yield from _check_lineages(transitions, reads)
     yield from _check_round_outcomes(transitions, select_events(history, RoundRead))
     yield from _check_classifiers(evidence, transitions)
 
 
-def _check_lineages(
-    evidence: Evidence, transitions: Sequence[Transition], reads: Sequence[ModelRead]
-) -> Iterator[str]:
+def _check_lineages(transitions: Sequence[Transition], reads: Sequence[ModelRead]) -> Iterator[str]:
     included_rounds: list[int] = []
+    included_sites: set[str] = set()
     expected: dict[int, tuple[tuple[int, ...], set[str]]] = {0: ((), set())}
     for transition in transitions:
         action = transition.entry.action
         if isinstance(action, Closing) and action.state == "committed":
             included_rounds.append(transition.round_index)
+            included_sites.update(transition.site_names)
         if version := transition.published_version:
-            expected[version] = tuple(included_rounds), set(evidence.sites)
+            expected[version] = tuple(included_rounds), set(included_sites)
     for read in reads:
         if expected.get(read.version) != (read.rounds, set(read.sites)):
             yield f"{read.site} listed rounds or sites for version {read.version} unlike the log's"
@@ -66,6 +66,8 @@ def _check_classifiers(evidence: Evidence, transitions: Sequence[Transition]) ->
             yield f"the model in entry {entry.index} does not follow from the opened sum"
         if version := transition.published_version:
             digest = codec.compute_digest(export_classifier(transition.after))
-            for name, site in evidence.sites.items():
-                if site.classifier_digests.get(version) != digest:
+            for name in transition.site_names:
+                site = evidence.sites[name]
+                stored = site.classifier_digests.get(version)
+                if stored != digest and (stored or not site.may_lack_entry(entry.index)):
                     yield f"version {version} at {name} is not the model that the log publishes"

@@ -14,6 +14,10 @@ class Transition(NamedTuple):
     round_index: int
 
     @property
+    def site_names(self) -> tuple[str, ...]:
+        return self.after.get_federation().site_names
+
+    @property
     def published_version(self) -> int | None:
         version = self.after.lineage.version
         return version if version != self.before.lineage.version else None

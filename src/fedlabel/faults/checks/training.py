@@ -16,7 +16,7 @@ from fedlabel.privacy.contribution import sum_contributions
 from fedlabel.protocol.plugins import get_learner
 from fedlabel.protocol.state import PublicState
 from fedlabel.site.assignments import format_assignment_id
-from fedlabel.site.records import EntryRecord
+from fedlabel.site.records import AdoptionRecord, EntryRecord
 from fedlabel.training.interface import LabelBatch, LabelQuery
 
 
@@ -36,9 +36,21 @@ class TrainingReplay:
         """By site name and assignment id. Complete once `check_sums` has been exhausted."""
         self._records = {name: site.index_entry_records() for name, site in evidence.sites.items()}
         self._active: dict[str, list[TrainedLabel]] = {name: [] for name in evidence.sites}
+        self._reset_indexes = {
+            (name, record.public_state.next_index)
+            for name, site in evidence.sites.items()
+            for record in site.records
+            if isinstance(record, AdoptionRecord)
+            and record.public_state
+            and not record.keeps_labels
+        }
+        """Where a restored site dropped its active labels, whose spend it no longer knew."""
 
     def check_sums(self, transitions: Sequence[Transition]) -> Iterator[str]:
         for step, result in pairwise(transitions):
+            for name in self._active:
+                if (name, step.entry.index) in self._reset_indexes:
+                    self._active[name] = []
             if isinstance(query := step.after.pending_query, LabelQuery):
                 yield from self._check_sum(step, query, result.entry.total)
 

@@ -25,6 +25,7 @@ class Schedule(NamedTuple):
     """Determines data, noise and latencies, and thereby the order of the fault points."""
     faults: Mapping[int, FaultKind]
     """By the index of the fault point."""
+    workload: str = "basic"
 
 
 class Injector:

@@ -25,6 +25,7 @@ class SimulatedNodes:
         self.alliance = alliance
         self.injector = Injector(schedule, self._crash_node)
         self.history: list[Event] = []
+        self.cut_off_sites: set[str] = set()
         self.replicas: dict[str, list[Incarnation]] = {}
         self.participants: dict[Incarnation, Participant] = {}
         self.drivers: dict[Incarnation, RoundDriver] = {}
@@ -41,6 +42,14 @@ class SimulatedNodes:
         if not self.replicas[organization]:
             raise UnavailableError(f"no node of {organization} is running")
         return self.injector.random.choice(self.replicas[organization])
+
+    def restart_organization(self, organization: str) -> None:
+        """Replace every node, as after a restore of its store. Start those of a new site."""
+        if organization not in self.replicas:
+            for _ in range(_REPLICA_COUNT):
+                self._start_node(organization)
+        elif replicas := self.replicas[organization]:
+            self._crash_node(replicas[0], includes_replicas=True)
 
     def _start_node(self, organization: str) -> None:
         site = self.alliance.sites.get(organization)
@@ -76,6 +85,8 @@ class _Link:
 
     async def call(self, site_name: str, request: Request) -> Reply:
         injector = self._nodes.injector
+        if site_name in self._nodes.cut_off_sites:
+            raise UnavailableError(f"{site_name} is cut off")
         for server in list(self._nodes.replicas[site_name]):
             with contextlib.suppress(UnavailableError, TimeoutError):
                 future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()

@@ -7,23 +7,21 @@ import random
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.errors import FedlabelError
 from fedlabel.faults.checker import check_promises
 from fedlabel.faults.evidence import collect_evidence
 from fedlabel.faults.history import LabelSave, select_events
 from fedlabel.faults.schedules.injection import FaultKind, Schedule
 from fedlabel.faults.schedules.nodes import SimulatedNodes
+from fedlabel.faults.schedules.operations import Operator
+from fedlabel.faults.schedules.variants import INITIAL_FRAME_COUNTS, VARIANTS, Variant
 from fedlabel.faults.schedules.virtual_time import VirtualTimeLoop
 from fedlabel.faults.schedules.workload import Workload
-from fedlabel.federation import Federation, Member, TimingSettings
-from fedlabel.simulation.in_process import InProcessAlliance, derive_masking_key
+from fedlabel.simulation.in_process import InProcessAlliance
 
-_INITIAL_FRAME_COUNTS = {"large": 1500, "medium": 400, "small": 40}
 _EXPERTS_PER_SITE = 2
-_ROUND_COUNT = 3
-_ROUND_SECONDS = SECONDS_PER_DAY // 2
-# 2027-12-31T00:00Z: two rounds use up a day's budget, and the third is in a new year.
+_JOINING_FRAME_COUNT = 800
+# 2027-12-31T00:00Z, so that the second budget day is in a new year.
 _START_TIME = 1_830_211_200
 _VIRTUAL_TIMEOUT_SECONDS = 300
 _MAX_RANDOM_FAULT_COUNT = 12
@@ -49,16 +47,20 @@ class _ErrorCollector(logging.Handler):
             self.messages.append(self.format(record))
 
 
-def generate_schedules(seed: int) -> Iterator[Schedule]:
-    """Yield every kind of fault at every point of one run, and then random combinations forever."""
-    point_count = run_schedule(Schedule(seed, {})).point_count
+def generate_schedules(seed: int, workload: str = "basic") -> Iterator[Schedule]:
+    """Yield every kind of fault at every point of one run, and then random combinations forever.
+
+    Other workloads than "basic" start with the combinations, whose seeds vary their operations.
+    """
+    point_count = run_schedule(Schedule(seed, {}, workload)).point_count
     generator = random.Random(seed)
-    single_faults = list(itertools.product(range(point_count), FaultKind))
-    generator.shuffle(single_faults)
-    for point, kind in single_faults:
-        yield Schedule(seed, {point: kind})
+    if workload == "basic":
+        single_faults = list(itertools.product(range(point_count), FaultKind))
+        generator.shuffle(single_faults)
+        for point, kind in single_faults:
+            yield Schedule(seed, {point: kind})
     while True:
-        yield draw_schedule(generator, point_count)
+        yield draw_schedule(generator, point_count)._replace(workload=workload)
 
 
 def draw_schedule(generator: random.Random, point_count: int) -> Schedule:
@@ -82,26 +84,18 @@ def run_schedule(schedule: Schedule) -> ScheduleResult:
 
 
 async def _simulate_schedule(schedule: Schedule) -> ScheduleResult:
-    federation = Federation(
-        classes=("normal", "defect"),
-        feature_count=2,
-        members=tuple(
-            Member(name, derive_masking_key(name).public_key) for name in _INITIAL_FRAME_COUNTS
-        ),
-        daily_label_budget=200,
-        # Reply delays include unseeded jitter, which would make a schedule irreproducible.
-        timing=TimingSettings(_ROUND_SECONDS, pool_reply_seconds=0, step_reply_seconds=0),
-    )
-    alliance = InProcessAlliance(federation, _START_TIME, schedule.seed)
+    variant = VARIANTS[schedule.workload]
+    alliance = InProcessAlliance(variant.create_federation(), _START_TIME, schedule.seed)
     nodes = SimulatedNodes(alliance, schedule)
+    operator = Operator(nodes, schedule.seed, variant)
     try:
         async with asyncio.timeout(_VIRTUAL_TIMEOUT_SECONDS):
-            await _run_workload(nodes, Workload(nodes, schedule.seed))
+            await _run_workload(nodes, Workload(nodes, schedule.seed, variant), operator, variant)
     except* (TimeoutError, FedlabelError) as errors:
         violations = [f"the workload did not finish: {error!r}" for error in errors.exceptions]
     else:
         stores = {name: site.store for name, site in alliance.sites.items()}
-        evidence = await collect_evidence(alliance.store, stores)
+        evidence = await collect_evidence(alliance.store, stores, operator.evidence)
         violations = [
             f"{item.promise}: {item.message}" for item in check_promises(evidence, nodes.history)
         ]
@@ -112,16 +106,23 @@ async def _simulate_schedule(schedule: Schedule) -> ScheduleResult:
     )
 
 
-async def _run_workload(nodes: SimulatedNodes, workload: Workload) -> None:
-    for site_name, frame_count in _INITIAL_FRAME_COUNTS.items():
-        workload.upload_frames(site_name, frame_count)
+async def _run_workload(
+    nodes: SimulatedNodes, workload: Workload, operator: Operator, variant: Variant
+) -> None:
     nodes.start_task(workload.run_uploader())
     nodes.start_task(workload.run_model_reader())
-    stop_event = asyncio.Event()
-    async with asyncio.TaskGroup() as experts:
-        for site_name, index in itertools.product(_INITIAL_FRAME_COUNTS, range(_EXPERTS_PER_SITE)):
-            experts.create_task(workload.run_expert(site_name, f"expert-{index}", stop_event))
-        for _ in range(_ROUND_COUNT):
-            await workload.run_round()
-            nodes.alliance.time += _ROUND_SECONDS
+    stop_event, started_site_count = asyncio.Event(), 0
+    async with asyncio.TaskGroup() as tasks:
+        for round_index in range(variant.round_count):
+            for name in list(nodes.alliance.sites)[started_site_count:]:
+                started_site_count += 1
+                workload.upload_frames(name, INITIAL_FRAME_COUNTS.get(name, _JOINING_FRAME_COUNT))
+                for index in range(_EXPERTS_PER_SITE):
+                    tasks.create_task(workload.run_expert(name, f"expert-{index}", stop_event))
+            # The last round has no operation, so that every site catches up.
+            if variant.operations and round_index < variant.round_count - 1:
+                await operator.run_operation(tasks.create_task(workload.run_round()))
+            else:
+                await workload.run_round()
+            nodes.alliance.time += variant.round_seconds
         stop_event.set()

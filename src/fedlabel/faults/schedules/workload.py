@@ -1,6 +1,7 @@
 """The simulated clients of a schedule: rounds, uploads, experts and a model reader."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -8,10 +9,18 @@ import numpy as np
 import pyarrow as pa
 
 from fedlabel.coordinator.rounds import RoundRegistry, RoundSummary
-from fedlabel.errors import UnavailableError
-from fedlabel.faults.history import Claim, LabelSave, ModelRead, RoundRead
+from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
+from fedlabel.faults.history import (
+    Claim,
+    LabelSave,
+    ModelRead,
+    RoundRead,
+    SiteRestore,
+    select_events,
+)
 from fedlabel.faults.schedules.injection import Incarnation
 from fedlabel.faults.schedules.nodes import SimulatedNodes
+from fedlabel.faults.schedules.variants import Variant
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.simulation.in_process import COORDINATOR_NAME
 from fedlabel.site.labeling import LabelingQueue
@@ -25,7 +34,8 @@ T = TypeVar("T")
 
 
 class Workload:
-    def __init__(self, nodes: SimulatedNodes, seed: int) -> None:
+    def __init__(self, nodes: SimulatedNodes, seed: int, variant: Variant) -> None:
+        self._variant = variant
         self._nodes = nodes
         self._generator = np.random.default_rng(seed)
         self._frame_count = 0
@@ -46,6 +56,14 @@ class Workload:
             )
 
     async def run_round(self) -> None:
+        """A rebuilt alliance store lacks a round that no site had seen, so it is started again."""
+        if "rebuild" in self._variant.operations:
+            with contextlib.suppress(NotFoundError):
+                await self._start_and_await_round()
+                return
+        await self._start_and_await_round()
+
+    async def _start_and_await_round(self) -> None:
         """Tick twice at once, as two coordinators do, and wait until the round is delivered."""
         alliance = self._nodes.alliance
         tick = int(alliance.time // alliance.federation.timing.round_seconds)
@@ -68,7 +86,8 @@ class Workload:
 
     async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
         while not stop_event.is_set():
-            await self._label_frame(site_name, expert)
+            if self._variant.is_staffed(site_name, self._nodes.alliance.time):
+                await self._label_frame(site_name, expert)
             await asyncio.sleep(self._nodes.injector.random.uniform(0, 2 * _POLL_SECONDS))
 
     async def run_model_reader(self) -> None:
@@ -80,7 +99,13 @@ class Workload:
             self._nodes.history += [
                 ModelRead(*times, COORDINATOR_NAME, item.version, tuple(item.rounds), item.sites)
                 for item in lineages
+                if "rebuild" not in self._variant.operations or await self._is_served(item.version)
             ]
+
+    async def _is_served(self, version: int) -> bool:
+        """Clients get models from sites. A version that no site has is lost with its store."""
+        sites = self._nodes.alliance.sites.values()
+        return max([await site.models.get_latest_version() or 0 for site in sites]) >= version
 
     async def _label_frame(self, site_name: str, expert: str) -> None:
         times, assignment = await self._call_until_answered(
@@ -93,10 +118,16 @@ class Workload:
         self._nodes.history.append(
             Claim(*times, site_name, expert, assignment_id, frame.frame_id, features)
         )
-        times, _ = await self._call_until_answered(
-            site_name, lambda node: LabelingQueue(node).save_label(assignment_id, expert, label)
-        )
-        self._nodes.history.append(LabelSave(*times, site_name, assignment_id, label))
+        try:
+            times, _ = await self._call_until_answered(
+                site_name, lambda node: LabelingQueue(node).save_label(assignment_id, expert, label)
+            )
+        except FedlabelError:
+            restores = select_events(self._nodes.history, SiteRestore)
+            if not any(item.site == site_name and item.end_time >= times[0] for item in restores):
+                raise
+        else:
+            self._nodes.history.append(LabelSave(*times, site_name, assignment_id, label))
 
     async def _read_round(
         self, call: Callable[[Incarnation], Awaitable[RoundSummary]]
