@@ -1,10 +1,11 @@
 """Compares ways to enforce the daily budget of 2,000 at the same privacy cost.
 
 The adopted design is simulated. For the others, this computes only the expected padding, so their
-figures are upper bounds. Run: python -m experiments.selection_control.compare_pads
+figures are upper bounds. Run: python -m experiments.selection_control.compare_pads DAY_COUNT
 """
 
 import math
+import sys
 from statistics import NormalDist
 
 import numpy as np
@@ -32,6 +33,7 @@ def compute_shifted_gaussian_mean(counts_per_pick: int) -> float:
 
 
 if __name__ == "__main__":
+    day_count = int(sys.argv[1])
     for count in (1, 4, 48):
         means = compute_negative_binomial_mean(count), compute_shifted_gaussian_mean(count)
         print(
@@ -39,11 +41,11 @@ if __name__ == "__main__":
         )
     print("(sites, budget, epsilon): mean, minimum, maximum, refusals a day, days at 95%")
     for settings in [
-        *((site_count, 2000, 8) for site_count in (9, 3, 32)),
+        *((site_count, 2000, 8) for site_count in (9, 3, 4, 5, 32)),
         *((9, 2000, epsilon) for epsilon in (4, 2)),
-        *((9, budget, 8) for budget in (500, 200, 100)),
+        *((9, budget, 8) for budget in (500, 200, 100, 60)),
     ]:
-        days = [run_day(create_federation(*settings), seed) for seed in range(100, 130)]
+        days = [run_day(create_federation(*settings), seed) for seed in range(100, 100 + day_count)]
         counts, refusals = np.array([day[:2] for day in days]).T
         summary = counts.mean(), counts.min(), counts.max(), refusals.mean()
         print(settings, *np.round(summary, 1), np.mean(counts >= 0.95 * settings[1]), flush=True)

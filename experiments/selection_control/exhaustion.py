@@ -9,9 +9,15 @@ import numpy as np
 from fedlabel.privacy.accounting import Purpose, compute_budgets
 from fedlabel.privacy.noise import SeededNoise
 from fedlabel.selection import threshold
-from tests.support.selection_model import create_federation, create_keys, run_search
+from tests.support.selection_model import (
+    create_federation,
+    create_keys,
+    create_search_state,
+    run_search,
+)
 
 FEDERATION = create_federation()
+SEARCH_STATE = create_search_state(42, FEDERATION)
 BUDGET = compute_budgets(FEDERATION.privacy)[Purpose.NARROW_SEARCH]
 MAX_CHARGE = BUDGET - threshold.compute_round_allowances(FEDERATION)[1]
 
@@ -26,7 +32,7 @@ def simulate_rounds(round_count: int, arrival_count: int, picks_exhausted: bool)
         keys, charges = np.insert(keys, positions, arrivals), np.insert(charges, positions, 0)
         can_pay = charges <= MAX_CHARGE
         counted_keys = keys[can_pay]
-        counted_picks, _, queries = run_search(counted_keys, 42, FEDERATION, noise)
+        counted_picks, _, queries = run_search(counted_keys, SEARCH_STATE, FEDERATION, noise)
         for query in queries:
             start = np.searchsorted(keys, query.edges[0])
             charges[start:] += can_pay[start:] * (0 if query.is_broad else query.weight**2)

@@ -70,6 +70,12 @@ def test_single_host_site_exposes_only_its_servers():
         ("federation add-site federation.toml a/a.member.toml", "already has"),
         ("federation remove-site federation.toml a", "number of sites"),
         ("federation remove-site federation.toml z", "not a member"),
+        (
+            "federation create small.toml a/a.member.toml b/b.member.toml c/c.member.toml "
+            "--coordinator alliance/coordinator.toml --classes normal,defect --feature-count 8 "
+            "--daily-label-budget 40",
+            r"daily_label_budget must be at least \d+ with 3 sites at epsilon 8, not 40",
+        ),
         ("serve --directory b", "federation install"),
         ("serve --directory d", "site init"),
         ("worker remove a-worker-0 --directory a", "replication needs 2"),
@@ -99,6 +105,12 @@ def test_install_lists_changes_and_refuses_a_new_cap_after_the_first_start():
     assert "timing.pool_reply_seconds changes from 10.0 to 0.0" in output
     edit_federation("epsilon = 8.0", "epsilon = 80")
     with pytest.raises(InvalidInputError, match=r"privacy.epsilon changes from 8.0 to 80.0"):
+        invoke_command("federation install federation.toml --directory a")
+
+
+def test_install_refuses_a_budget_that_cannot_assign_frames():
+    edit_federation("daily_label_budget = 2000", "daily_label_budget = 40")
+    with pytest.raises(InvalidInputError, match="daily_label_budget must be at least"):
         invoke_command("federation install federation.toml --directory a")
 
 

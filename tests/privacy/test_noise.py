@@ -34,23 +34,25 @@ def test_concurrent_draws_never_share_samples():
 
 @each_source
 def test_pad_share_is_negative_binomial(noise):
-    expected = stats.nbinom(pads.count_geometric_draws(7), 1 / (1 + pads.compute_geometric_mean(6)))
-    counts = np.bincount([min(9, noise.draw_pad(6, 7)) for _ in range(2000)])
+    expected = stats.nbinom(
+        pads.count_geometric_draws(21, 7), 1 / (1 + pads.compute_geometric_mean(21, 7))
+    )
+    counts = np.bincount([min(9, noise.draw_pad(21, 7)) for _ in range(2000)])
     probabilities = np.append(expected.pmf(range(9)), expected.sf(8))
     assert stats.chisquare(counts, 2000 * probabilities).pvalue > MIN_P_VALUE
 
 
 @pytest.mark.parametrize("epsilon", [1, 8])
 @pytest.mark.parametrize("honest_site_count", [2, 7, 30])
-@pytest.mark.parametrize("pad_level", [6, 15, 30])
+@pytest.mark.parametrize("pad_level", [12, 15, 21, 36, 66])
 def test_pad_charge_covers_its_divergence_and_delta(pad_level, honest_site_count, epsilon):
     settings = PrivacySettings(epsilon)
     charge = pads.compute_pad_charge(pad_level, honest_site_count, settings)
     budgets = accounting.compute_budgets(settings)
     budget = budgets[accounting.Purpose.BUDGET] + budgets[accounting.Purpose.NARROW_SEARCH]
     paid_delta = settings.delta * accounting.PAD_DELTA_SHARE * charge / budget
-    shape = honest_site_count * pads.count_geometric_draws(honest_site_count)
-    pad = stats.nbinom(shape, 1 / (1 + pads.compute_geometric_mean(pad_level)))
+    shape = honest_site_count * pads.count_geometric_draws(pad_level, honest_site_count)
+    pad = stats.nbinom(shape, 1 / (1 + pads.compute_geometric_mean(pad_level, honest_site_count)))
     order, _ = accounting.compute_renyi_cap(settings)
 
     def compute_divergence(cutoff):

@@ -1,5 +1,6 @@
 import pytest
 
+from fedlabel.errors import InvalidInputError
 from fedlabel.privacy.accounting import Purpose, compute_budgets
 from fedlabel.selection import pacing
 from tests.support.selection_model import create_federation, run_day
@@ -13,9 +14,10 @@ FEDERATION = create_federation()
         (FEDERATION, {}, 1900),
         (FEDERATION, {"first_hour": 8}, 1900),
         (create_federation(site_count=3), {"is_scheduled": False}, 1900),
-        (create_federation(site_count=32, daily_label_budget=200), {}, 80),
-        (create_federation(site_count=3, daily_label_budget=100), {}, 10),
-        (create_federation(epsilon=2), {}, 1400),
+        (create_federation(site_count=32, daily_label_budget=200), {}, 130),
+        (create_federation(site_count=3, daily_label_budget=100), {}, 35),
+        (create_federation(daily_label_budget=100), {"upload_hour": 12}, 35),
+        (create_federation(epsilon=2), {}, 1650),
     ],
 )
 def test_day_uses_the_budget_without_exceeding_it(federation, options, min_count):
@@ -23,6 +25,20 @@ def test_day_uses_the_budget_without_exceeding_it(federation, options, min_count
     assert min_count <= assigned_count <= state.upper_bound <= federation.daily_label_budget
     assert state.spent_charge <= compute_budgets(federation.privacy)[Purpose.BUDGET]
     assert refusal_count <= 3
+
+
+def test_every_day_assigns_95_percent():
+    assert min(run_day(FEDERATION, seed).assigned_count for seed in range(1, 21)) >= 1900
+
+
+@pytest.mark.parametrize(("site_count", "epsilon"), [(3, 8), (4, 8), (9, 8), (9, 2)])
+def test_minimum_budget_assigns_frames_and_a_lower_one_is_an_error(site_count, epsilon):
+    min_budget = pacing.compute_min_daily_budget(create_federation(site_count, 1, epsilon))
+    federation = create_federation(site_count, min_budget, epsilon)
+    pacing.validate_daily_budget(federation)
+    assert sum(run_day(federation, seed).assigned_count > 0 for seed in range(20)) >= 17
+    with pytest.raises(InvalidInputError, match=f"at least {min_budget} .* not {min_budget - 1}"):
+        pacing.validate_daily_budget(create_federation(site_count, min_budget - 1, epsilon))
 
 
 def test_manual_round_aims_at_one_share():
@@ -37,7 +53,7 @@ def test_only_the_padded_total_decides_a_reservation(padded_total, is_accepted):
 
 def test_repeated_refusals_end_the_day():
     state = pacing.BudgetState(day=0)
-    for _ in range(3):
+    for _ in range(4):
         assert pacing.plan_target(state, FEDERATION, 0, True) > 0
         state, _ = pacing.apply_reservation(state, 20, 2500, FEDERATION, 42)
     assert pacing.plan_target(state, FEDERATION, 0, True) == 0

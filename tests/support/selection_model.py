@@ -1,6 +1,8 @@
 """The threshold search and pacing over plain arrays, without sites, masks or stores."""
 
+import math
 from collections.abc import Callable
+from types import ModuleType
 from typing import NamedTuple
 
 import numpy as np
@@ -31,7 +33,9 @@ def create_federation(
 ) -> Federation:
     members = tuple(Member(f"site_{index}", f"key_{index}") for index in range(site_count))
     privacy = PrivacySettings(epsilon=epsilon)
-    return Federation(("normal", "defect"), 4, members, daily_label_budget, privacy=privacy)
+    return Federation(
+        ("normal", "defect"), 4, members, daily_label_budget=daily_label_budget, privacy=privacy
+    )
 
 
 def create_keys(scores: np.ndarray, generator: np.random.Generator) -> np.ndarray:
@@ -54,20 +58,31 @@ class SearchResult(NamedTuple):
     queries: list[threshold.HistogramQuery]
 
 
+def create_search_state(
+    target_count: int, federation: Federation, max_score: float = math.inf
+) -> threshold.SearchState:
+    """Return the initial state of the day's first search."""
+    max_error = pacing.plan_max_error(pacing.BudgetState(day=0), federation, target_count)
+    return threshold.SearchState(target_count, max_error, max_score)
+
+
 def run_search(
-    sorted_keys: np.ndarray, target_count: int, federation: Federation, noise: SeededNoise
+    sorted_keys: np.ndarray,
+    state: threshold.SearchState,
+    federation: Federation,
+    noise: SeededNoise,
+    search: ModuleType = threshold,
 ) -> SearchResult:
-    state, queries = threshold.start_search(target_count), []
-    site_count = len(federation.members)
-    while query := threshold.plan_histogram(state, federation):
+    site_count, queries = len(federation.members), []
+    while query := search.plan_histogram(state, federation):
         counts = np.diff(np.searchsorted(sorted_keys, query.edges), append=len(sorted_keys))
         shares = noise.draw_gaussian(site_count * len(counts), federation.honest_site_count)
         noisy_counts = counts + shares.reshape(site_count, -1).sum(axis=0) / query.weight
-        state = threshold.apply_histogram(state, query, noisy_counts, federation)
+        state = search.apply_histogram(state, query, noisy_counts, federation)
         queries.append(query)
-    min_key = threshold.get_threshold(state)
+    min_key = search.get_threshold(state)
     pick_count = None if min_key is None else count_keys_from(sorted_keys, min_key)
-    return SearchResult(pick_count, threshold.estimate_pick_count(state), queries)
+    return SearchResult(pick_count, search.estimate_pick_count(state), queries)
 
 
 class DayResult(NamedTuple):
@@ -77,16 +92,25 @@ class DayResult(NamedTuple):
 
 
 def run_day(
-    federation: Federation, seed: int, *, first_hour: int = 0, is_scheduled: bool = True
+    federation: Federation,
+    seed: int,
+    *,
+    first_hour: int = 0,
+    upload_hour: int = 0,
+    is_scheduled: bool = True,
 ) -> DayResult:
-    """Run one day of rounds, each over a new pool."""
+    """Run one day of rounds, each over a new pool, which is empty before `upload_hour`."""
     noise, state = SeededNoise(seed), pacing.BudgetState(day=0)
     assigned_count = refusal_count = 0
     for time in range(first_hour * 3600, SECONDS_PER_DAY, federation.timing.round_seconds):
         if not (target_count := pacing.plan_target(state, federation, time, is_scheduled)):
             continue
-        keys = create_sorted_keys("normal", 10_000, seed * SECONDS_PER_DAY + time)
-        pick_count, estimate, _ = run_search(keys, target_count, federation, noise)
+        distribution = ("normal", "margin", "heavy_tail")[time // 1800 % 3]
+        unit_count = 10_000 * (time >= upload_hour * 3600)
+        keys = create_sorted_keys(distribution, unit_count, seed * SECONDS_PER_DAY + time)
+        max_error = pacing.plan_max_error(state, federation, target_count)
+        search = threshold.SearchState(target_count, max_error)
+        pick_count, estimate, _ = run_search(keys, search, federation, noise)
         level = pacing.plan_pad_level(state, federation, estimate)
         if pick_count is None or level is None:
             continue

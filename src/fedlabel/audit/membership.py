@@ -175,6 +175,6 @@ class _ObservedAlliance(StaffedAlliance):
             self.canary_rho += float(canary @ canary) / 2
         elif canary[0]:
             honest_count, pad = self.federation.honest_site_count, max(1, int(residual[0]))
-            shape = honest_count * count_geometric_draws(honest_count)
-            mean = compute_geometric_mean(query.pad_level)
+            shape = honest_count * count_geometric_draws(query.pad_level, honest_count)
+            mean = compute_geometric_mean(query.pad_level, honest_count)
             self.log_likelihood_ratio += math.log(pad / (pad + shape - 1) * (1 + 1 / mean))

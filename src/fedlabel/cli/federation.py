@@ -26,6 +26,7 @@ from fedlabel.federation import CoordinatorSettings, Federation, Member, Privacy
 from fedlabel.node.federation_file import read_federation, write_federation
 from fedlabel.node.files import read_toml
 from fedlabel.protocol.shifts import compute_training_interval
+from fedlabel.selection.pacing import validate_daily_budget
 
 _DAILY_TRAINING = "once in 24 hours, to hide unequal shifts or capacities (see docs/privacy.md)"
 
@@ -105,6 +106,7 @@ def create_file(
         timing=replace(DEPLOYMENT_TIMING, round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),
     )
+    validate_daily_budget(settings)
     write_federation(file, settings)
     _print_summary(settings, as_json)
 

@@ -14,6 +14,7 @@ from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.federation import Allocation, PrivacySettings
 from fedlabel.protocol.plugins import compute_learner_settings
 from fedlabel.protocol.shifts import compute_training_interval
+from fedlabel.selection.pacing import validate_daily_budget
 from fedlabel.selection.strategies import create_strategy
 from fedlabel.simulation.cluster_engine import open_cluster_engine
 from fedlabel.simulation.driver import Simulation
@@ -79,6 +80,7 @@ def run_simulation(
     simulation = Simulation(scenario_directory, options)
     scenario = simulation.scenario
     federation = create_federation(scenario, options)
+    validate_daily_budget(federation)
     create_strategy(options.strategy, compute_learner_settings(federation))
     test_set = load_test_set(scenario_directory, scenario)
     output_directory.mkdir(parents=True, exist_ok=True)

@@ -25,6 +25,7 @@ from fedlabel.federation import Federation, Member
 from fedlabel.node.config import NodeConfig, Role, generate_token
 from fedlabel.node.federation_file import write_federation
 from fedlabel.node.files import write_file
+from fedlabel.selection.pacing import validate_daily_budget
 
 CA_FILE_NAME = "ca.pem"
 FEDERATION_FILE_NAME = "federation.toml"
@@ -50,7 +51,8 @@ def _create_member(site: SiteSpec, masking_key: str, ca_certificate: str) -> Mem
 class ClusterBuilder:
     def __init__(self, directory: Path, spec: ClusterSpec) -> None:
         # Placeholder keys allow validation of `spec` before the first file is written.
-        _create_federation(spec, [_create_member(site, site.name, "") for site in spec.sites])
+        members = [_create_member(site, site.name, "") for site in spec.sites]
+        validate_daily_budget(_create_federation(spec, members))
         self._directory = directory.resolve()
         self._spec = spec
         self._ports = allocate_ports()

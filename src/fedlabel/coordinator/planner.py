@@ -8,7 +8,7 @@ from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation
 from fedlabel.privacy.accounting import NOISE_STD
 from fedlabel.protocol.entries import Closing, Entry, Opening, ReservationQuery, Step
-from fedlabel.protocol.plugins import compute_learner_changes, get_learner
+from fedlabel.protocol.plugins import compute_learner_changes, create_scorer, get_learner
 from fedlabel.protocol.state import PublicState, apply_results
 from fedlabel.selection import pacing, threshold
 
@@ -74,7 +74,10 @@ def _plan_selection(previous: PublicState, current: PublicState, entry: Entry) -
             counts = entry.total / answered.weight
             search = threshold.apply_histogram(current.search, answered, counts, federation)
         else:
-            search = threshold.start_search(target_count)
+            max_error = pacing.plan_max_error(budget, federation, target_count)
+            scorer = create_scorer(current)
+            max_score = float(scorer.max_score + scorer.jitter)
+            search = threshold.SearchState(target_count, max_error, max_score)
         entry = replace(entry, search=search)
         if histogram := threshold.plan_histogram(search, federation):
             return replace(entry, action=Step(histogram, NOISE_STD))

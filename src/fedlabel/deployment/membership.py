@@ -12,6 +12,7 @@ from fedlabel.federation import FIXED_SETTINGS, Federation, Member, TimingSettin
 from fedlabel.node.federation_file import read_federation
 from fedlabel.node.files import write_file
 from fedlabel.secagg.masks import MaskingKey
+from fedlabel.selection.pacing import validate_daily_budget
 
 DEPLOYMENT_TIMING = TimingSettings(pool_reply_seconds=10.0, step_reply_seconds=0.5)
 """Longer reply delays than a local cluster's, because real sites differ in hardware and load."""
@@ -85,6 +86,7 @@ def _check_own_keys(organization: Organization, federation: Federation) -> None:
 def install_federation(organization: Organization, path: Path) -> list[str]:
     """Make `path` the organization's federation file, and return its changes to the previous."""
     federation = read_federation(path)
+    validate_daily_budget(federation)
     _check_own_keys(organization, federation)
     changes = []
     if organization.federation_file.exists():

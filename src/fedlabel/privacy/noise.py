@@ -98,9 +98,9 @@ class ExactNoise:
 
     def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
         # A discrete Laplace variable conditioned on being non-negative is geometric.
-        scale = 1 / math.log1p(1 / compute_geometric_mean(pad_level))
+        scale = 1 / math.log1p(1 / compute_geometric_mean(pad_level, honest_site_count))
         draw_laplace = _create_sampler(scale, is_gaussian=False)
-        draw_count = count_geometric_draws(honest_site_count)
+        draw_count = count_geometric_draws(pad_level, honest_site_count)
         draws: list[int] = []
         while len(draws) < draw_count:
             draws.extend(int(value) for value in draw_laplace(3 * draw_count) if value >= 0)
@@ -118,6 +118,6 @@ class SeededNoise:
         return samples.round().astype(np.int64)
 
     def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
-        success_probability = 1 / (1 + compute_geometric_mean(pad_level))
-        draw_count = count_geometric_draws(honest_site_count)
+        success_probability = 1 / (1 + compute_geometric_mean(pad_level, honest_site_count))
+        draw_count = count_geometric_draws(pad_level, honest_site_count)
         return int(self._generator.negative_binomial(draw_count, success_probability))

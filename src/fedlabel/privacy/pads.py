@@ -1,8 +1,8 @@
 """Non-negative noise for the count that enforces the daily label budget, and its privacy charge.
 
 Each site adds a sum of geometric variables, so the total of the honest sites is negative binomial.
-A pad level selects the mean of those variables from a geometric sequence. The alternatives are
-compared in journal/budget-pads.md.
+A pad level selects the mean of that total from a geometric sequence. The alternatives are compared
+in journal/budget-pads.md.
 """
 
 import functools
@@ -21,35 +21,45 @@ from fedlabel.privacy.accounting import (
     rho_to_charge,
 )
 
-MAX_PAD_LEVEL = 48
-_LEVELS_PER_DOUBLING = 6
-_MIN_GEOMETRIC_MEAN = 0.7
+MAX_PAD_LEVEL = 120
+_LEVELS_PER_DOUBLING = 12
+_MIN_HONEST_MEAN = 9
 _MIN_HONEST_SHAPE = 20
 _DIVERGENCE_MARGIN = 1e-9
 """Exceeds the floating-point error of a computed divergence."""
 
 
-def count_geometric_draws(honest_site_count: int) -> int:
-    """Return the number of geometric variables in one site's share of a pad."""
-    return math.ceil(_MIN_HONEST_SHAPE / honest_site_count)
+@functools.cache
+def count_geometric_draws(pad_level: int, honest_site_count: int) -> int:
+    """Return the number of geometric variables in one site's share of a pad.
+
+    For a given mean, fewer variables have more variance and cost less rho, but their total is 0
+    more often and costs more delta. This is about the count at which the default cap's two costs
+    are equal. `compute_pad_charge` is valid for any count.
+    """
+    mean = _compute_honest_mean(pad_level)
+    max_log_probability = -min(0.95 * mean, 17 + 1.8 * math.log(mean / 18))
+    shape = honest_site_count * math.ceil(_MIN_HONEST_SHAPE / honest_site_count)
+    while -shape * math.log1p(mean / shape) > max_log_probability:
+        shape += honest_site_count
+    return shape // honest_site_count
 
 
-def compute_geometric_mean(pad_level: int) -> float:
+def compute_geometric_mean(pad_level: int, honest_site_count: int) -> float:
     """Return the expected value of one geometric variable at `pad_level`."""
-    if not 0 <= pad_level <= MAX_PAD_LEVEL:
-        raise InvalidInputError(f"pad_level must be between 0 and {MAX_PAD_LEVEL}, not {pad_level}")
-    return _MIN_GEOMETRIC_MEAN * math.pow(2, pad_level / _LEVELS_PER_DOUBLING)
+    shape = honest_site_count * count_geometric_draws(pad_level, honest_site_count)
+    return _compute_honest_mean(pad_level) / shape
 
 
 def compute_pad_mean(pad_level: int, federation: Federation) -> float:
     """Return the expected total of all sites' shares."""
-    draw_count = len(federation.members) * count_geometric_draws(federation.honest_site_count)
-    return draw_count * compute_geometric_mean(pad_level)
+    return _compute_honest_mean(pad_level) * len(federation.members) / federation.honest_site_count
 
 
 def compute_pad_variance(pad_level: int, federation: Federation) -> float:
     """Return the variance of the total of all sites' shares."""
-    return compute_pad_mean(pad_level, federation) * (1 + compute_geometric_mean(pad_level))
+    geometric_mean = compute_geometric_mean(pad_level, federation.honest_site_count)
+    return compute_pad_mean(pad_level, federation) * (1 + geometric_mean)
 
 
 @functools.cache
@@ -61,8 +71,9 @@ def compute_pad_charge(pad_level: int, honest_site_count: int, settings: Privacy
     two budgets bound delta as well as rho.
     """
     order, _ = compute_renyi_cap(settings)
-    shape = honest_site_count * count_geometric_draws(honest_site_count)
-    deltas, divergences = _compute_divergences(shape, compute_geometric_mean(pad_level), order)
+    shape = honest_site_count * count_geometric_draws(pad_level, honest_site_count)
+    mean = compute_geometric_mean(pad_level, honest_site_count)
+    deltas, divergences = _compute_divergences(shape, mean, order)
     budgets = compute_budgets(settings)
     budget_rho = charge_to_rho(budgets[Purpose.BUDGET] + budgets[Purpose.NARROW_SEARCH])
     delta_rhos = budget_rho * deltas / (settings.delta * PAD_DELTA_SHARE)
@@ -70,6 +81,12 @@ def compute_pad_charge(pad_level: int, honest_site_count: int, settings: Privacy
     # Rounding up to 10 significant bits makes the result equal across math libraries.
     mantissa, exponent = math.frexp(rho)
     return rho_to_charge(math.ldexp(math.ceil(mantissa * 1024), exponent - 10))
+
+
+def _compute_honest_mean(pad_level: int) -> float:
+    if not 0 <= pad_level <= MAX_PAD_LEVEL:
+        raise InvalidInputError(f"pad_level must be between 0 and {MAX_PAD_LEVEL}, not {pad_level}")
+    return _MIN_HONEST_MEAN * math.pow(2, pad_level / _LEVELS_PER_DOUBLING)
 
 
 def _compute_divergences(shape: int, mean: float, order: float) -> tuple[np.ndarray, np.ndarray]:

@@ -6,12 +6,14 @@ estimation from public values, which affects only how much of the budget is used
 """
 
 import bisect
+import functools
 import math
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlabel.clock import SECONDS_PER_DAY
+from fedlabel.errors import InvalidInputError
 from fedlabel.federation import Federation
 from fedlabel.privacy.accounting import Purpose, compute_budgets
 from fedlabel.privacy.pads import (
@@ -20,18 +22,22 @@ from fedlabel.privacy.pads import (
     compute_pad_mean,
     compute_pad_variance,
 )
-from fedlabel.selection.threshold import compute_min_noise_std
+from fedlabel.selection.threshold import ERROR_TO_NOISE_RATIO, compute_min_noise_std
 
 _MIN_TARGET_STDS = 2.7
 """The threshold search cannot resolve fewer units, so small budgets select in fewer rounds."""
-_MIN_LAST_TARGET_COUNT = 8
+_MIN_LAST_TARGET_COUNT = 4
 _MAX_CATCH_UP_FACTOR = 4
-_MAX_CONSECUTIVE_REFUSALS = 3
+_MAX_CONSECUTIVE_REFUSALS = 4
 """A refused pick pays for its count, so this many refusals end the day's selection."""
-_MARGIN_STDS = 3.5
+_MAX_CORRECTION_ROUND_COUNT = 3
+"""The day's last rounds only assign what a refusal or a search error left unassigned."""
+_MARGIN_STDS = 2.5
+_MAX_MARGIN_STDS = 6.0
 """The margin between the expected padded total and the budget, while it is affordable."""
-_FINAL_MARGIN_STDS = 1.5
-"""The same margin in the last round of the day."""
+_FINAL_ERROR_TO_NOISE_RATIO = 1.1
+"""About the least error that a search reaches with the round's whole narrow allowance."""
+_MEAN_TO_MAX_ERROR_RATIO = 0.8
 _PAD_LEVELS = range(MAX_PAD_LEVEL + 1)
 
 
@@ -45,48 +51,87 @@ class BudgetState(msgspec.Struct, frozen=True):
     estimate_variance: float = 0.0
     refusal_count: int = 0
     """Since the last accepted reservation."""
+    reservation_count: int = 0
+
+
+def validate_daily_budget(federation: Federation) -> None:
+    """Raise `InvalidInputError` if the pad would leave no room for picks on many days."""
+    min_budget = compute_min_daily_budget(federation)
+    if federation.daily_label_budget < min_budget:
+        raise InvalidInputError(
+            f"daily_label_budget must be at least {min_budget} with {len(federation.members)} "
+            f"sites at epsilon {federation.privacy.epsilon:g}, not "
+            f"{federation.daily_label_budget}, because the noise that hides the number of "
+            "assignments counts against it; raise daily_label_budget"
+        )
+
+
+def compute_min_daily_budget(federation: Federation) -> int:
+    """Return the smallest budget that assigns frames on nearly every day."""
+    level = _find_final_level(replace(federation, daily_label_budget=1))
+    variance = _compute_final_pick_variance(federation)
+    return math.ceil(_compute_headroom(level, federation, variance, std_count=3))
 
 
 def plan_target(state: BudgetState, federation: Federation, time: float, is_scheduled: bool) -> int:
     """Return the number of picks that the round at `time` aims at, or 0 for no selection."""
-    share = compute_round_share(federation)
+    share, min_target = compute_round_share(federation), _compute_min_target(federation)
     available = _compute_available_count(state, federation)
     if available < _MIN_LAST_TARGET_COUNT or state.refusal_count >= _MAX_CONSECUTIVE_REFUSALS:
         return 0
     if not is_scheduled:
-        return round(min(share, available))
+        deficit = max(0, state.reservation_count * share - state.estimate)
+        return round(min(share + min(deficit, share) / 2, available))
+    round_seconds = federation.timing.round_seconds
     remaining_seconds = min((state.day + 1) * SECONDS_PER_DAY - time, SECONDS_PER_DAY)
-    round_count = math.ceil(remaining_seconds / federation.timing.round_seconds)
-    # The last round is the likeliest to be refused, so it gets only half a share.
-    even_count = available / max(1, round_count - 0.5)
-    if even_count >= _compute_min_target(federation):
-        return round(min(even_count, _MAX_CATCH_UP_FACTOR * share))
-    later_fraction = (round_count - 1) * federation.timing.round_seconds / SECONDS_PER_DAY
+    correction_count = min(_MAX_CORRECTION_ROUND_COUNT, SECONDS_PER_DAY // round_seconds // 6)
+    later_round_count = max(0, math.ceil(remaining_seconds / round_seconds) - 1 - correction_count)
+    # Counts near the budget cost the most, so the last regular round gets two shares. Without
+    # correction rounds it gets half a share, because a refusal would be final.
+    share_count = later_round_count + (correction_count + 1) / 2 if later_round_count else 1
+    if available / share_count >= min_target:
+        return round(min(available / share_count, _MAX_CATCH_UP_FACTOR * share))
+    later_fraction = later_round_count * round_seconds / SECONDS_PER_DAY
     is_due = available > later_fraction * (available + state.estimate)
-    return round(min(_compute_min_target(federation), available)) if is_due else 0
+    return round(available / max(1, available // min_target)) if is_due else 0
+
+
+def plan_max_error(state: BudgetState, federation: Federation, target_count: float) -> float:
+    """Return the error in the number of picks that the threshold search may leave.
+
+    Later rounds correct an error, so only the day's last picks need an expensive, precise search.
+    """
+    noise_std = compute_min_noise_std(federation)
+    later_count = max(0, _compute_available_count(state, federation) - target_count)
+    usual_error = max(ERROR_TO_NOISE_RATIO * noise_std, target_count / 4)
+    return min(usual_error, _FINAL_ERROR_TO_NOISE_RATIO * noise_std + later_count / 5)
 
 
 def plan_pad_level(state: BudgetState, federation: Federation, pick_count: float) -> int | None:
-    """Return the pad level for about `pick_count` new picks, or `None` if none is affordable.
+    """Return the pad level for about `pick_count` new picks, or `None` for no reservation.
 
     A larger pad costs less privacy, so this is the largest that is unlikely to cause a refusal.
     """
     min_level = _find_min_level(state, federation)
-    if min_level is None:
+    # Counts of a pool that looks empty must leave most of the day's charge for a later upload.
+    is_deferred = not pick_count and state.spent_charge > _compute_day_charge(federation) / 5
+    if min_level is None or is_deferred:
         return None
     slack = federation.daily_label_budget - state.estimate - pick_count
-    variance = state.estimate_variance + _compute_pick_variance(pick_count, federation)
-    fitting_count = bisect.bisect_right(
-        _PAD_LEVELS,
-        slack,
-        key=lambda level: _compute_headroom(level, federation, variance, _MARGIN_STDS),
-    )
-    return max(min_level, fitting_count - 1)
+    variance = state.estimate_variance + _compute_pick_variance(state, federation, pick_count)
+
+    def compute_headroom(level: int) -> float:
+        # A large pad is nearly free, so it gets a margin at which a refusal is very rare.
+        std_count = _MARGIN_STDS + state.refusal_count + max(0, level - min_level - 16) / 10
+        return _compute_headroom(level, federation, variance, min(std_count, _MAX_MARGIN_STDS))
+
+    return max(min_level, bisect.bisect_right(_PAD_LEVELS, slack, key=compute_headroom) - 1)
 
 
 def charge_reservation(state: BudgetState, pad_level: int, federation: Federation) -> BudgetState:
     """Record a planned reservation. Its charge is never refunded."""
-    return replace(state, spent_charge=state.spent_charge + _compute_charge(pad_level, federation))
+    spent_charge = state.spent_charge + _compute_charge(pad_level, federation)
+    return replace(state, spent_charge=spent_charge, reservation_count=state.reservation_count + 1)
 
 
 def apply_reservation(
@@ -97,7 +142,7 @@ def apply_reservation(
     The estimate is a Kalman filter over `pick_count`, the threshold search's estimate of the new
     picks, and the opened `padded_total`.
     """
-    pick_variance = _compute_pick_variance(pick_count, federation)
+    pick_variance = _compute_pick_variance(state, federation, pick_count)
     residual = padded_total - compute_pad_mean(pad_level, federation) - state.estimate - pick_count
     residual_variance = (
         state.estimate_variance + pick_variance + compute_pad_variance(pad_level, federation)
@@ -105,6 +150,10 @@ def apply_reservation(
     is_accepted = padded_total <= federation.daily_label_budget
     state = replace(state, refusal_count=0 if is_accepted else state.refusal_count + 1)
     if is_accepted:
+        # An outlier is attributed to this round's search.
+        excess_variance = max(0, residual**2 - _MARGIN_STDS**2 * residual_variance)
+        pick_variance += excess_variance
+        residual_variance += excess_variance
         state = replace(
             state,
             upper_bound=padded_total,
@@ -129,9 +178,18 @@ def compute_round_share(federation: Federation) -> float:
     return max(_compute_min_target(federation), share)
 
 
-def _compute_pick_variance(pick_count: float, federation: Federation) -> float:
+def _compute_pick_variance(state: BudgetState, federation: Federation, pick_count: float) -> float:
     """Return the approximate variance of the threshold search's result."""
-    return (1.1 * compute_min_noise_std(federation)) ** 2 + (0.2 * pick_count) ** 2
+    return (_MEAN_TO_MAX_ERROR_RATIO * plan_max_error(state, federation, pick_count)) ** 2
+
+
+def _compute_final_pick_variance(federation: Federation) -> float:
+    max_error = _FINAL_ERROR_TO_NOISE_RATIO * compute_min_noise_std(federation)
+    return (_MEAN_TO_MAX_ERROR_RATIO * max_error) ** 2
+
+
+def _compute_day_charge(federation: Federation) -> int:
+    return compute_budgets(federation.privacy)[Purpose.BUDGET]
 
 
 def _compute_charge(pad_level: int, federation: Federation) -> int:
@@ -146,20 +204,31 @@ def _compute_headroom(
     return compute_pad_mean(pad_level, federation) + std_count * math.sqrt(variance)
 
 
+@functools.lru_cache(maxsize=4)
+def _find_final_level(federation: Federation) -> int:
+    """Return the lowest level at which the day's charge also pays for a retry or two."""
+
+    def is_affordable(level: int) -> bool:
+        mean = compute_pad_mean(level, federation)
+        # A charge falls with the square of the pad, and earlier pads are larger. This approximates
+        # their sum in final charges. A budget near the size of the pad has no earlier pads.
+        earlier_count = 1.5 + mean / compute_round_share(federation)
+        earlier_count *= max(0, 1 - 2 * mean / federation.daily_label_budget)
+        day_charge = _compute_charge(level, federation) * (2 + earlier_count)
+        return day_charge <= _compute_day_charge(federation)
+
+    return bisect.bisect_left(_PAD_LEVELS[:-1], True, key=is_affordable)
+
+
 def _find_min_level(state: BudgetState, federation: Federation) -> int | None:
-    """Return the level of the day's last pad, or `None` if no level is affordable any more."""
-    budget_charge = compute_budgets(federation.privacy)[Purpose.BUDGET]
-
-    def is_sufficient(level: int) -> bool:
-        charge, mean = _compute_charge(level, federation), compute_pad_mean(level, federation)
-        # A charge falls with the square of the pad, and each earlier pad is larger by about half a
-        # round's share. This factor approximates the sum of that series.
-        day_charge = charge * (1.3 + 2 * mean / compute_round_share(federation))
-        is_large = 2 * mean > federation.daily_label_budget
-        is_affordable = state.spent_charge + charge <= budget_charge
-        return is_affordable and (day_charge <= budget_charge or is_large)
-
-    level = bisect.bisect_left(_PAD_LEVELS, True, key=is_sufficient)
+    """Return the lowest level for the next pad, or `None` if no level is affordable any more."""
+    remaining_charge = _compute_day_charge(federation) - state.spent_charge
+    level = _find_final_level(federation)
+    if remaining_charge < 1.6 * _compute_charge(level, federation):
+        # What this count would leave is too little for another, so it spends everything.
+        level = bisect.bisect_left(
+            _PAD_LEVELS, -remaining_charge, key=lambda level: -_compute_charge(level, federation)
+        )
     return level if level <= MAX_PAD_LEVEL else None
 
 
@@ -168,9 +237,10 @@ def _compute_available_count(state: BudgetState, federation: Federation) -> floa
     level = _find_min_level(state, federation)
     if level is None:
         return 0
-    budget = federation.daily_label_budget
-    variance = 1.5 * _compute_pick_variance(compute_round_share(federation) / 2, federation)
-    headroom = _compute_headroom(level, federation, variance, _FINAL_MARGIN_STDS)
-    # A budget near the size of the pad accepts more refusals, instead of assigning nothing.
-    pad_mean = compute_pad_mean(level, federation)
-    return budget - min(headroom, pad_mean + 0.25 * (budget - pad_mean)) - state.estimate
+    slack = federation.daily_label_budget - state.estimate - compute_pad_mean(level, federation)
+    pad_variance = compute_pad_variance(level, federation)
+    # The counts before the last one will reduce a larger variance of the estimate.
+    estimate_variance = min(state.estimate_variance, 2 * pad_variance)
+    std = math.sqrt(pad_variance + estimate_variance + _compute_final_pick_variance(federation))
+    # A refusal loses all of its picks, so fewer picks justify a smaller margin.
+    return slack - std * min(2, math.log(max(1, 0.8 * slack / std)))
