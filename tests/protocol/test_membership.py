@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlabel.pool.interface import Frame
 from fedlabel.protocol.entries import ReservationQuery
 from fedlabel.protocol.messages import StepRequest
+from fedlabel.selection.threshold import HistogramQuery
 from fedlabel.simulation.in_process import InProcessSite
 from fedlabel.site.restore import mark_restored
 from fedlabel.store.memory import MemoryStore
@@ -221,3 +222,12 @@ async def test_labels_of_an_abandoned_sum_enter_the_next_version():
     await alliance.run_next_round()
     steps = [item.contribution for item in (await read_site_records(site))[record_count:]]
     assert max(np.count_nonzero(step.label_charges) for step in steps if step) == len(labeled) > 0
+
+
+async def test_restore_that_skips_a_commit_reports_its_version():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    await import_label(alliance, site)
+    await restore_store(alliance, site, await back_up_during_round(alliance, site, HistogramQuery))
+    await alliance.run_next_round()
+    assert [item.first_model_version for item in (await site.queue.list_labels())[0]] == [1]

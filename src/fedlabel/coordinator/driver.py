@@ -23,11 +23,12 @@ from fedlabel.protocol.messages import Reply, Request, SiteLink, StepRequest, Sy
 from fedlabel.protocol.models import create_lineage_writes
 from fedlabel.protocol.state import PublicState, apply_entry
 from fedlabel.secagg.masks import open_sum
-from fedlabel.store.interface import Store
+from fedlabel.store.interface import ABSENT, Store
 from fedlabel.store.log import ReplicatedLog
 from fedlabel.training.interface import LabelQuery
 
 POLL_SECONDS = 0.2
+IDLE_POLL_SECONDS = 0.5
 TAKEOVER_SECONDS = 1.0
 DELIVERY_WAIT_SECONDS = 3.0
 
@@ -83,18 +84,22 @@ class RoundDriver:
     async def serve(self) -> None:
         """Drive rounds when woken, and take over any round that has stalled."""
         loop = asyncio.get_running_loop()
-        position, progress_time = None, loop.time()
+        position, progress_time, is_idle = (ABSENT, 0), loop.time(), False
         while True:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(POLL_SECONDS):
+                async with asyncio.timeout(IDLE_POLL_SECONDS if is_idle else POLL_SECONDS):
                     await self._wake_event.wait()
             try:
                 if self._wake_event.is_set() or loop.time() - progress_time >= TAKEOVER_SECONDS:
                     self._wake_event.clear()
                     await self._try_round()
-                stored, state = await self._rounds.get_current(), await self.log.refresh()
-                last_position, position = position, (stored and stored.revision, state.next_index)
-                if position != last_position or not stored or stored.current.summary.is_delivered:
+                stored = await self._rounds.get_current()
+                revision = stored.revision if stored else ABSENT
+                is_idle = not stored or stored.current.summary.is_delivered
+                if not is_idle or revision != position[0]:
+                    await self.log.refresh()
+                last_position, position = position, (revision, self.log.state.next_index)
+                if position != last_position or is_idle:
                     progress_time = loop.time()
             except UnavailableError as error:
                 _logger.warning("cannot drive the round: %s", error)

@@ -100,12 +100,6 @@ class SiteRestore(Operation, frozen=True):
 
     site: str
 
-    def overlaps(self, operation: Claim | LabelSave) -> bool:
-        is_concurrent = (
-            operation.end_time >= self.start_time and operation.start_time <= self.end_time
-        )
-        return is_concurrent and operation.site == self.site
-
 
 class SentMessage(msgspec.Struct, frozen=True, tag=True):
     """A masked vector that left its site."""

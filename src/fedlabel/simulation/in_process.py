@@ -49,6 +49,8 @@ class InProcessSite:
         self.queue = LabelingQueue(self.store)
         self.models = ModelRegistry(self.store)
         self.clock_offset_seconds = 0.0
+        self.federation: Federation | None = None
+        """The site's own federation file, if it differs from the alliance's."""
         seed = int.from_bytes(hashlib.sha256(f"{alliance.seed}/{name}".encode()).digest()[:8])
         self._noise = alliance.wrappers.wrap_noise(name, SeededNoise(seed))
         self._alliance = alliance
@@ -59,7 +61,7 @@ class InProcessSite:
         alliance = self._alliance
         return Participant(
             self.name,
-            lambda: alliance.federation,
+            lambda: self.federation or alliance.federation,
             store or self.store,
             alliance.wrappers.wrap_pool(self.name, self.pool),
             derive_masking_key(self.name),

@@ -192,7 +192,7 @@ class Participant:
             state.restored_sequence is None
             or public.last_label_step_index < state.public.next_index
         )
-        if not keeps_labels:
+        if state.restored_sequence is not None:
             await mark_used_labels(self._store, state, public)
         return await self._append_record(state, AdoptionRecord(public, keeps_labels))
 

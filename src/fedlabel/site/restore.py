@@ -54,8 +54,12 @@ def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
 async def mark_used_labels(store: Store, backup: SiteState, current: PublicState) -> None:
     """Keep the labels that a lost label step may have used from being trained on again."""
     backup_round, version = backup.public.round, backup.public.lineage.version + 1
-    used_ids = list(map(format_assignment_id, backup.unpublished_units.tolist()))
-    await mark_labels_published(store, used_ids, version)
+    has_lost_step = current.last_label_step_index >= backup.public.next_index
+    if has_lost_step or current.lineage.version >= version:
+        used_ids = list(map(format_assignment_id, backup.unpublished_units.tolist()))
+        await mark_labels_published(store, used_ids, version)
+    if not has_lost_step:
+        return
     if backup_round and backup_round.context.is_training_round:
         is_last = backup_round.context.round_index == current.last_training_round
         if backup_round.has_label_step and is_last:

@@ -1,6 +1,7 @@
 """P1: an acknowledged label is never lost and enters the models. Nor is a frame lost."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
@@ -8,7 +9,7 @@ import numpy as np
 
 from fedlabel.faults.checks.replay import Transition
 from fedlabel.faults.checks.training import TrainedLabel, TrainingReplay
-from fedlabel.faults.evidence import Evidence
+from fedlabel.faults.evidence import Evidence, SiteEvidence
 from fedlabel.faults.history import (
     Claim,
     Event,
@@ -32,35 +33,35 @@ def check_durability(
     claims = {(claim.site, claim.assignment_id): claim for claim in select_events(history, Claim)}
     restores = select_events(history, SiteRestore)
     for key, saves in _group_acknowledged_saves(history).items():
-        assignment, trained = (
-            evidence.sites[key[0]].assignments.get(key[1]),
-            training.labels.get(key),
-        )
+        site, trained, save = evidence.sites[key[0]], training.labels.get(key), saves[0]
+        assignment = site.assignments.get(key[1])
+        backup_times = [
+            item.start_time
+            for item in restores
+            if item.site == save.site and save.start_time <= item.end_time
+        ]
+        first_backup_time = min(backup_times, default=math.inf)
         name = f"the acknowledged label of assignment {key[1]} at {key[0]}"
         if assignment is None or assignment.state not in ("labeled", "unlabelable"):
-            if not any(restore.overlaps(saves[0]) for restore in restores):
+            if save.end_time < first_backup_time:
                 yield f"{name} is lost"
         elif assignment.label not in [save.label for save in saves]:
-            yield f"{name} changed from {saves[0].label} to {assignment.label}"
+            yield f"{name} changed from {save.label} to {assignment.label}"
         elif trained and not _is_trained_as_saved(trained, assignment, claims.get(key)):
             yield f"{name} was trained on with another class or other features"
-        else:
+        elif save.end_time < first_backup_time:
             version = trained.first_version if trained else None
             version = version if version and version <= latest_version else None
-            due_version = None if saves[0].label is None else find_due_version(saves[0])
+            due_version = None if save.label is None else find_due_version(save)
             reported = assignment.first_model_version
-            if any(
-                item.site == key[0] and saves[0].start_time <= item.end_time for item in restores
-            ):
-                # The site assumes that a lost step used the label, in one of two versions.
-                candidates = {reported, reported - 1} if reported else set()
-                if version is None and candidates & _list_abandoned_versions(transitions):
-                    continue
-                reported = version if version in candidates else reported
+            # A restored site assumes that a lost step used the label, for one of two versions.
+            assumed = {reported, reported - 1} if reported and backup_times else set()
+            if version is None and assumed and assumed & _list_abandoned_versions(transitions):
+                continue
             if due_version and (version is None or version > due_version):
                 yield f"{name} is missing from version {due_version}"
-            elif reported != version and (
-                reported or _has_received(evidence, key[0], transitions, version)
+            elif version not in {reported, *assumed} and (
+                reported or _has_received(site, save.site, transitions, version, bool(backup_times))
             ):
                 yield f"{name} reports version {reported}, not {version}"
     yield from _check_uploads(select_events(history, Upload))
@@ -76,13 +77,17 @@ def _list_abandoned_versions(transitions: Sequence[Transition]) -> set[int]:
 
 
 def _has_received(
-    evidence: Evidence, site_name: str, transitions: Sequence[Transition], version: int | None
+    site: SiteEvidence,
+    site_name: str,
+    transitions: Sequence[Transition],
+    version: int | None,
+    is_restored: bool,
 ) -> bool:
     """Return whether `version` must have reached the site, which may have left before."""
-    return any(
+    return not (is_restored and site.is_evicted) and any(
         item.published_version == version
         and site_name in item.site_names
-        and not evidence.sites[site_name].may_lack_entry(item.entry.index)
+        and not site.may_lack_entry(item.entry.index)
         for item in transitions
     )
 

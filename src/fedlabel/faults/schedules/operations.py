@@ -14,9 +14,12 @@ from fedlabel.faults.schedules.variants import Variant
 from fedlabel.federation import MIN_SITE_COUNT, Federation
 from fedlabel.simulation.in_process import COORDINATOR_NAME, InProcessSite
 from fedlabel.site.restore import mark_restored
+from fedlabel.site.state import open_site_log
 from fedlabel.store.interface import iterate_items
 from fedlabel.store.memory import MemoryStore
 
+_OPERATOR_REACTION_SECONDS = 60
+_POLL_SECONDS = 1
 _MAX_DELAY_SECONDS = (0.1, 0.5, 2.0)
 """A round takes from 0.2 s to several seconds, so each delay first draws its scale."""
 
@@ -86,6 +89,18 @@ class Operator:
         await delete_prefix(site.store, "")
         await write_in_order(site.store, [item async for item in iterate_items(backup, "")])
         await mark_restored(site.store, await site.pool.get_sequence(), self._alliance.time)
+        self._nodes.start_task(self._reinstall_federation(site))
+
+    async def _reinstall_federation(self, site: InProcessSite) -> None:
+        """As in the runbook: approve the federation in force again, if the backup preceded it."""
+        await asyncio.sleep(_OPERATOR_REACTION_SECONDS)
+        state = await open_site_log(site.store).refresh()
+        in_force, installed = state.public.federation, self._alliance.federation
+        if in_force and set(in_force.site_names) - set(installed.site_names):
+            site.federation = in_force
+            while not (await open_site_log(site.store).refresh()).is_federation_approved:
+                await asyncio.sleep(_POLL_SECONDS)
+            site.federation = None
 
     async def _rebuild_alliance_store(self) -> None:
         alliance = self._alliance
