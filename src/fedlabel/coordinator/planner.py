@@ -11,6 +11,7 @@ from fedlabel.protocol.entries import Closing, Entry, Opening, ReservationQuery,
 from fedlabel.protocol.plugins import compute_learner_changes, create_scorer, get_learner
 from fedlabel.protocol.state import PublicState, apply_results
 from fedlabel.selection import pacing, threshold
+from fedlabel.selection.score_bound import compute_score_bound
 
 NO_TOTAL = np.zeros(0, np.int64)
 
@@ -75,8 +76,7 @@ def _plan_selection(previous: PublicState, current: PublicState, entry: Entry) -
             search = threshold.apply_histogram(current.search, answered, counts, federation)
         else:
             max_error = pacing.plan_max_error(budget, federation, target_count)
-            scorer = create_scorer(current)
-            max_score = float(scorer.max_score + scorer.jitter)
+            max_score = compute_score_bound(create_scorer(current))
             search = threshold.SearchState(target_count, max_error, max_score)
         entry = replace(entry, search=search)
         if histogram := threshold.plan_histogram(search, federation):
