@@ -22,11 +22,17 @@ from fedlabel.node.files import get_file_version
 
 @functools.lru_cache(maxsize=32)
 def _build_context(
-    is_server: bool, identity_file: Path, _file_version: object, trusted_pem: str | None
+    is_server: bool,
+    identity_file: Path,
+    _file_version: object,
+    trusted_pem: str | None,
+    curve: str | None,
 ) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_cert_chain(identity_file)
+    if curve is not None:
+        context.set_ecdh_curve(curve)
     if trusted_pem is not None:
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=trusted_pem)
@@ -46,11 +52,15 @@ class _ReloadingContext(ssl.SSLContext):
 
 
 def _create_context(
-    tls: TlsFiles, get_trusted_pem: Callable[[], str | None], *, is_server: bool
+    tls: TlsFiles,
+    get_trusted_pem: Callable[[], str | None],
+    *,
+    is_server: bool,
+    curve: str | None = None,
 ) -> ssl.SSLContext:
     def get_current() -> ssl.SSLContext:
         file_version = get_file_version(tls.identity_file)
-        return _build_context(is_server, tls.identity_file, file_version, get_trusted_pem())
+        return _build_context(is_server, tls.identity_file, file_version, get_trusted_pem(), curve)
 
     context = _ReloadingContext(get_current().protocol)
     context.get_current = get_current
@@ -68,8 +78,13 @@ def create_internal_server_context(tls: TlsFiles) -> ssl.SSLContext:
 
 
 def create_internal_client_context(tls: TlsFiles) -> ssl.SSLContext:
-    """For connections to any node of the same organization, etcd included."""
+    """For connections to any node of the same organization."""
     return _create_context(tls, tls.ca_file.read_text, is_server=False)
+
+
+def create_store_client_context(tls: TlsFiles) -> ssl.SSLContext:
+    """Offers only P-256: etcd would choose P-384, which takes it four times as long."""
+    return _create_context(tls, tls.ca_file.read_text, is_server=False, curve="prime256v1")
 
 
 def create_uplink_client_context(

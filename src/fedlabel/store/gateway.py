@@ -12,7 +12,7 @@ import msgspec
 from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.node.config import NodeConfig
 from fedlabel.node.connections import ShrinkingConnector
-from fedlabel.node.tls import create_internal_client_context
+from fedlabel.node.tls import create_store_client_context
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 _HEDGE_DELAY_SECONDS = 0.2
@@ -142,7 +142,7 @@ class Gateway:
 @contextlib.asynccontextmanager
 async def open_gateway(config: NodeConfig) -> AsyncIterator[Gateway]:
     connector = ShrinkingConnector(
-        ssl=create_internal_client_context(config.tls),
+        ssl=create_store_client_context(config.tls),
         limit=0,
         limit_per_host=_MAX_CONNECTIONS_PER_MEMBER,
         keepalive_timeout=60,
