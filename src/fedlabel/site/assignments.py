@@ -5,14 +5,14 @@ is why no unit reaches an expert twice. The other keys are indexes, written in t
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Literal
 
 import msgspec
 
 from fedlabel import codec
 from fedlabel.pool.interface import Frame
-from fedlabel.store.interface import ABSENT, Store
+from fedlabel.store.interface import ABSENT, Store, iterate_items
 
 ASSIGNMENT_PREFIX = "labeling/assignments/"
 QUEUE_PREFIX = "labeling/queue/"
@@ -36,6 +36,7 @@ RESTORE_TIME_KEY = "labeling/restore_time"
 # An update writes at most 3 keys for each assignment, and a transaction holds 128.
 _BATCH_SIZE = 40
 _CONCURRENT_BATCH_COUNT = 8
+_MAX_RANGE_KEY_COUNT = 10_000
 
 AssignmentState = Literal["queued", "claimed", "labeled", "unlabelable", "cancelled"]
 
@@ -127,3 +128,28 @@ async def create_assignments(store: Store, assignments: Sequence[Assignment]) ->
     return await update_assignments(
         store, list(by_id), lambda assignment_id, old: None if old else by_id[assignment_id]
     )
+
+
+async def _split_key_range(store: Store) -> list[str]:
+    """Return prefixes that cover all assignments, based on a sample of their uniform ids.
+
+    etcd 3.4 visits every key of a range whatever the limit, and blocks writes meanwhile.
+    """
+    estimate = 256 * await store.count_keys(f"{ASSIGNMENT_PREFIX}00")
+    prefixes = [ASSIGNMENT_PREFIX]
+    while estimate > _MAX_RANGE_KEY_COUNT * len(prefixes) and len(prefixes) < 256:
+        prefixes = [f"{prefix}{digit:x}" for prefix in prefixes for digit in range(16)]
+    return prefixes
+
+
+async def count_assignments(store: Store) -> int:
+    return sum([await store.count_keys(prefix) for prefix in await _split_key_range(store)])
+
+
+async def iterate_assignments(store: Store, after_id: str) -> AsyncIterator[Assignment]:
+    """Yield the assignments whose id is greater than `after_id`, in order."""
+    after = ASSIGNMENT_PREFIX + after_id
+    for prefix in await _split_key_range(store):
+        if prefix >= after[: len(prefix)]:
+            async for item in iterate_items(store, prefix, after=after):
+                yield codec.decode(item.value, Assignment)

@@ -22,11 +22,13 @@ from fedlabel.site.assignments import (
     UNPUBLISHED_PREFIX,
     Assignment,
     AssignmentState,
+    count_assignments,
     create_assignments,
     create_writes,
     format_assignment_id,
+    iterate_assignments,
 )
-from fedlabel.store.interface import ABSENT, Item, Store, iterate_items
+from fedlabel.store.interface import ABSENT, Item, Store
 
 # Experts spread over the oldest entries of the queue, so that concurrent claims rarely collide.
 _CLAIM_WINDOW_SIZE = 32
@@ -52,29 +54,52 @@ class LabelingQueue:
         self._window_lock = asyncio.Lock()
         self._claimed_items: dict[str, Item] = {}
         """Each expert's open assignment. It may be stale, so a commit must compare its revision."""
+        self._claiming_keys: set[str] = set()
+        self._idle_experts: set[str] = set()
 
     async def claim(self, expert: str) -> Assignment | None:
         """Return the expert's open assignment, or else bind a queued one to the expert."""
-        claim_key = CLAIM_PREFIX + expert
+        # An expert whose last label was saved here usually has no claim, so the read is skipped.
+        is_known_idle = expert in self._idle_experts
+        self._idle_experts.discard(expert)
         while True:
-            claim, regression = await self._store.get_many([claim_key, REGRESSION_KEY])
-            _check_regression(regression)
-            index_item = claim or await self._take_queue_entry(expert)
-            if index_item is None:
+            if not is_known_idle and (assignment := await self._read_claim(expert)):
+                return assignment
+            if item := await self._take_queued_item(expert):
+                if assignment := await self._commit_claim(item, expert):
+                    return assignment
+            elif not is_known_idle:
                 return None
-            assignment_id = codec.decode(index_item.value, str)
-            item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
-            old = codec.decode(item.value, Assignment)
-            if old.state == "claimed" and old.expert == expert:
+            is_known_idle = False
+
+    async def _read_claim(self, expert: str) -> Assignment | None:
+        while True:
+            claim, regression = await self._store.get_many([CLAIM_PREFIX + expert, REGRESSION_KEY])
+            _check_regression(regression)
+            if claim is None:
+                return None
+            item = _require_item(await self._store.get(_get_assignment_key(claim)))
+            assignment = codec.decode(item.value, Assignment)
+            if assignment.state == "claimed" and assignment.expert == expert:
                 self._claimed_items[expert] = item
-                return old
-            if old.state == "queued":
-                new = replace_fields(old, state="claimed", expert=expert)
-                expected = {claim_key: ABSENT, item.key: item.revision}
-                writes = create_writes(old, new)
-                if revision := await self._store.commit(expected, writes):
-                    self._claimed_items[expert] = Item(item.key, codec.encode(new), revision)
-                    return new
+                return assignment
+
+    async def _commit_claim(self, item: Item, expert: str) -> Assignment | None:
+        old = codec.decode(item.value, Assignment)
+        if old.state != "queued":
+            return None
+        new = replace_fields(old, state="claimed", expert=expert)
+        expected = {CLAIM_PREFIX + expert: ABSENT, REGRESSION_KEY: ABSENT, item.key: item.revision}
+        self._claiming_keys.add(item.key)
+        try:
+            revision = await self._store.commit(expected, create_writes(old, new))
+        finally:
+            self._claiming_keys.discard(item.key)
+        if revision is None:
+            self._window = []  # Another replica has probably taken more of its entries.
+            return None
+        self._claimed_items[expert] = Item(item.key, codec.encode(new), revision)
+        return new
 
     async def save_label(
         self, assignment_id: str, expert: str, label: int | None, replace: bool = False
@@ -86,6 +111,7 @@ class LabelingQueue:
             old = codec.decode(claimed.value, Assignment)
             expected = {key: claimed.revision, REGRESSION_KEY: ABSENT}
             if saved := await self._commit_label(old, label, expected):
+                self._idle_experts.add(expert)
                 return saved
         while True:
             found, cutoff, regression = await self._store.get_many(
@@ -140,44 +166,48 @@ class LabelingQueue:
         return await self._list_page(cursor, limit, lambda record: record.state == "labeled")
 
     async def get_counts(self) -> LabelingCounts:
-        prefixes = (
-            ASSIGNMENT_PREFIX,
-            QUEUE_PREFIX,
-            CLAIM_PREFIX,
-            UNPUBLISHED_PREFIX,
-            DISCARDED_PREFIX,
-        )
+        prefixes = QUEUE_PREFIX, CLAIM_PREFIX, UNPUBLISHED_PREFIX, DISCARDED_PREFIX
         total, queued, claimed, unpublished, discarded = await asyncio.gather(
-            *map(self._store.count_keys, prefixes)
+            count_assignments(self._store), *map(self._store.count_keys, prefixes)
         )
         labeled = max(0, total - queued - claimed - discarded)
         return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded)
 
-    async def _take_queue_entry(self, expert: str) -> Item | None:
-        """Return a queue entry that may be stale, or `None` if the queue is empty now.
+    async def _take_queued_item(self, expert: str) -> Item | None:
+        """Return a queued assignment that may be stale, or `None` if the queue is empty now.
 
         etcd 3.4 visits every key of a range whatever the limit, so claims share one listing.
         """
         async with self._window_lock:
             if not self._window:
-                self._window = await self._store.list_items(QUEUE_PREFIX, limit=_CLAIM_WINDOW_SIZE)
+                self._window = await self._read_window()
             self._window.sort(
-                key=lambda item: xxhash.xxh3_64_intdigest(item.value + expert.encode())
+                key=lambda item: xxhash.xxh3_64_intdigest((item.key + expert).encode())
             )
             return self._window.pop() if self._window else None
+
+    async def _read_window(self) -> list[Item]:
+        """Return the oldest queued assignments, preferably those that are not being claimed."""
+        limit = _CLAIM_WINDOW_SIZE + len(self._claiming_keys)
+        entries = await self._store.list_items(QUEUE_PREFIX, limit=limit)
+        keys = list(map(_get_assignment_key, entries))
+        keys = [key for key in keys if key not in self._claiming_keys] or keys
+        return list(map(_require_item, await self._store.get_many(keys[:_CLAIM_WINDOW_SIZE])))
 
     async def _list_page(
         self, cursor: str | None, limit: int, is_included: Callable[[Assignment], bool]
     ) -> AssignmentPage:
         page = []
-        after = ASSIGNMENT_PREFIX + cursor if cursor else ""
-        async for item in iterate_items(self._store, ASSIGNMENT_PREFIX, after=after):
-            assignment = codec.decode(item.value, Assignment)
+        async for assignment in iterate_assignments(self._store, cursor or ""):
             if is_included(assignment):
                 page.append(assignment)
                 if len(page) == limit:
                     return page, assignment.assignment_id
         return page, None
+
+
+def _get_assignment_key(index_item: Item) -> str:
+    return ASSIGNMENT_PREFIX + codec.decode(index_item.value, str)
 
 
 def _require_item(item: Item | None) -> Item:
