@@ -18,8 +18,9 @@ FEATURE_COUNT = 64
 SITE_FRAME_COUNT = 50_000
 
 
-def write_frame_file(path: Path, first_frame: int, row_count: int) -> Path:
-    batch = generate_batch(Workload(row_count, has_float_features=True), first_frame, row_count)
+def write_frame_file(path: Path, first_frame: int, row_count: int, clip_length: int = 16) -> Path:
+    workload = Workload(row_count, mean_clip_length=clip_length, has_float_features=True)
+    batch = generate_batch(workload, first_frame, row_count)
     features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), FEATURE_COUNT)
     columns = {"frame_id": batch.frame_ids, "group_id": batch.group_ids, "features": features}
     with path.open("wb", buffering=0) as file:

@@ -8,9 +8,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import urllib3
+
 from fedlabel import Client
 from fedlabel.cluster.local import LocalCluster
-from tests.support.api import send_request
 
 SITE_NAME = "site_0"
 MEAN_THINK_SECONDS = 1.0
@@ -65,6 +66,7 @@ def run_probes(directory: Path, stop_file: Path) -> Samples:
     """Time a static page (the server's event loop), a store read, and an fsync of 4 KiB."""
     cluster = LocalCluster(directory)
     url = cluster.description.get_site(SITE_NAME).urls[0]
+    connections = urllib3.PoolManager(maxsize=2, ca_certs=str(cluster.ca_file))
 
     def repeat_probe(probe: Callable[[], object]) -> list[tuple[float, float]]:
         timings = []
@@ -81,8 +83,8 @@ def run_probes(directory: Path, stop_file: Path) -> Samples:
             os.fdatasync(file.fileno())
 
         probes = {
-            "event_loop": lambda: send_request(cluster, "GET", f"{url}/settings.js"),
-            "store_read": lambda: send_request(cluster, "GET", f"{url}/health"),
+            "event_loop": lambda: connections.request("GET", f"{url}/settings.js"),
+            "store_read": lambda: connections.request("GET", f"{url}/health"),
             "fsync": sync_block,
         }
         return dict(zip(probes, executor.map(repeat_probe, probes.values()), strict=True))

@@ -8,6 +8,7 @@ as when the other one is down.
 """
 
 import argparse
+import functools
 import itertools
 import multiprocessing
 import time
@@ -51,10 +52,15 @@ def refill_queue(cluster: LocalCluster, frame_count: int) -> None:
         queue_frames(cluster, SITE_NAME, [uuid.uuid4().hex for _ in range(frame_count)])
 
 
-def write_upload_files(processes: Executor, directory: Path, file_count: int) -> list[Path]:
+def write_upload_files(
+    processes: Executor, directory: Path, file_count: int, clip_length: int
+) -> list[Path]:
     paths = [directory / f"upload-{index}.parquet" for index in range(file_count)]
     first_frames = itertools.count(100 * SITE_FRAME_COUNT, FILE_ROW_COUNT)
-    return list(processes.map(write_frame_file, paths, first_frames, [FILE_ROW_COUNT] * file_count))
+    write_file = functools.partial(
+        write_frame_file, row_count=FILE_ROW_COUNT, clip_length=clip_length
+    )
+    return list(processes.map(write_file, paths, first_frames))
 
 
 def upload_files(cluster: LocalCluster, paths: list[Path], uses_first_server: bool) -> None:
@@ -115,7 +121,9 @@ def measure_saves(cluster: LocalCluster, options: argparse.Namespace) -> None:
     stop_file = cluster.directory / "stop"
     file_counts = [options.files if "upload" in phase else 0 for phase in options.phases]
     with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as processes:
-        paths = iter(write_upload_files(processes, cluster.directory, sum(file_counts)))
+        paths = iter(
+            write_upload_files(processes, cluster.directory, sum(file_counts), options.clip_length)
+        )
         experts = processes.submit(run_experts, cluster.directory, stop_file)
         probes = processes.submit(run_probes, cluster.directory, stop_file)
         try:
@@ -145,6 +153,12 @@ def main() -> None:
         type=int,
         default=42,
         help="Frames queued at once. The default is one round's budget for all sites.",
+    )
+    parser.add_argument(
+        "--clip-length",
+        type=int,
+        default=1000,
+        help="Of uploaded frames. With 16, the new units make a round learn a new encoder.",
     )
     options = parser.parse_args()
     sites = [SiteSpec(SITE_NAME, worker_count=4, expert_count=options.experts)]

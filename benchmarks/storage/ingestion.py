@@ -1,120 +1,150 @@
-"""Times the upload of Parquet files to one site over HTTPS, with replication and fsync on.
+"""Time uploads to one site over HTTPS, one file at a time, with replication and fsync on.
 
-Usage: python benchmarks/storage/ingestion.py --frames 16000000
+    python -m benchmarks.storage.ingestion list:1000000:8 csv:500000:1 list:1000:20
+
+Each case is LAYOUT:FRAMES_PER_FILE:FILE_COUNT, and adds to one pool. The layouts are `list` and
+`columns` (Parquet with float32 features), `float64` (a list, as pandas writes it) and `csv`. A case
+with the suffix `:command` runs `fedlabel ingest` instead of `Client.upload_frames`.
 """
 
+import argparse
 import json
-import tempfile
+import os
+import subprocess
+import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-import click
 import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.compute
+import pyarrow.csv
 import pyarrow.parquet
 
+from benchmarks.latency.common import FEATURE_COUNT, open_cluster
 from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.cluster.spec import create_site_specs
+from fedlabel.federation import TimingSettings
 from fedlabel.node.config import Role
 
 SITE = "site_0"
-FEATURE_COUNT = 64
+ROW_GROUP_SIZE = 1 << 20
+"""PyArrow's default."""
 
 
-def write_frames(path: Path, frames: range, clip_length: int) -> Path:
-    """Write distinct float32 frames with PyArrow's default settings."""
+def create_table(frames: range, layout: str, clip_length: int) -> pa.Table:
     numbers = np.arange(frames.start, frames.stop)
     generator = np.random.default_rng(frames.start)
-    values = generator.standard_normal(len(frames) * FEATURE_COUNT, np.float32)
+    values = generator.random(len(frames) * FEATURE_COUNT, np.float32)
 
     def format_ids(prefix: str, ids: np.ndarray) -> pa.Array:
         return pyarrow.compute.binary_join_element_wise(prefix, pa.array(ids).cast("string"), "-")
 
-    columns = {
-        "frame_id": format_ids("frame", numbers),
-        "features": pa.FixedSizeListArray.from_arrays(values, FEATURE_COUNT),
-    }
+    columns = {"frame_id": format_ids("frame", numbers)}
     if clip_length > 1:
         columns["group_id"] = format_ids("clip", numbers // clip_length)
-    pyarrow.parquet.write_table(pa.table(columns), path)
+    if layout in ("columns", "csv"):
+        rows = values.reshape(FEATURE_COUNT, -1)
+        return pa.table(columns | {f"f{index}": row for index, row in enumerate(rows)})
+    lists = pa.FixedSizeListArray.from_arrays(values, FEATURE_COUNT)
+    list_types = {"list": lists.type, "float64": pa.list_(pa.float64())}
+    return pa.table(columns | {"features": lists.cast(list_types[layout])})
+
+
+def write_frames(directory: Path, frames: range, layout: str, clip_length: int) -> Path:
+    """Write distinct, incompressible frames with PyArrow's default settings."""
+    path = directory / f"{frames.start}.{'csv' if layout == 'csv' else 'parquet'}"
+    writer_class = pyarrow.csv.CSVWriter if layout == "csv" else pyarrow.parquet.ParquetWriter
+    with writer_class(path, create_table(frames[:1], layout, clip_length).schema) as writer:
+        for start in range(0, len(frames), ROW_GROUP_SIZE):
+            writer.write_table(create_table(frames[start:][:ROW_GROUP_SIZE], layout, clip_length))
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
     return path
 
 
-def measure_uploads(cluster: LocalCluster, paths: list[Path], connection_count: int) -> dict:
-    """Upload `paths`, and sample the memory of the site servers and workers meanwhile."""
-    names = cluster.find_nodes(Role.SITE_SERVER, SITE) + cluster.find_nodes(Role.WORKER, SITE)
-    processes = {name: psutil.Process(cluster.get_pid(name)) for name in names}
-    start_cpu = {name: sum(process.cpu_times()[:2]) for name, process in processes.items()}
-    peak_megabytes = dict.fromkeys(names, 0)
+def upload_with_client(cluster: LocalCluster, paths: list[Path]) -> int:
+    with cluster.create_site_client(SITE) as client:
+        return sum(client.upload_frames(path)["accepted_count"] for path in paths)
 
-    def upload_file(path: Path) -> dict:
-        with cluster.create_site_client(SITE) as client:
-            return client.upload_frames(path)
 
+def upload_with_command(cluster: LocalCluster, paths: list[Path]) -> int:
+    options = ["--directory", cluster.directory, "--site", SITE, "--json"]
+    command = [sys.executable, "-m", "fedlabel", "ingest", *options, *paths]
+    output = subprocess.run(command, check=True, capture_output=True).stdout
+    return json.loads(output)["accepted_count"]
+
+
+def list_processes(cluster: LocalCluster, role: Role) -> list[psutil.Process]:
+    nodes = [psutil.Process(cluster.get_pid(name)) for name in cluster.find_nodes(role, SITE)]
+    return nodes + [child for node in nodes for child in node.children()]
+
+
+def measure_upload(cluster: LocalCluster, upload: Callable[[], int], frame_count: int) -> dict:
+    """Report each role's total CPU time, and the peak anonymous memory of its largest process."""
+    roles = {role: list_processes(cluster, role) for role in (Role.SITE_SERVER, Role.WORKER)}
+
+    def get_cpu_seconds(role: Role) -> float:
+        return sum(sum(process.cpu_times()[:2]) for process in roles[role])
+
+    start_cpu_seconds = {role: get_cpu_seconds(role) for role in roles}
+    peak_megabytes: Counter[Role] = Counter()
     start_time = time.perf_counter()
-    with ThreadPoolExecutor(connection_count) as executor:
-        uploads = [executor.submit(upload_file, path) for path in paths]
-        while not all(upload.done() for upload in uploads):
-            for name, process in processes.items():
-                memory = process.memory_info()
-                megabytes = (memory.rss - memory.shared) // 10**6
-                peak_megabytes[name] = max(peak_megabytes[name], megabytes)
-            time.sleep(0.02)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(upload)
+        while wait([future], timeout=0.02).not_done:
+            for role, processes in roles.items():
+                for memory in map(psutil.Process.memory_info, processes):
+                    peak_megabytes |= {role: (memory.rss - memory.shared) // 10**6}
     seconds = time.perf_counter() - start_time
-    counts = {
-        key: sum(upload.result()[key] for upload in uploads)
-        for key in ("accepted_count", "duplicate_count")
-    }
-    return counts | {
-        "frames_per_second": round(sum(counts.values()) / seconds),
-        "peak_anonymous_megabytes": peak_megabytes,
-        "cpu_seconds": {
-            name: round(sum(process.cpu_times()[:2]) - start_cpu[name], 1)
-            for name, process in processes.items()
+    assert future.result() == frame_count
+    return {
+        "frames_per_second": round(frame_count / seconds),
+        "cpu_s_per_million": {
+            role: round((get_cpu_seconds(role) - start) * 1e6 / frame_count, 2)
+            for role, start in start_cpu_seconds.items()
         },
+        "peak_mb": peak_megabytes,
     }
 
 
-@click.command(context_settings={"show_default": True})
-@click.option("--frames", "frame_count", default=8_000_000)
-@click.option("--frames-per-file", default=1_000_000)
-@click.option("--clip-length", default=16, help="Frames in a group; 1 for ungrouped frames.")
-@click.option("--workers", "worker_count", default=2)
-@click.option("--connections", "connection_count", default=1, help="Concurrent uploads.")
-def main(
-    frame_count: int,
-    frames_per_file: int,
-    clip_length: int,
-    worker_count: int,
-    connection_count: int,
-) -> None:
-    with tempfile.TemporaryDirectory(prefix="fedlabel-ingestion-") as name:
-        directory, frames = Path(name), range(frame_count)
-        with ThreadPoolExecutor(4) as executor:
-            paths = list(
-                executor.map(
-                    lambda start: write_frames(
-                        directory / f"{start}.parquet",
-                        frames[start:][:frames_per_file],
-                        clip_length,
-                    ),
-                    frames[::frames_per_file],
-                )
+def run_case(cluster: LocalCluster, case: str, first_frame: int, clip_length: int) -> None:
+    layout, file_size, file_count = case.removesuffix(":command").split(":")
+    frames = range(first_frame, first_frame + int(file_size) * int(file_count))
+    parts = [range(start, start + int(file_size)) for start in frames[:: int(file_size)]]
+    with ThreadPoolExecutor(8) as executor:
+        paths = list(
+            executor.map(
+                lambda part: write_frames(cluster.directory, part, layout, clip_length), parts
             )
-        spec = ClusterSpec(("normal", "defect"), FEATURE_COUNT, create_site_specs(3, worker_count))
-        cluster = LocalCluster.create(directory / "cluster", spec)
-        try:
-            cluster.start(cluster.find_nodes(site=SITE))
-            first = measure_uploads(cluster, paths, connection_count)
-            repeated = measure_uploads(cluster, paths[:2], connection_count)
-        finally:
-            cluster.stop()
-    if first["accepted_count"] != frame_count or repeated["accepted_count"]:
-        raise click.ClickException(f"wrong counts: {first}, then {repeated}")
-    print(json.dumps({"repeated_upload": repeated, "first_upload": first}))
+        )
+    upload = upload_with_command if case.endswith(":command") else upload_with_client
+    result = measure_upload(cluster, lambda: upload(cluster, paths), len(frames))
+    assert upload(cluster, paths[:1]) == 0, "a repeated file was not deduplicated"
+    print(json.dumps({"case": case, **result}), flush=True)
+    for path in paths:
+        path.unlink()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", default=["list:1000000:8"])
+    parser.add_argument("--clip-length", type=int, default=16, help="1 for ungrouped frames.")
+    parser.add_argument("--workers", type=int, default=2)
+    parser.add_argument(
+        "--without-round", action="store_true", help="Workers then have no encoder to apply."
+    )
+    options = parser.parse_args()
+    sites = create_site_specs(3, options.workers)
+    with open_cluster(sites, timing=TimingSettings(manual_rounds=True)) as cluster:
+        if not options.without_round:
+            cluster.create_coordinator_client().run_round()
+        for index, case in enumerate(options.cases):
+            run_case(cluster, case, index * 10**9, options.clip_length)
 
 
 if __name__ == "__main__":

@@ -66,7 +66,9 @@ class Client:
         self, source: Source, on_progress: Callable[[int], None] | None = None
     ) -> JsonObject:
         """Stream a file into the pool. `on_progress` gets the bytes sent in the current attempt."""
-        return self._upload("/v1/frames", create_file_body(source, on_progress))
+        body = create_file_body(source, on_progress, footer_first=True)
+        query = f"?footer_bytes={body.footer_bytes}" if body.footer_bytes else ""
+        return self._upload(f"/v1/frames{query}", body)
 
     def import_labels(self, source: Source) -> JsonObject:
         """Import rows with `frame_id` and `label`. Features are optional for frames in the pool."""

@@ -7,11 +7,11 @@ from fedlabel.pool.hashing import (
     get_shards,
     hash_text,
     hash_unit,
-    hash_vectors,
     sample_units,
 )
 from fedlabel.pool.probe import find_positions
 from fedlabel.pool.text import TextColumn
+from fedlabel.pool.vector_hash import hash_vectors
 
 
 def hash_ids(values):

@@ -22,7 +22,6 @@ JITTER_BITS = 24
 _GOLDEN_GAMMA = np.uint64(0x9E3779B97F4A7C15)
 _WORD_BYTES = 8
 _WORD_MASKS = np.array([256**length - 1 for length in range(_WORD_BYTES + 1)], np.uint64)
-_CHUNK_WORDS = 32_768
 
 
 class Domain(enum.IntEnum):
@@ -82,23 +81,6 @@ def hash_unit(frame_id: str, group_id: str | None) -> int:
     """Return the unit of one frame."""
     frame_hashes = hash_text(TextColumn.from_strings([frame_id]), Domain.FRAME_ID)
     return int(hash_units(frame_hashes, TextColumn.from_strings([group_id or ""]))[0])
-
-
-def hash_vectors(features: np.ndarray) -> np.ndarray:
-    """Return a hash of the float32 values of each row. -0.0 equals 0.0."""
-    row_count, feature_count = features.shape
-    word_count = (feature_count + 1) // 2
-    column_seeds = mix_bits(np.arange(word_count, dtype=np.uint64) ^ derive_seed(Domain.VECTOR))
-    chunk_rows = _CHUNK_WORDS // word_count
-    hashes = np.empty(row_count, np.uint64)
-    for start in range(0, row_count, chunk_rows):
-        chunk = features[start : start + chunk_rows]
-        padded = np.zeros((len(chunk), 2 * word_count), np.float32)
-        padded[:, :feature_count] += chunk
-        words = padded.view(np.uint64)
-        words ^= column_seeds
-        hashes[start : start + chunk_rows] = np.einsum("ij->i", mix_bits(words))
-    return mix_bits(hashes)
 
 
 def hash_with_salt(units: np.ndarray, domain: Domain, salt: int) -> np.ndarray:

@@ -1,18 +1,19 @@
 """Looks up the hashes of an upload in a shard. Its cost limits ingestion into a large pool."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numba import uint64
 
 from fedlabel.pool.compiler import compile_kernel, declare_input
-from fedlabel.pool.hashing import match_sorted
 from fedlabel.pool.lookup import Probe, ProbeResult
 from fedlabel.pool.segment import Segment
 
 _INTERPOLATION_COUNT = 3
 _WINDOW = 8
 _BATCH_SIZE = 256
+_MAX_MERGED_HASHES_PER_QUERY = 4
+"""Up to this ratio, a merge join is faster than a search for each query."""
 
 
 @compile_kernel(declare_input(uint64), declare_input(uint64))
@@ -45,12 +46,49 @@ def find_positions(hashes: np.ndarray, queries: np.ndarray) -> np.ndarray:
     return positions
 
 
-def probe_segments(segments: Sequence[Segment], probe: Probe) -> ProbeResult:
-    is_known = np.zeros(len(probe.fingerprints), bool)
-    unit_sequences = np.zeros(len(probe.units), np.uint32)
-    for segment in segments:
-        is_known[match_sorted(segment.fingerprints, probe.fingerprints, find_positions)[0]] = True
-        for units, sequences in (segment.run_units, segment.unit_sequences), segment.expired:
-            matches, positions = match_sorted(units, probe.units, find_positions)
+@compile_kernel(declare_input(uint64), declare_input(uint64))
+def match_hashes(hashes: np.ndarray, queries: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Like `hashing.match_sorted`, for sorted `queries`."""
+    matches, positions = np.empty(len(queries), np.int64), np.empty(len(queries), np.int64)
+    match_count = 0
+    if len(hashes) > _MAX_MERGED_HASHES_PER_QUERY * len(queries):
+        for index, position in enumerate(find_positions(hashes, queries)):
+            if position < len(hashes) and hashes[position] == queries[index]:
+                matches[match_count], positions[match_count] = index, position
+                match_count += 1
+    else:
+        index = position = 0
+        while index < len(queries) and position < len(hashes):
+            query, value = queries[np.uint64(index)], hashes[np.uint64(position)]
+            if query == value:
+                matches[match_count], positions[match_count] = index, position
+                match_count += 1
+            index += query <= value
+            position += query > value
+    return matches[:match_count], positions[:match_count]
+
+
+def extend_result(
+    result: ProbeResult,
+    probe: Probe,
+    fingerprints: Iterable[np.ndarray],
+    units: Iterable[tuple[np.ndarray, np.ndarray]],
+) -> ProbeResult:
+    """Add the matches among sorted `fingerprints`, and among sorted `units` with sequences."""
+    is_known, unit_sequences = result.is_known.copy(), result.unit_sequences.copy()
+    for hashes in fingerprints:
+        is_known[match_hashes(hashes, probe.fingerprints)[0]] = True
+    for hashes, sequences in units:
+        if len(hashes):
+            matches, positions = match_hashes(hashes, probe.units)
             unit_sequences[matches] = sequences[positions]
     return ProbeResult(is_known, unit_sequences)
+
+
+def probe_segments(segments: Sequence[Segment], probe: Probe) -> ProbeResult:
+    empty = ProbeResult(
+        np.zeros(len(probe.fingerprints), bool), np.zeros(len(probe.units), np.uint32)
+    )
+    units = [(segment.run_units, segment.unit_sequences) for segment in segments]
+    units += [segment.expired for segment in segments]
+    return extend_result(empty, probe, [segment.fingerprints for segment in segments], units)

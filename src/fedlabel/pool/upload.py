@@ -5,28 +5,35 @@ one is looked up in one shard, whatever unit its frame is uploaded with.
 """
 
 from collections.abc import Sequence
-from concurrent.futures import Executor
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from fedlabel.pool.hashing import Domain, get_shards, hash_text, hash_units, hash_vectors
+from fedlabel.pool.hashing import Domain, get_shards, hash_text, hash_units
 from fedlabel.pool.lookup import Probe, ProbeResult
 from fedlabel.pool.rows import Rows
 from fedlabel.pool.segment import ExpiredUnits, Segment, build_segment
 from fedlabel.pool.text import TextColumn
+from fedlabel.pool.vector_hash import hash_vectors
 from fedlabel.tables.frames import FrameBatch
 
 
 def _convert_text(strings: pa.StringArray | None, row_count: int) -> TextColumn:
     if strings is None or row_count == 0:
         return TextColumn.create_empty(row_count)
-    strings = strings.fill_null("").cast(pa.string())
+    if strings.null_count or strings.type != pa.string():
+        strings = strings.fill_null("").cast(pa.string())
     _, offsets, data = strings.buffers()
     return TextColumn(
         np.frombuffer(offsets, np.int32, row_count + 1, 4 * strings.offset),
         np.frombuffer(data, np.uint8),
     )
+
+
+def _take_text(strings: pa.StringArray | None, indices: np.ndarray) -> TextColumn:
+    """Arrow copies whole strings, where `TextColumn.take_rows` computes an index for each byte."""
+    return _convert_text(None if strings is None else strings.take(indices), len(indices))
 
 
 def _split_by_shard(sorted_hashes: np.ndarray, shard_count: int) -> list[slice]:
@@ -56,18 +63,37 @@ class _DistinctHashes:
         self.is_repeat[order[~is_start]] = True
 
 
+class AcceptedRows(NamedTuple):
+    """The rows of an upload that are not duplicates, ordered by unit."""
+
+    sequence: int
+    indices: np.ndarray
+    units: np.ndarray
+    unit_sequences: np.ndarray
+    fingerprints: np.ndarray
+    """Sorted."""
+
+
+def concatenate_results(results: Sequence[ProbeResult]) -> ProbeResult:
+    """Combine the results of all shards into the result of `Upload.probe`."""
+    return ProbeResult(
+        np.concatenate([result.is_known for result in results]),
+        np.concatenate([result.unit_sequences for result in results]),
+    )
+
+
 class Upload:
     """A hashed batch. A row is a duplicate if its id or vector is stored or in an earlier row."""
 
     def __init__(self, batch: FrameBatch, shard_count: int) -> None:
         self._batch = batch
-        self._frame_ids = _convert_text(batch.frame_ids, len(batch))
-        self._group_ids = _convert_text(batch.group_ids, len(batch))
-        frame_hashes = hash_text(self._frame_ids, Domain.FRAME_ID)
-        self._row_units = hash_units(frame_hashes, self._group_ids)
+        frame_hashes = hash_text(_convert_text(batch.frame_ids, len(batch)), Domain.FRAME_ID)
+        self._row_units = hash_units(frame_hashes, _convert_text(batch.group_ids, len(batch)))
         self._units = _DistinctHashes(self._row_units, shard_count)
         fingerprints = np.concatenate([frame_hashes, hash_vectors(batch.features)])
         self._fingerprints = _DistinctHashes(fingerprints, shard_count)
+        self._shard_count = shard_count
+        self.probe = Probe(self._fingerprints.values, self._units.values)
 
     def get_probe(self, shard: int) -> Probe:
         return Probe(
@@ -75,46 +101,45 @@ class Upload:
             self._units.values[self._units.shard_slices[shard]],
         )
 
-    def build_segments(
-        self, results: Sequence[ProbeResult], sequence: int, executor: Executor | None = None
-    ) -> dict[int, Segment]:
-        """Return the new segment of each shard that gains rows or fingerprints.
+    def build_segments(self, results: Sequence[ProbeResult], sequence: int) -> dict[int, Segment]:
+        """`results` answers every shard's probe, against all uploads before `sequence`."""
+        return self.serialize_rows(self.accept_rows(concatenate_results(results), sequence))
 
-        `results` answers every shard's probe, against all uploads before `sequence`.
-        """
-        fingerprints = self._fingerprints
-        is_known = np.concatenate([result.is_known for result in results])
-        is_duplicate = is_known[fingerprints.inverse] | fingerprints.is_repeat
-        is_accepted = ~np.logical_or(*is_duplicate.reshape(2, len(self._batch)))
-        is_added = np.zeros(len(fingerprints.values), bool)
-        is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
+    def accept_rows(self, result: ProbeResult, sequence: int) -> AcceptedRows:
+        """`result` answers `probe`, against all uploads before `sequence`."""
+        fingerprints, indices = self._fingerprints, self._units.stable_order
+        added = fingerprints.values
+        if result.is_known.any() or fingerprints.is_repeat.any():
+            is_duplicate = result.is_known[fingerprints.inverse] | fingerprints.is_repeat
+            is_accepted = ~np.logical_or(*is_duplicate.reshape(2, len(self._batch)))
+            is_added = np.zeros(len(added), bool)
+            is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
+            added, indices = added[is_added], indices[is_accepted[indices]]
+        stored = result.unit_sequences[self._units.inverse[indices]]
+        unit_sequences = np.where(stored, stored, np.uint32(sequence))
+        return AcceptedRows(sequence, indices, self._row_units[indices], unit_sequences, added)
 
-        rows = self._create_rows(results, sequence)
-        order = self._units.stable_order[is_accepted[self._units.stable_order]]
+    def serialize_rows(self, accepted: AcceptedRows) -> dict[int, Segment]:
+        """Return the new segment of each shard that gains rows or fingerprints."""
+        row_slices = _split_by_shard(accepted.units, self._shard_count)
+        added_slices = _split_by_shard(accepted.fingerprints, self._shard_count)
+        return {
+            shard: build_segment(
+                self._take_rows(accepted, rows), accepted.fingerprints[added], ExpiredUnits()
+            )
+            for shard, (rows, added) in enumerate(zip(row_slices, added_slices, strict=True))
+            if rows.start < rows.stop or added.start < added.stop
+        }
 
-        def build_shard(row_slice: slice, shard_slice: slice) -> Segment | None:
-            added = fingerprints.values[shard_slice][is_added[shard_slice]]
-            indices = order[row_slice]
-            if len(added) or len(indices):
-                return build_segment(rows.take_rows(indices), added, ExpiredUnits())
-            return None
-
-        slices = _split_by_shard(rows.units[order], len(results)), fingerprints.shard_slices
-        segments = executor.map(build_shard, *slices) if executor else map(build_shard, *slices)
-        return {shard: segment for shard, segment in enumerate(segments) if segment}
-
-    def _create_rows(self, results: Sequence[ProbeResult], sequence: int) -> Rows:
-        batch = self._batch
-        stored_sequences = np.concatenate([result.unit_sequences for result in results])
-        unit_sequences = np.where(stored_sequences, stored_sequences, np.uint32(sequence))
-        captured_at = np.nan if batch.captured_at is None else batch.captured_at
+    def _take_rows(self, accepted: AcceptedRows, rows: slice) -> Rows:
+        indices, times = accepted.indices[rows], self._batch.captured_at
         return Rows(
-            units=self._row_units,
-            sequences=np.broadcast_to(np.uint32(sequence), len(batch)),
-            unit_sequences=unit_sequences[self._units.inverse],
-            features=batch.features,
-            captured_at=np.broadcast_to(captured_at, len(batch)),
-            frame_ids=self._frame_ids,
-            group_ids=self._group_ids,
-            image_uris=_convert_text(batch.image_uris, len(batch)),
+            units=accepted.units[rows],
+            sequences=np.broadcast_to(np.uint32(accepted.sequence), len(indices)),
+            unit_sequences=accepted.unit_sequences[rows],
+            features=self._batch.features.take(indices, axis=0),
+            captured_at=np.broadcast_to(np.nan, len(indices)) if times is None else times[indices],
+            frame_ids=_take_text(self._batch.frame_ids, indices),
+            group_ids=_take_text(self._batch.group_ids, indices),
+            image_uris=_take_text(self._batch.image_uris, indices),
         )

@@ -1,6 +1,7 @@
 """The site server process. It holds no state that its store and its workers do not."""
 
 import asyncio
+import sys
 from pathlib import Path
 
 from fedlabel.clock import create_clock
@@ -20,6 +21,7 @@ from fedlabel.site.labeling import LabelingQueue
 from fedlabel.site.participant import Participant
 from fedlabel.site.rollback import guard_store
 from fedlabel.site.uplink import Uplink
+from fedlabel.site.upload_process import UploadProcess
 from fedlabel.store.etcd import open_store
 from fedlabel.web.application import create_application, serve_application
 from fedlabel.web.common_api import CommonApi
@@ -28,15 +30,19 @@ from fedlabel.worker.pool_client import open_worker_pool
 
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _FOLLOW_LOG_SECONDS = 1.0
+_SWITCH_INTERVAL_SECONDS = 0.0005
+"""The event loop can wait this long for the GIL after every system call. The default is 5 ms."""
 
 
 async def run_site_server(config: NodeConfig) -> None:
     """Serve the site's clients and answer the coordinators, until cancelled."""
     if config.site is None or config.masking_key_file is None:
         raise InvalidInputError(f"{config.config_file} must set site and masking_key_file")
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     get_federation, clock = watch_federation(config), create_clock(config.clock_file)
     masking_key = MaskingKey.from_bytes(config.masking_key_file.read_bytes())
     async with (
+        UploadProcess(config, get_federation().feature_count) as uploads,
         open_store(config) as etcd_store,
         guard_store(config, etcd_store) as store,
         open_worker_pool(config, store, get_federation().feature_count) as pool,
@@ -48,7 +54,16 @@ async def run_site_server(config: NodeConfig) -> None:
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
             SiteServices(
-                config, get_federation, clock, store, pool, participant, queue, models, uplink
+                config,
+                get_federation,
+                clock,
+                store,
+                pool,
+                participant,
+                queue,
+                models,
+                uplink,
+                uploads,
             )
         )
 

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from fedlabel.tables.chunk import TableChunk
 from fedlabel.tables.features import extract_features, list_feature_names
+from fedlabel.tables.prefetch import prefetch_items
 from fedlabel.tables.source import TableSource, read_chunks
 from fedlabel.tables.texts import MAX_ID_BYTES, MAX_URI_BYTES, extract_ids, extract_texts
 from fedlabel.tables.times import TimeParser
@@ -154,7 +155,7 @@ def read_frame_batches(
     """
     parser = FrameParser(feature_count, require_ids)
     chunk_row_count = _BATCH_VALUE_COUNT // max(feature_count, 64)
-    for chunk in read_chunks(source, RESERVED_COLUMNS, chunk_row_count):
+    for chunk in prefetch_items(read_chunks(source, RESERVED_COLUMNS, chunk_row_count)):
         batch = parser.parse_chunk(chunk)
         if len(batch) or batch.rejected_count:
             yield batch

@@ -14,8 +14,9 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.tables.chunk import TableChunk, normalize_name, select_columns
 from fedlabel.tables.csv_layout import detect_layout
 from fedlabel.tables.csv_reader import read_csv_chunks
+from fedlabel.tables.partial_file import PartialFile, PartialFileReader
 
-TableSource = Path | bytes
+TableSource = Path | bytes | PartialFile
 
 _SAMPLE_BYTES = 1 << 20
 _READ_BUFFER_BYTES = 1 << 20
@@ -37,6 +38,11 @@ def read_chunks(
             raise InvalidInputError("the file is a workbook or an archive; save it as CSV UTF-8")
         if signature == b"PAR1":
             yield from _read_parquet(source, chunk_row_count)
+        elif isinstance(source, PartialFile):
+            raise InvalidInputError(
+                f"no Parquet file starts after the first {source.footer_bytes} bytes of the body; "
+                "omit footer_bytes, or move that many bytes from the end of the file to its start"
+            )
         else:
             compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
             yield from _read_csv(source, compression, text_columns)
@@ -50,6 +56,8 @@ def read_chunks(
 
 
 def _open_stream(source: TableSource, compression: str | None = None) -> pa.NativeFile:
+    if isinstance(source, PartialFile):
+        return pa.PythonFile(PartialFileReader(source), "r")
     return pa.input_stream(
         source if isinstance(source, Path) else pa.py_buffer(source), compression=compression
     )

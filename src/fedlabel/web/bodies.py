@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import secrets
 import shutil
-import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -49,6 +50,37 @@ async def read_json_bytes(request: web.Request) -> bytes:
     return b"".join([chunk async for chunk in _iterate_chunks(request, MAX_JSON_BYTES)])
 
 
+class SpooledBody(NamedTuple):
+    """A file body that is still being written to `path`. If that fails, `path` is unlinked."""
+
+    path: Path
+    byte_count: int | None
+    """The final size, if the headers give it."""
+    transfer: asyncio.Task[None]
+
+    async def wait_for_file(self) -> Path:
+        await self.transfer
+        return self.path
+
+
+async def _write_body(request: web.Request, max_bytes: int, path: Path) -> None:
+    try:
+        with _translate_os_error(), path.open("ab") as file:
+            async for chunk in _iterate_chunks(request, max_bytes):
+                await asyncio.to_thread(file.write, chunk)
+    except Exception:
+        await asyncio.to_thread(path.unlink)
+        raise
+
+
+@contextlib.contextmanager
+def _translate_os_error() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
+
+
 class UploadSpool:
     """Writes file bodies to disk, so that memory use does not depend on their size."""
 
@@ -59,8 +91,10 @@ class UploadSpool:
         self._upload_count = 0
 
     @contextlib.asynccontextmanager
-    async def receive_file(self, request: web.Request, max_bytes: int) -> AsyncIterator[Path]:
-        """Yield the path of a temporary file with the body of `request`."""
+    async def receive_file(
+        self, request: web.Request, max_bytes: int
+    ) -> AsyncIterator[SpooledBody]:
+        """The block ends with the transfer, whose error replaces any that the block raised."""
         if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
             raise UnsupportedMediaTypeError(
                 f"Content-Type is {request.content_type}; "
@@ -69,22 +103,26 @@ class UploadSpool:
         if self._upload_count >= MAX_UPLOAD_COUNT:
             raise RateLimitError(f"more than {MAX_UPLOAD_COUNT} concurrent uploads")
         self._upload_count += 1
+        path = self._directory / secrets.token_hex(8)
         try:
-            async with self._semaphore, contextlib.AsyncExitStack() as stack:
-                yield await self._write_body(request, max_bytes, stack)
+            async with self._semaphore:
+                with _translate_os_error():
+                    await asyncio.to_thread(self._create_file, path)
+                transfer = asyncio.create_task(_write_body(request, max_bytes, path))
+                is_encoded = "Content-Encoding" in request.headers
+                try:
+                    yield SpooledBody(
+                        path, None if is_encoded else request.content_length, transfer
+                    )
+                except asyncio.CancelledError:
+                    transfer.cancel()
+                    raise
+                finally:
+                    await transfer
         finally:
             self._upload_count -= 1
+            await asyncio.to_thread(path.unlink, missing_ok=True)
 
-    async def _write_body(
-        self, request: web.Request, max_bytes: int, stack: contextlib.AsyncExitStack
-    ) -> Path:
-        try:
-            self._directory.mkdir(mode=0o700, exist_ok=True)
-            with tempfile.NamedTemporaryFile(dir=self._directory, delete=False) as file:
-                path = Path(file.name)
-                stack.push_async_callback(asyncio.to_thread, path.unlink)
-                async for chunk in _iterate_chunks(request, max_bytes):
-                    await asyncio.to_thread(file.write, chunk)
-        except OSError as error:
-            raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
-        return path
+    def _create_file(self, path: Path) -> None:
+        self._directory.mkdir(mode=0o700, exist_ok=True)
+        path.touch(mode=0o600)

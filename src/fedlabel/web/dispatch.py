@@ -1,13 +1,12 @@
 """The path of one request: authentication, validation, the handler and the response."""
 
-import logging
 from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from fedlabel.errors import FedlabelError, ForbiddenError, InvalidInputError
+from fedlabel.errors import ForbiddenError, InvalidInputError
 from fedlabel.web.accounts import Account, AccountRegistry
 from fedlabel.web.bodies import UploadSpool, read_json_bytes
 from fedlabel.web.endpoints import Download, Endpoint, Route
@@ -16,7 +15,7 @@ from fedlabel.web.problems import (
     PROBLEM_TYPE,
     UnauthorizedError,
     create_problem,
-    get_status_code,
+    describe_error,
 )
 
 _ERROR_HEADERS = {
@@ -24,8 +23,6 @@ _ERROR_HEADERS = {
     429: {"Retry-After": "1"},
     503: {"Retry-After": "1"},
 }
-
-logger = logging.getLogger(__name__)
 
 
 async def _authorize_request(
@@ -84,27 +81,24 @@ def create_handler(endpoint: Endpoint, accounts: AccountRegistry, spool: UploadS
             if data or endpoint.body.is_required:
                 arguments["body"] = _parse_body(data, endpoint.body.value_type)
         if endpoint.max_upload_bytes is not None:
-            async with spool.receive_file(request, endpoint.max_upload_bytes) as path:
-                return _create_response(await endpoint.handler(upload=path, **arguments))
+            async with spool.receive_file(request, endpoint.max_upload_bytes) as upload:
+                return _create_response(await endpoint.handler(upload=upload, **arguments))
         return _create_response(await endpoint.handler(**arguments))
 
     return handle_request
 
 
 def create_error_response(request: web.Request, error: Exception) -> web.Response:
-    """Return the problem document of `error`. An unexpected error is logged and not disclosed."""
+    """Return the problem document of `error`."""
     headers = {}
     if isinstance(error, web.HTTPException):
-        status_code, detail = error.status, f"cannot serve {request.method} {request.path!r}"
+        problem = create_problem(error.status, f"cannot serve {request.method} {request.path!r}")
         headers = {name: value for name, value in error.headers.items() if name == "Allow"}
-    elif isinstance(error, FedlabelError):
-        status_code, detail = get_status_code(error), str(error)
     else:
-        logger.error("%s %r failed", request.method, request.path, exc_info=error)
-        status_code, detail = 500, "internal error; see the server's log"
+        problem = describe_error(error, f"{request.method} {request.path!r}")
     return web.Response(
-        status=status_code,
-        body=msgspec.json.encode(create_problem(status_code, detail)),
+        status=problem.status,
+        body=msgspec.json.encode(problem),
         content_type=PROBLEM_TYPE,
-        headers=headers | _ERROR_HEADERS.get(status_code, {}),
+        headers=headers | _ERROR_HEADERS.get(problem.status, {}),
     )

@@ -1,7 +1,7 @@
 """Endpoint declarations. Routing, validation, access control and OpenAPI all derive from them.
 
 An endpoint is an async method with type annotations. Its parameters are bound by name: `account`
-is the caller, `body` the JSON body, `upload: Annotated[Path, max_bytes]` a spooled file body, and
+is the caller, `body` the JSON body, `upload: Annotated[SpooledBody, max_bytes]` a file body, and
 any other one a path or query parameter. A `Download` result is sent as is, `None` as 204, and any
 other result as JSON.
 """

@@ -1,5 +1,6 @@
 """The mapping between errors and RFC 9457 problem documents, in both directions."""
 
+import logging
 from http import HTTPStatus
 
 import msgspec
@@ -49,6 +50,8 @@ _ERROR_CLASSES: dict[int, type[FedlabelError]] = {
 _STATUS_CODES: dict[type, int] = {value: key for key, value in _ERROR_CLASSES.items()}
 _GATEWAY_STATUS_CODES = (502, 504)
 
+logger = logging.getLogger(__name__)
+
 
 class Problem(msgspec.Struct, frozen=True):
     """An RFC 9457 problem document."""
@@ -67,12 +70,24 @@ def get_status_code(error: FedlabelError) -> int:
     return next((_STATUS_CODES[base] for base in type(error).__mro__ if base in _STATUS_CODES), 500)
 
 
+def describe_error(error: Exception, operation: str) -> Problem:
+    """An unexpected `error` is logged and not disclosed."""
+    if isinstance(error, FedlabelError):
+        return create_problem(get_status_code(error), str(error))
+    logger.error("%s failed", operation, exc_info=error)
+    return create_problem(500, "internal error; see the server's log")
+
+
+def create_error(status_code: int, detail: str) -> FedlabelError:
+    if status_code in _GATEWAY_STATUS_CODES:
+        return UnavailableError(detail)
+    return _ERROR_CLASSES.get(status_code, FedlabelError)(detail)
+
+
 def parse_error(status_code: int, body: bytes) -> FedlabelError:
     """Return the error of a response, which may come from a proxy and hold no problem document."""
     try:
         detail = msgspec.json.decode(body, type=Problem).detail
     except msgspec.DecodeError:
         detail = f"unexpected HTTP status {status_code}"
-    if status_code in _GATEWAY_STATUS_CODES:
-        return UnavailableError(detail)
-    return _ERROR_CLASSES.get(status_code, FedlabelError)(detail)
+    return create_error(status_code, detail)

@@ -16,6 +16,10 @@ from fedlabel.web.problems import CSV_TYPE, JSON_TYPE, PARQUET_TYPE, parse_error
 
 _CHUNK_BYTES = 1 << 20
 _PARQUET_MAGIC = b"PAR1"
+_PARQUET_TRAILER_BYTES = 8
+_MIN_FOOTER_BYTES = 1 << 16
+"""Arrow starts by reading this much from the end of a file."""
+_MIN_FOOTER_FIRST_BYTES = 16 << 20
 _MAX_IDLE_CONNECTIONS = 32
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.25
@@ -29,6 +33,8 @@ class Body(NamedTuple):
     content_type: str
     byte_count: int
     open_content: Callable[[], bytes | Iterable[bytes]]
+    footer_bytes: int = 0
+    """The number of bytes that were moved from the end of the file to its start."""
 
     @classmethod
     def from_json(cls, document: object) -> "Body":
@@ -41,7 +47,12 @@ class Body(NamedTuple):
         return 30.0 + self.byte_count / _MIN_PROCESSED_BYTES_PER_SECOND
 
 
-def create_file_body(source: str | Path | bytes, on_progress: Callable[[int], None] | None) -> Body:
+def create_file_body(
+    source: str | Path | bytes,
+    on_progress: Callable[[int], None] | None,
+    *,
+    footer_first: bool = False,
+) -> Body:
     """Return a body that streams a Parquet or CSV file, given as a path or as its content."""
 
     def open_file() -> BinaryIO:
@@ -52,16 +63,28 @@ def create_file_body(source: str | Path | bytes, on_progress: Callable[[int], No
 
     def iterate_chunks() -> Iterator[bytes]:
         # A file that grows during the upload must not exceed the declared Content-Length.
+        footer_start, sent_count = byte_count - footer_bytes, 0
         with open_file() as file:
-            while chunk := file.read(min(_CHUNK_BYTES, byte_count - file.tell())):
-                yield chunk
-                if on_progress is not None:
-                    on_progress(file.tell())
+            for start, end in (footer_start, byte_count), (0, footer_start):
+                file.seek(start)
+                while chunk := file.read(min(_CHUNK_BYTES, end - file.tell())):
+                    yield chunk
+                    sent_count += len(chunk)
+                    if on_progress is not None:
+                        on_progress(sent_count)
 
     with open_file() as file:
         is_parquet = file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
         byte_count = file.seek(0, io.SEEK_END)
-    return Body(PARQUET_TYPE if is_parquet else CSV_TYPE, byte_count, iterate_chunks)
+        moves_footer = footer_first and is_parquet and byte_count >= _MIN_FOOTER_FIRST_BYTES
+        footer_bytes = min(_read_footer_size(file), byte_count) if moves_footer else 0
+    return Body(PARQUET_TYPE if is_parquet else CSV_TYPE, byte_count, iterate_chunks, footer_bytes)
+
+
+def _read_footer_size(file: BinaryIO) -> int:
+    """A Parquet file ends with its metadata, the metadata's size in 4 bytes, and the magic."""
+    file.seek(-_PARQUET_TRAILER_BYTES, io.SEEK_END)
+    return max(_MIN_FOOTER_BYTES, int.from_bytes(file.read(4), "little") + _PARQUET_TRAILER_BYTES)
 
 
 def _create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:

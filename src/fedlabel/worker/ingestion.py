@@ -1,8 +1,8 @@
 """Commits uploads: probe for duplicates, write segments, then swap the manifest.
 
 The swap succeeds only if no other upload was committed since the probe, so deduplication is exact
-even when both site servers ingest at once. While one batch is being written, the next is
-prepared on the assumption that it commits, and is prepared again if it does not.
+even when both site servers ingest at once. While batches are being written, the next is
+prepared on the assumption that they commit, and is prepared again if one does not.
 """
 
 import asyncio
@@ -10,20 +10,19 @@ import dataclasses
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
-from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.errors import UnavailableError
-from fedlabel.pool.hashing import match_sorted
-from fedlabel.pool.lookup import Probe, ProbeResult
-from fedlabel.pool.segment import Segment
-from fedlabel.pool.upload import Upload
+from fedlabel.pool.lookup import ProbeResult
+from fedlabel.pool.probe import extend_result
+from fedlabel.pool.upload import AcceptedRows, Upload, concatenate_results
 from fedlabel.tables.frames import MAX_REPORTED_REJECTIONS, FrameBatch, IngestResult, RejectedRow
+from fedlabel.tables.prefetch import prefetch_items
 from fedlabel.web.concurrency import discard_result
 from fedlabel.worker.manifest import Manifest, ManifestStore
 from fedlabel.worker.messages import ProbeQuery
@@ -31,11 +30,12 @@ from fedlabel.worker.reads import ShardRead, ShardReader
 from fedlabel.worker.writes import SegmentWriter, WrittenSegment
 
 MAX_ATTEMPT_COUNT = 10
-BUILDER_THREAD_COUNT = 4
+BUILDER_THREAD_COUNT = 2
+MAX_PENDING_BATCH_COUNT = 4
+CONFLICT_SECONDS = 5.0
+"""For this long after a conflict, batches are not pipelined, because most would be discarded."""
 PRIORITY_TIMEOUT_SECONDS = 2.0
 PRIORITY_POLL_SECONDS = 0.02
-
-T = TypeVar("T")
 
 
 class _HashedBatch:
@@ -45,38 +45,43 @@ class _HashedBatch:
         self.upload = Upload(batch, part_count)
 
 
-class _PreparedBatch(NamedTuple):
-    manifest: Manifest
-    sequence: int
-    segments: dict[int, Segment]
-    result: IngestResult
-    is_committed: asyncio.Future[bool]
-    prerequisite: asyncio.Future[bool] | None
-    """`is_committed` of the pending batch that this one was deduplicated against."""
+class _Attempt:
+    """One attempt to commit a batch, as the attempts that start after it see it."""
 
-    def is_next_after(self, manifest: Manifest) -> bool:
-        return (
-            self.sequence == manifest.sequence + 1
-            and self.manifest.has_same_shards(manifest)
-            and self.manifest.is_splitting == manifest.is_splitting
-        )
+    def __init__(self) -> None:
+        self.is_deduplicated = asyncio.Event()
+        self.outcome: tuple[Manifest, AcceptedRows] | None = None
+        """The probed manifest and the new rows, if there are any."""
+        self.is_finished = asyncio.Event()
+        self.is_committed = False
 
 
-def _include_segment(result: ProbeResult, probe: Probe, segment: Segment) -> ProbeResult:
-    """Return `result` as it will be once the newly uploaded `segment` is committed."""
-    is_known, unit_sequences = result.is_known.copy(), result.unit_sequences.copy()
-    is_known[match_sorted(segment.fingerprints, probe.fingerprints)[0]] = True
-    matches, runs = match_sorted(segment.run_units, probe.units)
-    unit_sequences[matches] = segment.unit_sequences[runs]
-    return ProbeResult(is_known, unit_sequences)
+async def _find_predecessors(
+    earlier: Sequence[_Attempt], manifest: Manifest
+) -> dict[_Attempt, AcceptedRows]:
+    """Return the attempts that are expected to take the sequences after that of `manifest`."""
+    predecessors: dict[_Attempt, AcceptedRows] = {}
+    for attempt in earlier:
+        await attempt.is_deduplicated.wait()
+        if attempt.outcome is not None:
+            base, accepted = attempt.outcome
+            is_next = accepted.sequence == manifest.sequence + len(predecessors) + 1
+            if is_next and base.pool_id == manifest.pool_id:
+                predecessors[attempt] = accepted
+    return predecessors
 
 
-def _prefetch_items(items: Iterator[T], executor: Executor) -> Iterator[T]:
-    """Yield `items`, computing the next one in `executor` while the caller uses the current one."""
-    future = executor.submit(next, items, None)
-    while (item := future.result()) is not None:
-        future = executor.submit(next, items, None)
-        yield item
+def _accept_rows(
+    upload: Upload, results: list[ProbeResult], sequence: int, pending: list[AcceptedRows]
+) -> AcceptedRows:
+    """`results` covers the uploads up to `sequence`, and `pending` the ones after it."""
+    result = extend_result(
+        concatenate_results(results),
+        upload.probe,
+        [rows.fingerprints for rows in pending],
+        [(rows.units, rows.unit_sequences) for rows in pending],
+    )
+    return upload.accept_rows(result, sequence + len(pending) + 1)
 
 
 def _count_parts(manifest: Manifest) -> int:
@@ -114,47 +119,47 @@ class Ingestor:
         self._reader = reader
         self._writer = writer
         self._builders = ThreadPoolExecutor(BUILDER_THREAD_COUNT, "build")
-        self._batch_slots = asyncio.Semaphore(2)
-        self._prepare_lock = asyncio.Lock()
-        self._pending: _PreparedBatch | None = None
+        self._batch_slots = asyncio.Semaphore(MAX_PENDING_BATCH_COUNT)
+        self._attempts: list[_Attempt] = []
+        self._serial_until = 0.0
 
     async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
         """Commit each batch atomically. After an error, the earlier batches stay committed."""
         part_count = _count_parts(await self._manifests.read_at_least(0))
         result = IngestResult()
-        parser, hasher = ThreadPoolExecutor(1, "parse"), ThreadPoolExecutor(1, "hash")
-        parsed = _prefetch_items(iter(batches), parser)
-        hashed = _prefetch_items((_HashedBatch(batch, part_count) for batch in parsed), hasher)
+        hashed = prefetch_items(
+            _HashedBatch(batch, part_count) for batch in prefetch_items(batches)
+        )
         commits: list[asyncio.Task[IngestResult]] = []
         try:
             while batch := await asyncio.to_thread(next, hashed, None):
+                await self._batch_slots.acquire()
                 commits.append(asyncio.create_task(self._commit_batch(batch)))
-                if len(commits) > 1:
+                commits[-1].add_done_callback(lambda _: self._batch_slots.release())
+                if len(commits) >= MAX_PENDING_BATCH_COUNT:
                     result += await commits.pop(0)
             return sum(await asyncio.gather(*commits), result)
         finally:
             for commit in commits:
                 commit.cancel()
                 commit.add_done_callback(discard_result)
-            parser.shutdown(wait=False)
-            hasher.shutdown(wait=False)
 
     async def _commit_batch(self, hashed: _HashedBatch) -> IngestResult:
-        async with self._batch_slots:
-            for _ in range(MAX_ATTEMPT_COUNT):
-                async with self._prepare_lock:
-                    prepared = await self._prepare_batch(hashed)
-                    if prepared.segments:
-                        self._pending = prepared
-                is_committed = False
-                try:
-                    is_committed = await self._store_batch(prepared)
-                finally:
-                    prepared.is_committed.set_result(is_committed)
-                    if self._pending is prepared:
-                        self._pending = None
-                if is_committed:
-                    return prepared.result
+        for _ in range(MAX_ATTEMPT_COUNT):
+            earlier, attempt = list(self._attempts), _Attempt()
+            self._attempts.append(attempt)
+            try:
+                if time.monotonic() < self._serial_until:
+                    while earlier:
+                        await earlier.pop().is_finished.wait()
+                if (result := await self._run_attempt(hashed, attempt, earlier)) is not None:
+                    attempt.is_committed = True
+                    return result
+            finally:
+                self._attempts.remove(attempt)
+                attempt.is_deduplicated.set()
+                attempt.is_finished.set()
+            self._serial_until = time.monotonic() + CONFLICT_SECONDS
         raise UnavailableError(f"the upload conflicted {MAX_ATTEMPT_COUNT} times; retry it")
 
     async def _wait_for_priority(self) -> Manifest:
@@ -169,42 +174,53 @@ class Ingestor:
                 )
             await asyncio.sleep(PRIORITY_POLL_SECONDS)
 
-    async def _prepare_batch(self, hashed: _HashedBatch) -> _PreparedBatch:
-        pending = self._pending
+    async def _run_attempt(
+        self, hashed: _HashedBatch, attempt: _Attempt, earlier: Sequence[_Attempt]
+    ) -> IngestResult | None:
+        """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
+        hashed, results = await self._probe_batch(manifest, hashed)
+        predecessors = await _find_predecessors(earlier, manifest)
+        accepted = await asyncio.to_thread(
+            _accept_rows, hashed.upload, results, manifest.sequence, list(predecessors.values())
+        )
+        if len(accepted.indices):
+            attempt.outcome = manifest, accepted
+        attempt.is_deduplicated.set()
+        written = await self._write_rows(manifest, hashed.upload, accepted)
+        for predecessor in predecessors:
+            await predecessor.is_finished.wait()
+            if not predecessor.is_committed:
+                return None
+        if written and not await self._commit_segments(manifest, accepted.sequence, written):
+            return None
+        return hashed.batch.create_result(len(accepted.indices))
+
+    async def _probe_batch(
+        self, manifest: Manifest, hashed: _HashedBatch
+    ) -> tuple[_HashedBatch, list[ProbeResult]]:
+        """Return the batch as `manifest` filters and shards it, and the result of each part."""
         batch, part_count = hashed.batch, _count_parts(manifest)
         if manifest.min_captured_at is not None:
             batch = _reject_earlier_frames(batch, manifest.min_captured_at)
         if batch is not hashed.batch or part_count != hashed.part_count:
             hashed = await asyncio.to_thread(_HashedBatch, batch, part_count)
-        upload = hashed.upload
-        queries = {part: ProbeQuery(upload.get_probe(part)) for part in range(part_count)}
+        queries = {part: ProbeQuery(hashed.upload.get_probe(part)) for part in range(part_count)}
         read = ShardRead(part_count, queries, ProbeResult)
-        results = await self._reader.read_all_shards(manifest, read)
-        sequence, prerequisite = manifest.sequence + 1, None
-        if pending is not None and pending.is_next_after(manifest):
-            sequence, prerequisite = pending.sequence + 1, pending.is_committed
-            for part, segment in pending.segments.items():
-                results[part] = await asyncio.to_thread(
-                    _include_segment, results[part], upload.get_probe(part), segment
-                )
-        segments = await asyncio.to_thread(upload.build_segments, results, sequence, self._builders)
-        result = batch.create_result(sum(segment.row_count for segment in segments.values()))
-        return _PreparedBatch(manifest, sequence, segments, result, asyncio.Future(), prerequisite)
+        return hashed, await self._reader.read_all_shards(manifest, read)
 
-    async def _store_batch(self, prepared: _PreparedBatch) -> bool:
-        """Return whether `prepared.result` has become valid and durable."""
-        manifest, writes = prepared.manifest, []
-        for part, segment in prepared.segments.items():
+    async def _write_rows(
+        self, manifest: Manifest, upload: Upload, accepted: AcceptedRows
+    ) -> list[WrittenSegment]:
+        segments = await asyncio.wrap_future(self._builders.submit(upload.serialize_rows, accepted))
+        writes = []
+        for part, segment in segments.items():
             index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
             writes.append(self._writer.write_segment(manifest, index, segment, half))
-        written = await asyncio.gather(*writes)
-        if prepared.prerequisite is not None and not await asyncio.shield(prepared.prerequisite):
-            return False
-        return not written or await self._commit_segments(prepared, written)
+        return await asyncio.gather(*writes)
 
     async def _commit_segments(
-        self, prepared: _PreparedBatch, written: Sequence[WrittenSegment]
+        self, base: Manifest, sequence: int, written: Sequence[WrittenSegment]
     ) -> bool:
         upload_id = secrets.randbits(63)
         entries = defaultdict(list)
@@ -215,8 +231,8 @@ class Ingestor:
             if upload_id in current.recent_upload_ids:
                 return current
             if not (
-                current.sequence + 1 == prepared.sequence
-                and current.has_same_shards(prepared.manifest)
+                current.sequence + 1 == sequence
+                and current.has_same_shards(base)
                 and all(segment.is_committable(current) for segment in written)
             ):
                 return replace(current, waiting_server=current.waiting_server or self._server_name)

@@ -1,6 +1,7 @@
 """The worker process. It stores segments and answers the nodes of its own site."""
 
 import asyncio
+from collections.abc import Sequence
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -40,9 +41,15 @@ async def _translate_errors(request: web.Request, handler: Handler) -> web.Strea
 
 class _WorkerApi:
     def __init__(
-        self, storage: SegmentStorage, queries: QueryRunner, replica: Replica, witness: Witness
+        self,
+        storage: SegmentStorage,
+        cache: EncodedCache,
+        queries: QueryRunner,
+        replica: Replica,
+        witness: Witness,
     ) -> None:
         self._storage = storage
+        self._cache = cache
         self._queries = queries
         self._replica = replica
         self._witness = witness
@@ -95,8 +102,14 @@ class _WorkerApi:
             chunks.append(chunk)
             if request.content.total_bytes > MAX_REQUEST_BYTES:
                 raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content.total_bytes)
-        await asyncio.to_thread(self._storage.write, request.match_info["name"], chunks)
+        await asyncio.to_thread(self._store_segment, request.match_info["name"], chunks)
         return _create_response(None)
+
+    def _store_segment(self, name: str, chunks: Sequence[bytes | memoryview]) -> None:
+        """Encode before the acknowledgement, so that an upload leaves no work for the next scan."""
+        self._storage.write(name, chunks)
+        if (encoder := self._queries.latest_encoder) is not None:
+            self._cache.get(self._storage.open(name), encoder)
 
     async def _merge_segments(self, request: web.Request) -> web.Response:
         merge_request = codec.decode(await request.read(), messages.MergeRequest)
@@ -108,7 +121,7 @@ class _WorkerApi:
         sources = [self._storage.verify(name) for name in request.file_names]
         merged = merge_segments(sources, request.min_sequence, request.shard)
         pool_id = parse_file_name(request.file_names[0]).pool_id
-        self._storage.write(str(FileName(pool_id, request.epoch, merged.digest)), [merged.buffer])
+        self._store_segment(str(FileName(pool_id, request.epoch, merged.digest)), [merged.buffer])
         return describe_segment(merged, request.epoch)
 
 
@@ -120,7 +133,7 @@ async def run_worker(config: NodeConfig) -> None:
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
         replica = Replica(storage, cache, session)
-        api = _WorkerApi(storage, queries, replica, Witness(config.data_directory))
+        api = _WorkerApi(storage, cache, queries, replica, Witness(config.data_directory))
         runner = web.AppRunner(
             api.create_application(),
             access_log=None,

@@ -11,6 +11,7 @@ from fedlabel.site.labeling import LabelingQueue
 from fedlabel.site.participant import Participant
 from fedlabel.site.rollback import GuardedStore
 from fedlabel.site.uplink import Uplink
+from fedlabel.site.upload_process import UploadProcess
 from fedlabel.tables.feature_order import FeatureOrder
 from fedlabel.worker.pool_client import WorkerPool
 
@@ -26,6 +27,7 @@ class SiteServices:
     queue: LabelingQueue
     models: ModelRegistry
     uplink: Uplink
+    uploads: UploadProcess
 
     def get_feature_order(self) -> FeatureOrder:
         return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)

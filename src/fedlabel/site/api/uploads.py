@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -11,9 +10,11 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.pool.hashing import hash_unit
 from fedlabel.pool.interface import Frame
 from fedlabel.site.api.services import SiteServices
-from fedlabel.tables.frames import FrameBatch, IngestResult, read_frame_batches
+from fedlabel.tables.frames import FrameBatch, IngestResult
 from fedlabel.tables.labeled import read_labeled_frames
-from fedlabel.web.endpoints import OPERATOR, endpoint
+from fedlabel.tables.partial_file import PartialFile
+from fedlabel.web.bodies import SpooledBody
+from fedlabel.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.web.problems import TooLargeError
 
 MAX_FRAME_FILE_BYTES = 16 * 1024**3
@@ -33,19 +34,29 @@ class UploadApi:
         self._services = services
 
     @endpoint("POST", "/v1/frames", OPERATOR)
-    async def upload_frames(self, upload: Annotated[Path, MAX_FRAME_FILE_BYTES]) -> IngestResult:
-        """Add a Parquet or CSV file of frames to the pool, and respond once they are durable."""
-        feature_count = self._services.get_federation().feature_count
-        batches = read_frame_batches(upload, feature_count)
-        align_batch = self._services.get_feature_order().align_batch
+    async def upload_frames(
+        self, upload: Annotated[SpooledBody, MAX_FRAME_FILE_BYTES], footer_bytes: Index = 0
+    ) -> IngestResult:
+        """Add a Parquet or CSV file of frames to the pool, and respond once they are durable.
+
+        With `footer_bytes`, the body holds that many of the last bytes of a Parquet file, and then
+        the earlier ones. If they cover its footer and at least 64 KiB, the file is processed while
+        it arrives.
+        """
+        source = (
+            _describe_partial_file(upload, footer_bytes)
+            if footer_bytes
+            else await upload.wait_for_file()
+        )
+        feature_names = self._services.get_federation().feature_names
         await self._services.store.verify_watermarks()
-        result = await self._services.pool.ingest(map(align_batch, batches))
+        result = await self._services.uploads.ingest_file(source, feature_names)
         await self._services.store.verify_watermarks()
         return result
 
     @endpoint("POST", "/v1/labels", OPERATOR)
     async def import_labels(
-        self, upload: Annotated[Path, MAX_LABEL_FILE_BYTES]
+        self, upload: Annotated[SpooledBody, MAX_LABEL_FILE_BYTES]
     ) -> LabelImportResult:
         """Import existing labels from a Parquet or CSV file with `frame_id` and `label`.
 
@@ -55,7 +66,7 @@ class UploadApi:
         federation = self._services.get_federation()
         batch, labels = await asyncio.to_thread(
             read_labeled_frames,
-            upload,
+            await upload.wait_for_file(),
             federation.feature_count,
             federation.classes,
             require_features=False,
@@ -70,6 +81,15 @@ class UploadApi:
         labeled_frames = await asyncio.to_thread(_match_frames, batch, labels.tolist(), pool_frames)
         imported_count = await self._services.queue.import_labels(labeled_frames)
         return LabelImportResult(imported_count, len(batch) - imported_count)
+
+
+def _describe_partial_file(upload: SpooledBody, footer_bytes: int) -> PartialFile:
+    if upload.byte_count is None or upload.byte_count < footer_bytes:
+        raise InvalidInputError(
+            f"footer_bytes {footer_bytes} needs a Content-Length of at least that size, "
+            "and no Content-Encoding"
+        )
+    return PartialFile(upload.path, upload.byte_count, footer_bytes)
 
 
 def _convert_row(batch: FrameBatch, row_index: int) -> Frame:

@@ -1,0 +1,61 @@
+"""A Parquet file that is read while another process still receives it, footer first."""
+
+import io
+import os
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from fedlabel.errors import UnavailableError
+
+_POLL_SECONDS = 0.004
+
+
+class PartialFile(NamedTuple):
+    """`path` receives the last `footer_bytes` of `byte_count` bytes, and then the earlier ones.
+
+    A writer that fails must unlink `path`.
+    """
+
+    path: Path
+    byte_count: int
+    footer_bytes: int
+
+
+class PartialFileReader(io.RawIOBase):
+    """Presents the bytes in their original order. A read blocks until they have arrived."""
+
+    def __init__(self, source: PartialFile) -> None:
+        self._source = source
+        self._position = 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._position = offset + (0, self._position, self._source.byte_count)[whence]
+        return self._position
+
+    def read(self, size: int = -1) -> bytes:
+        _, byte_count, footer_bytes = self._source
+        start, footer_start = self._position, byte_count - footer_bytes
+        end = byte_count if size < 0 else min(start + size, byte_count)
+        data = self._read_stored(footer_bytes + start, footer_bytes + min(end, footer_start))
+        data += self._read_stored(max(0, start - footer_start), end - footer_start)
+        self._position += len(data)
+        return data
+
+    def _read_stored(self, start: int, end: int) -> bytes:
+        if start >= end:
+            return b""
+        try:
+            while self._source.path.stat().st_size < end:
+                time.sleep(_POLL_SECONDS)
+            with self._source.path.open("rb") as file:
+                file.seek(start)
+                return file.read(end - start)
+        except FileNotFoundError as error:
+            raise UnavailableError("the upload stopped before its end") from error
