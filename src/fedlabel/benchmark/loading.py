@@ -30,6 +30,7 @@ from fedlabel.worker.storage import get_segment_path
 
 _BATCH_VALUES = 2**24
 _MAX_BATCH_ROWS = 2**18
+_SYNC_BYTES = 4 * 2**20
 _FUTURE_EPOCHS = 1000
 """Workers do not delete an unlisted file of a future epoch, however long loading takes."""
 
@@ -53,8 +54,6 @@ async def load_frames(
             manifests = open_manifests(cluster, site_name, store)
             await _load_site(executor, cluster, manifests, workload, frames)
             first_frame = frames.stop
-    # Otherwise writeback would compete with the first timed rounds.
-    await asyncio.to_thread(os.sync)
 
 
 def upload_arrivals(cluster: LocalCluster, workload: Workload, day: int) -> None:
@@ -134,5 +133,14 @@ def _install_segment(
     for directory in data_directories:
         path = get_segment_path(directory, manifest.get_file_name(entry))
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(segment.buffer)
+        _write_incrementally(path, segment.buffer)
     return entry
+
+
+def _write_incrementally(path: Path, buffer: memoryview) -> None:
+    """Sync each part. etcd's own fsync would otherwise wait for gigabytes of queued writeback."""
+    with path.open("wb") as file:
+        for start in range(0, len(buffer), _SYNC_BYTES):
+            file.write(buffer[start : start + _SYNC_BYTES])
+            file.flush()
+            os.fsync(file.fileno())

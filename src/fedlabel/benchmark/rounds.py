@@ -200,11 +200,8 @@ class RoundRunner:
         if kill_role is not None:
             await self._kill_nodes(kill_role, self._settings.kill_fraction, timed_round)
         self._seconds.append(await timed_round)
-        queues = await asyncio.gather(
-            *(asyncio.to_thread(_label_queue, expert) for expert in self._experts)
-        )
-        frame_ids = [frame_id for queue in queues for frame_id in queue]
-        check = await self._verifier.check_round(frame_ids)
+        labeling = asyncio.create_task(self._label_picks())
+        check, frame_ids = await self._verifier.check_round(labeling), await labeling
         self._pick_counts.append(len(frame_ids))
         self._checks.append(check)
         recall = f", top-k recall {check.top_k_recall:.2f}" if check else ""
@@ -213,6 +210,12 @@ class RoundRunner:
             f"{self._verifier.step_counts[-1]} private sums, {len(frame_ids)} picks{recall}"
         )
         return self._seconds[-1]
+
+    async def _label_picks(self) -> list[str]:
+        queues = await asyncio.gather(
+            *(asyncio.to_thread(_label_queue, expert) for expert in self._experts)
+        )
+        return [frame_id for queue in queues for frame_id in queue]
 
     def _time_round(self) -> float:
         start_time = time.perf_counter()

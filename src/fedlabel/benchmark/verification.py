@@ -8,7 +8,7 @@ import asyncio
 import os
 import time
 from collections import ChainMap
-from collections.abc import Mapping
+from collections.abc import Awaitable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -79,14 +79,23 @@ class RoundVerifier:
         self.step_counts: list[int] = []
         self.scanning_rounds: set[int] = set()
 
-    async def check_round(self, delivered_frame_ids: list[str]) -> RoundCheck | None:
-        """Check the round since the last call. Return `None` if it released no picks."""
+    async def check_round(self, delivery: Awaitable[list[str]]) -> RoundCheck | None:
+        """Check the round since the last call. Return `None` if it released no picks.
+
+        `delivery` yields the ids of the frames that experts receive meanwhile.
+        """
         request, picks = await self._read_round()
-        if sorted(delivered_frame_ids) != sorted(frame.frame_id for frame in picks):
+        check, frame_ids = await self._check_picks(request, picks), await delivery
+        if sorted(frame_ids) != sorted(frame.frame_id for frame in picks):
             raise FedlabelError(
-                f"the {len(delivered_frame_ids)} frames that experts received "
+                f"the {len(frame_ids)} frames that experts received "
                 f"differ from the round's {len(picks)} picks"
             )
+        return check
+
+    async def _check_picks(
+        self, request: ScanRequest | None, picks: list[Frame]
+    ) -> RoundCheck | None:
         if request is None or not picks:
             return None
         units = np.array([frame.unit for frame in picks], np.uint64)
