@@ -1,5 +1,6 @@
 """Round summaries in the alliance store: which round is running, and how earlier ones ended."""
 
+from collections.abc import Callable
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -59,8 +60,13 @@ class RoundRegistry:
         item = await self._store.get(CURRENT_KEY)
         return StoredRound(codec.decode(item.value, CurrentRound), item.revision) if item else None
 
-    async def start_round(self, tick: int | None = None) -> RoundSummary:
-        """Start a round, unless one is running or `tick` has had one. `None` is a manual round."""
+    async def start_round(
+        self, tick: int | None = None, on_start: Callable[[], None] = lambda: None
+    ) -> RoundSummary:
+        """Start a round, unless one is running or `tick` has had one. `None` is a manual round.
+
+        `on_start` is called only if this call has started the round.
+        """
         while True:
             stored = await self.get_current()
             round_index, ticks = 0, stored.current.recent_ticks if stored else ()
@@ -74,6 +80,7 @@ class RoundRegistry:
             summary = RoundSummary(round_index, "running", is_scheduled=tick is not None)
             new = StoredRound(CurrentRound(summary, ticks), stored.revision if stored else ABSENT)
             if await self.update_summary(new, summary):
+                on_start()
                 return summary
 
     async def update_summary(self, stored: StoredRound, summary: RoundSummary) -> bool:

@@ -32,11 +32,8 @@ class Scheduler:
 
     async def start_round(self, is_scheduled: bool) -> RoundSummary:
         """Start a round unless one is running. Only a replica that starts a round drives it."""
-        previous = await self._rounds.get_current()
-        summary = await self._rounds.start_round(self._get_tick() if is_scheduled else None)
-        if previous is None or summary.round_index > previous.current.summary.round_index:
-            self._wake_driver()
-        return summary
+        tick = self._get_tick() if is_scheduled else None
+        return await self._rounds.start_round(tick, self._wake_driver)
 
     async def start_due_round(self) -> None:
         """Start the current period's round, also late. The first round waits for a new period."""
