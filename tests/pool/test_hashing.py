@@ -7,9 +7,10 @@ from fedlabel.pool.hashing import (
     get_shards,
     hash_text,
     hash_unit,
+    match_sorted,
     sample_units,
 )
-from fedlabel.pool.probe import find_positions
+from fedlabel.pool.probe import find_positions, match_hashes
 from fedlabel.pool.text import TextColumn
 from fedlabel.pool.vector_hash import hash_vectors
 
@@ -69,3 +70,5 @@ def test_interpolation_search_equals_bisection(skewed_values, uniform_count, rep
     hashes = np.sort(values).repeat(repeat_count)
     queries = np.concatenate([values, values + 1, values - 1])
     assert np.array_equal(find_positions(hashes, queries), np.searchsorted(hashes, queries))
+    for subset in np.sort(queries), np.sort(queries[::50]):
+        assert np.array_equal(match_hashes(hashes, subset), match_sorted(hashes, subset))

@@ -6,6 +6,9 @@ import pytest
 from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
 from fedlabel.pool.hashing import hash_unit
 from fedlabel.pool.interface import Frame
+from fedlabel.site import assignments
+from fedlabel.site.labeling import LabelingQueue
+from fedlabel.store.memory import MemoryStore
 from tests.support.protocol import create_alliance, get_label_versions, label_queue
 
 
@@ -70,3 +73,38 @@ async def test_imported_labels_are_trained_on_paged_and_never_picked():
         labels += page
     assert sorted(label.frame.frame_id for label in labels) == sorted(frame_ids)
     assert {label.first_model_version for label in labels} == {1}
+
+
+async def test_stale_caches_of_a_replica_change_no_answer(alliance):
+    queue = alliance.sites["a"].queue
+    other_queue = LabelingQueue(alliance.sites["a"].store)
+    await queue.save_label((await queue.claim("x")).assignment_id, "x", 0)
+    assignment = await other_queue.claim("x")
+    assert (await queue.claim("x")).assignment_id == assignment.assignment_id
+    await other_queue.save_label(assignment.assignment_id, "x", 0)
+    with pytest.raises(ConflictError, match="replace"):
+        await queue.save_label(assignment.assignment_id, "x", 1)
+
+
+async def test_regression_stops_claims_and_saves_that_skip_the_read(alliance):
+    site = alliance.sites["a"]
+    await site.queue.save_label((await site.queue.claim("x")).assignment_id, "x", 0)
+    assignment = await site.queue.claim("y")
+    await site.store.commit({}, {assignments.REGRESSION_KEY: b"1"})
+    with pytest.raises(ConflictError, match="restore"):
+        await site.queue.claim("x")
+    with pytest.raises(ConflictError, match="restore"):
+        await site.queue.save_label(assignment.assignment_id, "y", 0)
+
+
+@pytest.mark.parametrize("max_key_count", [1, 100])
+async def test_split_key_ranges_cover_every_assignment(monkeypatch, max_key_count):
+    monkeypatch.setattr(assignments, "_MAX_RANGE_KEY_COUNT", max_key_count)
+    queue, units = LabelingQueue(MemoryStore()), range(0, 2**64, 2**55)
+    await queue.import_labels([(Frame(unit, "", np.ones(1, np.float32)), 1) for unit in units])
+    labels, cursor = await queue.list_labels(limit=101)
+    while cursor:
+        page, cursor = await queue.list_labels(cursor, limit=101)
+        labels += page
+    assert [label.frame.unit for label in labels] == list(units)
+    assert (await queue.get_counts()).assignment_count == len(units)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedlabel.errors import UnavailableError
 from fedlabel.node.config import hash_token
 from fedlabel.site.api.images import find_image
 from fedlabel.store.memory import MemoryStore
@@ -79,3 +80,19 @@ def test_images_are_served_only_from_the_configured_directory(tmp_path):
     refused_uris = (f"../{outside.name}", str(outside), outside.as_uri(), "link.png", "script.svg")
     for uri in (*refused_uris, "absent.png", "null\0.png", "x" * 5000, ""):
         assert find_image(directory, uri) is None
+
+
+async def test_account_cache_is_refreshed_before_it_expires(registry, clock, monkeypatch):
+    for _ in range(2):
+        await registry.authenticate_token("first")
+        await asyncio.sleep(0.01)
+        clock.now += 0.7 * accounts.CACHE_SECONDS
+
+    async def fail_read():
+        raise UnavailableError("the store is down")
+
+    monkeypatch.setattr(registry, "list_accounts", fail_read)
+    assert (await registry.authenticate_token("first")).name == "first"
+    clock.now += 0.7 * accounts.CACHE_SECONDS
+    with pytest.raises(UnavailableError):
+        await registry.authenticate_token("first")

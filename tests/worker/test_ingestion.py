@@ -137,3 +137,12 @@ async def test_large_segments_are_stored_with_one_worker_down(
     await site.upload_batch(create_batch(0, 200_000))
     assert site.list_files(site.workers[1])[0].stat().st_size > CHUNK_BYTES
     await site.assert_matches_reference()
+
+
+async def test_pipelines_of_both_servers_accept_each_frame_once(site: WorkerSite) -> None:
+    batches = [create_batch(seed, 200) for seed in range(16)]
+    results = await asyncio.gather(
+        site.pools[0].ingest(batches), site.pools[1].ingest(batches[::-1])
+    )
+    assert sum(result.accepted_count for result in results) == 3200
+    assert (await site.pools[0].get_status()).frame_count == 3200
