@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from fedlabel import Client
 from fedlabel.errors import ConflictError
 from fedlabel.faults.frames import create_upload
 from fedlabel.node.config import Role
@@ -60,6 +61,19 @@ def test_any_evidence_prevents_a_second_delivery(cluster, rolled_back_role, stop
         cluster.create_site_client(SITE, 1).claim_assignment()
 
 
+def test_workers_stop_the_server_that_missed_the_first_claim(cluster):
+    site, names = cluster.description.get_site(SITE), find_nodes(cluster, Role.SITE_STORE)
+    first, second = find_nodes(cluster, Role.SITE_SERVER)
+    copy_disks(cluster, names, "data", "copy")
+    cluster.send_signal(second, signal.SIGSTOP)
+    assert Client(site.urls[:1], site.expert_tokens[0], cluster.ca_file).claim_assignment()
+    cluster.kill([first])
+    copy_disks(cluster, names, "copy", "data")
+    cluster.send_signal(second, signal.SIGCONT)
+    with pytest.raises(ConflictError, match="restore"):
+        cluster.create_site_client(SITE, 1).claim_assignment()
+
+
 def test_lost_label_is_detected(cluster):
     expert, names = cluster.create_site_client(SITE, 0), find_nodes(cluster, Role.SITE_STORE)
     assignment_id = expert.claim_assignment()["assignment_id"]
@@ -86,7 +100,7 @@ def test_lost_upload_survives_on_the_workers_until_a_restore(cluster, tmp_path):
     cluster.stop(find_nodes(cluster, Role.SITE_SERVER))
     arguments = tmp_path / "backup", "--directory", cluster.directory, "--site", SITE
     run_command("backup", *arguments)
-    result = run_json_command("restore", *arguments, "--workers-intact")
+    result = run_json_command("restore", *arguments)
     assert result["recovered_frame_count"] == frame_count
     cluster.start(cluster.find_nodes(site=SITE))
     queue_frames(cluster, SITE, ["later"])

@@ -97,13 +97,14 @@ async def _rebuild_pool(
     holders = await locate_worker_files(links)
     if are_workers_intact:
         _check_workers_intact(links.list_worker_names(), holders, backup)
-    else:
-        backup = replace(backup, min_captured_at=create_clock(config.clock_file)())
     pool_ids = {backup.pool_id, *(parse_file_name(name).pool_id for name in holders)}
     backup = replace(backup, obsolete_pool_ids=tuple(sorted(pool_ids)))
     rebuilder = PoolRebuilder(staging, links, SegmentStorage(config.data_directory))
     await rebuilder.upload_backup(backup, storage)
     recovered_count = await rebuilder.recover_files(backup, holders)
+    if not are_workers_intact:
+        now = create_clock(config.clock_file)()
+        await rebuilder.manifests.update(lambda current: replace(current, min_captured_at=now))
     return await rebuilder.manifests.read(), recovered_count
 
 

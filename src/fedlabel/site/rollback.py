@@ -6,6 +6,7 @@ See journal/site-rollback.md.
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from fedlabel import codec
@@ -13,7 +14,6 @@ from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.node.config import NodeConfig
 from fedlabel.site.assignments import (
     ASSIGNMENT_PREFIX,
-    CLAIM_PREFIX,
     GENERATION_KEY,
     REGRESSION_KEY,
     REGRESSION_MESSAGE,
@@ -27,6 +27,8 @@ from fedlabel.worker.manifest import REVISION_KEY
 from fedlabel.worker.pool_client import open_worker_links
 from fedlabel.worker.witness import WITNESS_PATH, Watermark, Witness
 
+_MARKER_KEY_COUNT = 256
+"""Commits write these keys in turn, so that a write after a rollback cannot hide a lost one."""
 _MAX_WORKER_WITNESS_COUNT = 8
 _WITNESS_WAIT_SECONDS = 0.5
 _WITNESS_TIMEOUT_SECONDS = 3.0
@@ -43,9 +45,12 @@ class RollbackError(ConflictError, RefusalError):
 class GuardedStore:
     """A `Store` that refuses assignment and log writes once a witness proves a lost write."""
 
-    def __init__(self, store: Store, own_witness: Witness, links: WorkerLinks) -> None:
+    def __init__(self, store: Store, config: NodeConfig, links: WorkerLinks) -> None:
         self._store = store
-        self._own_witness = own_witness
+        self._own_witness = Witness(config.data_directory)
+        self._marker_keys = itertools.cycle(
+            f"watermarks/{config.name}/{index}" for index in range(_MARKER_KEY_COUNT)
+        )
         self._links = links
         self._latest = Watermark()
         self._unverified: set[Watermark] = set()
@@ -71,14 +76,15 @@ class GuardedStore:
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> int | None:
-        keys = [key for key in writes if key == HEAD_KEY or key.startswith(ASSIGNMENT_PREFIX)]
-        # A second claim would rewrite the key that shows the loss of the first.
-        is_claim = any(value and key.startswith(CLAIM_PREFIX) for key, value in writes.items())
-        if keys and (is_claim or not self._is_verified):
+        if not any(key == HEAD_KEY or key.startswith(ASSIGNMENT_PREFIX) for key in writes):
+            return await self._store.commit(expected, writes)
+        if not self._is_verified:
             await self.verify_watermarks()
-        revision = await self._store.commit(expected, writes)
-        if keys and revision:
-            self._latest = max(self._latest, Watermark(self._latest.generation, revision, keys[0]))
+        marker_key = next(self._marker_keys)
+        revision = await self._store.commit(expected, {**writes, marker_key: b""})
+        if revision:
+            watermark = Watermark(self._latest.generation, revision, marker_key)
+            self._latest = max(self._latest, watermark)
         return revision
 
     async def verify_watermarks(self) -> None:
@@ -144,7 +150,7 @@ class GuardedStore:
 async def guard_store(config: NodeConfig, store: Store) -> AsyncIterator[GuardedStore]:
     """Uses its own connections, so that a watermark never waits behind a segment or a scan."""
     async with open_worker_links(config) as links:
-        guarded_store = GuardedStore(store, Witness(config.data_directory), links)
+        guarded_store = GuardedStore(store, config, links)
         try:
             yield guarded_store
         finally:

@@ -2,15 +2,17 @@
 
 import asyncio
 import contextlib
+import os
 from pathlib import Path
 
 import msgspec
 
 from fedlabel import codec
 from fedlabel.errors import FormatError
-from fedlabel.node.files import PRIVATE_MODE, write_file
+from fedlabel.node.files import PRIVATE_MODE
 
 WITNESS_PATH = "/v1/witness"
+_FILE_BYTES = 512
 
 
 class Watermark(msgspec.Struct, frozen=True, order=True):
@@ -30,7 +32,7 @@ class Witness:
         self._lock = asyncio.Lock()
         self._watermark = Watermark()
         with contextlib.suppress(FileNotFoundError, FormatError):
-            self._watermark = codec.decode(self._path.read_bytes(), Watermark)
+            self._watermark = codec.decode(self._path.read_bytes().rstrip(b"\0"), Watermark)
 
     async def exchange_watermark(self, watermark: Watermark) -> Watermark:
         """Store `watermark` if it is higher, and return the previous one."""
@@ -39,5 +41,10 @@ class Witness:
             if watermark > previous:
                 self._watermark, data = watermark, codec.encode(watermark)
                 with contextlib.suppress(OSError):  # A full disk must not stop labeling.
-                    await asyncio.to_thread(write_file, self._path, data, PRIVATE_MODE)
+                    await asyncio.to_thread(self._write_data, data)
             return previous
+
+    def _write_data(self, data: bytes) -> None:
+        """Overwrite one sector without fsync. After a power loss, an older watermark is valid."""
+        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, PRIVATE_MODE), "wb") as file:
+            file.write(data.ljust(_FILE_BYTES, b"\0"))
