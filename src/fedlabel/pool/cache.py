@@ -9,7 +9,13 @@ from pathlib import Path
 from fedlabel import codec
 from fedlabel.errors import FormatError
 from fedlabel.model.encoder import Encoder
-from fedlabel.pool.container import map_file, pack_arrays, unpack_arrays, verify_checksum
+from fedlabel.pool.container import (
+    map_file,
+    pack_arrays,
+    unpack_arrays,
+    verify_checksum,
+    write_synced,
+)
 from fedlabel.pool.quantization import QUANTIZATION_VERSION, QuantizedFrames, quantize_frames
 from fedlabel.pool.segment import Segment
 
@@ -34,7 +40,7 @@ class EncodedCache:
     """Keeps the last requested encoding of each segment. It is thread-safe.
 
     With a `directory`, entries are memory-mapped files, so a pool larger than memory streams from
-    disk. They are never synced: a file that fails its checksum is computed again.
+    disk. They need not be durable: a file that fails its checksum is computed again.
     """
 
     def __init__(self, directory: Path | None) -> None:
@@ -42,7 +48,8 @@ class EncodedCache:
         self._lock = threading.Lock()
         self._slots: dict[str, _Slot] = collections.defaultdict(_Slot)
 
-    def get(self, segment: Segment, encoder: Encoder) -> QuantizedFrames:
+    def get(self, segment: Segment, encoder: Encoder, *, sync: bool = False) -> QuantizedFrames:
+        """With `sync`, a new entry leaves no dirty pages to be written back in a burst."""
         encoding = codec.compute_digest((QUANTIZATION_VERSION, encoder))
         name = f"{segment.digest}.{encoding[:16].hex()}{_SUFFIX}"
         with self._lock:
@@ -52,7 +59,7 @@ class EncodedCache:
                 if self._directory is not None and slot.name:
                     (self._directory / slot.name).unlink(missing_ok=True)
                 slot.name, slot.frames = name, None
-                buffer = self._load_entry(name, segment, encoder)
+                buffer = self._load_entry(name, segment, encoder, sync)
                 slot.frames = QuantizedFrames(**unpack_arrays(buffer))
             return slot.frames
 
@@ -67,7 +74,7 @@ class EncodedCache:
             if digest not in segment_digests or (slot and slot.name not in ("", path.name)):
                 path.unlink(missing_ok=True)
 
-    def _load_entry(self, name: str, segment: Segment, encoder: Encoder) -> memoryview:
+    def _load_entry(self, name: str, segment: Segment, encoder: Encoder, sync: bool) -> memoryview:
         if self._directory is None:
             return _compute_entry(segment, encoder)
         path = self._directory / name
@@ -81,7 +88,10 @@ class EncodedCache:
         try:
             self._directory.mkdir(parents=True, exist_ok=True)
             with path.open("xb") as file:
-                file.write(buffer)
+                if sync:
+                    write_synced(file, [buffer])
+                else:
+                    file.write(buffer)
             return map_file(path)
         except OSError as error:
             _logger.warning("keeping cache entry %s in memory: %s", name, error)

@@ -8,9 +8,11 @@ multiples of 64 bytes, so that a memory-mapped file is scanned without a copy.
 
 import math
 import mmap
+import os
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -25,6 +27,7 @@ _MAGIC = b"FLAR"
 _PREFIX = struct.Struct("<4sI16sQ")
 _CHECKSUM = slice(8, 24)
 _ALIGNMENT = 64
+_SYNC_INTERVAL_BYTES = 1 << 20
 
 
 class _ArrayEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -96,6 +99,19 @@ def _view_array(data: memoryview, entry: _ArrayEntry) -> np.ndarray:
         return np.broadcast_to(np.frombuffer(data, entry.dtype, 1, entry.offset), entry.shape)
     size = math.prod(entry.shape)
     return np.frombuffer(data, entry.dtype, size, entry.offset).reshape(entry.shape)
+
+
+def write_synced(file: BinaryIO, chunks: Iterable[bytes | memoryview]) -> None:
+    """Sync in small steps, because one large sync delays the store's writes to the same disk."""
+    unsynced_count = 0
+    for chunk in map(memoryview, chunks):
+        for start in range(0, len(chunk), _SYNC_INTERVAL_BYTES):
+            if unsynced_count >= _SYNC_INTERVAL_BYTES:
+                os.fsync(file.fileno())
+                unsynced_count = 0
+            unsynced_count += file.write(chunk[start : start + _SYNC_INTERVAL_BYTES])
+    file.flush()
+    os.fsync(file.fileno())
 
 
 def map_file(path: Path) -> memoryview:

@@ -17,6 +17,8 @@ from fedlabel.worker.transport import get_segment_url_path, send_request
 
 MAINTAINER_TIMEOUT_SECONDS = 5.0
 SCRUB_BYTES_PER_SECOND = 8_000_000
+DELETED_BYTES_PER_SECOND = 1_000_000_000
+"""A file system that discards many freed blocks at once delays every sync on its disk."""
 
 _logger = logging.getLogger(__name__)
 
@@ -118,7 +120,7 @@ class Replica:
         }
         garbage.update(*map(self._storage.list_names, assignment.obsolete_pool_ids))
         for name in garbage:
-            self._storage.delete(name)
+            time.sleep(self._storage.delete(name) / DELETED_BYTES_PER_SECOND)
         uncommitted = unlisted - garbage
         if garbage or listed != self._previously_listed:
             self._cache.retain({parse_file_name(name).digest for name in listed | uncommitted})

@@ -109,7 +109,7 @@ class _WorkerApi:
         """Encode before the acknowledgement, so that an upload leaves no work for the next scan."""
         self._storage.write(name, chunks)
         if (encoder := self._queries.latest_encoder) is not None:
-            self._cache.get(self._storage.open(name), encoder)
+            self._cache.get(self._storage.open(name), encoder, sync=True)
 
     async def _merge_segments(self, request: web.Request) -> web.Response:
         merge_request = codec.decode(await request.read(), messages.MergeRequest)

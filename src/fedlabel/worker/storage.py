@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from fedlabel.errors import FormatError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.node.files import get_file_version
+from fedlabel.pool.container import write_synced
 from fedlabel.pool.segment import Segment, open_segment
 from fedlabel.worker.manifest import EPOCH_WINDOW
 
@@ -122,9 +123,7 @@ class SegmentStorage:
         try:
             self._create_directory()
             with temporary_path.open("wb") as file:
-                file.writelines(chunks)
-                file.flush()
-                os.fsync(file.fileno())
+                write_synced(file, chunks)
             opened = _open_verified(temporary_path, name)
             temporary_path.replace(path)
             sync_directory(self._directory)
@@ -136,10 +135,11 @@ class SegmentStorage:
             with contextlib.suppress(OSError):
                 temporary_path.unlink()
 
-    def delete(self, name: str) -> None:
-        """Delete a file. Existing memory maps of it stay valid."""
+    def delete(self, name: str) -> int:
+        """Delete a file, and return its size if it was open. Existing memory maps stay valid."""
         get_segment_path(self._data_directory, name).unlink(missing_ok=True)
-        self._open_files.pop(name, None)
+        opened = self._open_files.pop(name, None)
+        return opened.segment.byte_count if opened else 0
 
     def _create_directory(self) -> None:
         if not self._directory.exists():
