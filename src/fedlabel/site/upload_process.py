@@ -16,10 +16,12 @@ from pathlib import Path
 from typing import Any, Literal, Self
 
 import msgspec
+import pyarrow as pa
 import uvloop
 
 from fedlabel.errors import UnavailableError
 from fedlabel.node.config import NodeConfig
+from fedlabel.node.heap import IdleTrimmer, trim_heap
 from fedlabel.node.logs import configure_logging
 from fedlabel.store.etcd import open_store
 from fedlabel.tables.feature_order import FeatureOrder
@@ -48,8 +50,14 @@ class _Reply(msgspec.Struct, frozen=True):
     problem: Problem | None = None
 
 
+def _release_memory() -> None:
+    pa.default_memory_pool().release_unused()
+    trim_heap()
+
+
 async def _serve_requests(config: NodeConfig, feature_count: int, channel: socket.socket) -> None:
     reader, writer = await asyncio.open_unix_connection(sock=channel, limit=_MAX_LINE_BYTES)
+    trimmer = IdleTrimmer(_release_memory)
 
     async def answer_request(pool: WorkerPool, request: _Request) -> None:
         path, sizes = Path(os.fsdecode(request.path)), request.partial_sizes
@@ -60,6 +68,7 @@ async def _serve_requests(config: NodeConfig, feature_count: int, channel: socke
         except Exception as error:
             reply = _Reply(request.request_id, problem=describe_error(error, "an upload"))
         writer.write(msgspec.json.encode(reply) + b"\n")
+        trimmer.schedule_trim()
 
     async with (
         open_store(config) as store,

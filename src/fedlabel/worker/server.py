@@ -9,6 +9,7 @@ from aiohttp.typedefs import Handler
 from fedlabel import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.node.config import NodeConfig
+from fedlabel.node.heap import IdleTrimmer
 from fedlabel.node.tls import create_internal_client_context, create_internal_server_context
 from fedlabel.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 from fedlabel.pool.merge import merge_segments
@@ -54,6 +55,7 @@ class _WorkerApi:
         self._replica = replica
         self._witness = witness
         self._merge_lock = asyncio.Lock()
+        self._trimmer = IdleTrimmer()
 
     def create_application(self) -> web.Application:
         application = web.Application(
@@ -103,6 +105,7 @@ class _WorkerApi:
             if request.content.total_bytes > MAX_REQUEST_BYTES:
                 raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content.total_bytes)
         await asyncio.to_thread(self._store_segment, request.match_info["name"], chunks)
+        self._trimmer.schedule_trim()
         return _create_response(None)
 
     def _store_segment(self, name: str, chunks: Sequence[bytes | memoryview]) -> None:
@@ -114,7 +117,9 @@ class _WorkerApi:
     async def _merge_segments(self, request: web.Request) -> web.Response:
         merge_request = codec.decode(await request.read(), messages.MergeRequest)
         async with self._merge_lock:
-            return _create_response(await asyncio.to_thread(self._write_merged, merge_request))
+            entry = await asyncio.to_thread(self._write_merged, merge_request)
+        self._trimmer.schedule_trim()
+        return _create_response(entry)
 
     def _write_merged(self, request: messages.MergeRequest) -> SegmentEntry:
         # Without verification, a merge would give corrupt rows a valid checksum.
