@@ -30,11 +30,12 @@ _MIN_LAST_TARGET_COUNT = 4
 _MAX_CATCH_UP_FACTOR = 4
 _MAX_CONSECUTIVE_REFUSALS = 4
 """A refused pick pays for its count, so this many refusals end the day's selection."""
-_MAX_CORRECTION_ROUND_COUNT = 3
+_MAX_CORRECTION_ROUND_COUNT = 4
 """The day's last rounds only assign what a refusal or a search error left unassigned."""
 _MARGIN_STDS = 2.5
 _MAX_MARGIN_STDS = 6.0
 """The margin between the expected padded total and the budget, while it is affordable."""
+_OVERSHOOT_STDS = 4.0
 _FINAL_ERROR_TO_NOISE_RATIO = 1.1
 """About the least error that a search reaches with the round's whole narrow allowance."""
 _MEAN_TO_MAX_ERROR_RATIO = 0.8
@@ -86,9 +87,9 @@ def plan_target(state: BudgetState, federation: Federation, time: float, is_sche
     remaining_seconds = min((state.day + 1) * SECONDS_PER_DAY - time, SECONDS_PER_DAY)
     correction_count = min(_MAX_CORRECTION_ROUND_COUNT, SECONDS_PER_DAY // round_seconds // 6)
     later_round_count = max(0, math.ceil(remaining_seconds / round_seconds) - 1 - correction_count)
-    # Counts near the budget cost the most, so the last regular round gets two shares. Without
+    # Counts near the budget cost the most, so the last regular round gets 1.5 shares. Without
     # correction rounds it gets half a share, because a refusal would be final.
-    share_count = later_round_count + (correction_count + 1) / 2 if later_round_count else 1
+    share_count = later_round_count + 0.5 + correction_count / 4 if later_round_count else 1
     if available / share_count >= min_target:
         return round(min(available / share_count, _MAX_CATCH_UP_FACTOR * share))
     later_fraction = later_round_count * round_seconds / SECONDS_PER_DAY
@@ -160,7 +161,7 @@ def apply_reservation(
             estimate=state.estimate + pick_count,
             estimate_variance=state.estimate_variance + pick_variance,
         )
-    elif residual > _MARGIN_STDS * math.sqrt(residual_variance):
+    elif residual > _OVERSHOOT_STDS * math.sqrt(residual_variance):
         return state, False  # The search overshot, which says nothing about earlier rounds.
     gain = state.estimate_variance / residual_variance
     estimate = min(max(0.0, state.estimate + gain * residual), float(state.upper_bound))
@@ -206,13 +207,13 @@ def _compute_headroom(
 
 @functools.lru_cache(maxsize=4)
 def _find_final_level(federation: Federation) -> int:
-    """Return the lowest level at which the day's charge also pays for a retry or two."""
+    """Return the lowest level at which the day's charge also pays for the corrections."""
 
     def is_affordable(level: int) -> bool:
         mean = compute_pad_mean(level, federation)
         # A charge falls with the square of the pad, and earlier pads are larger. This approximates
         # their sum in final charges. A budget near the size of the pad has no earlier pads.
-        earlier_count = 1.5 + mean / compute_round_share(federation)
+        earlier_count = 2.1 + mean / compute_round_share(federation)
         earlier_count *= max(0, 1 - 2 * mean / federation.daily_label_budget)
         day_charge = _compute_charge(level, federation) * (2 + earlier_count)
         return day_charge <= _compute_day_charge(federation)
@@ -243,4 +244,6 @@ def _compute_available_count(state: BudgetState, federation: Federation) -> floa
     estimate_variance = min(state.estimate_variance, 2 * pad_variance)
     std = math.sqrt(pad_variance + estimate_variance + _compute_final_pick_variance(federation))
     # A refusal loses all of its picks, so fewer picks justify a smaller margin.
-    return slack - std * min(2, math.log(max(1, 0.8 * slack / std)))
+    count = slack - std * min(2, math.log(max(1, 0.8 * slack / std)))
+    # Repeated refusals suggest that the estimate is too low.
+    return count - min(count / 2, max(0, state.refusal_count - 1) * std)
