@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -22,6 +23,7 @@ from fedlabel.worker.storage import FileName, SegmentStorage, parse_file_name
 from fedlabel.worker.witness import WITNESS_PATH, Watermark, Witness
 
 MAX_REQUEST_BYTES = 1 << 30
+WRITER_THREAD_COUNT = 12
 RECONCILE_INTERVAL_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 600.0
 PEER_IDLE_TIMEOUT_SECONDS = 5.0
@@ -54,7 +56,9 @@ class _WorkerApi:
         self._queries = queries
         self._replica = replica
         self._witness = witness
-        self._merge_lock = asyncio.Lock()
+        # Every thread that merges would retain a large malloc arena.
+        self._merger = ThreadPoolExecutor(1, "merge")
+        self._writers = ThreadPoolExecutor(WRITER_THREAD_COUNT, "write")
         self._trimmer = IdleTrimmer()
 
     def create_application(self) -> web.Application:
@@ -104,7 +108,8 @@ class _WorkerApi:
             chunks.append(chunk)
             if request.content.total_bytes > MAX_REQUEST_BYTES:
                 raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content.total_bytes)
-        await asyncio.to_thread(self._store_segment, request.match_info["name"], chunks)
+        name = request.match_info["name"]
+        await asyncio.wrap_future(self._writers.submit(self._store_segment, name, chunks))
         self._trimmer.schedule_trim()
         return _create_response(None)
 
@@ -116,8 +121,7 @@ class _WorkerApi:
 
     async def _merge_segments(self, request: web.Request) -> web.Response:
         merge_request = codec.decode(await request.read(), messages.MergeRequest)
-        async with self._merge_lock:
-            entry = await asyncio.to_thread(self._write_merged, merge_request)
+        entry = await asyncio.wrap_future(self._merger.submit(self._write_merged, merge_request))
         self._trimmer.schedule_trim()
         return _create_response(entry)
 
