@@ -2,11 +2,11 @@
 
 The data directory must contain:
 
-- `shuttle.csv.gz` (Statlog Shuttle: NASA, Jason Catlett), `letter.csv.gz` (Letter Recognition:
-  David Slate) and `satellite.csv.gz` (Statlog Landsat Satellite: Ashwin Srinivasan), all from the
-  UCI repository through Debian's `r-cran-mlbench`, with the class in the last column;
+- `shuttle.csv.gz` (Statlog Shuttle: NASA, Jason Catlett) and `letter.csv.gz` (Letter Recognition:
+  David Slate), from the UCI repository through Debian's `r-cran-mlbench`, with the class in the
+  last column;
 - the two training files of Fashion-MNIST (Zalando Research; Debian's `dataset-fashion-mnist`);
-- `fashion.parquet`, which `benchmarks/quality/embed_fashion_mnist.py` writes.
+- `fashion.parquet` and `wordnet.parquet`, which the scripts `benchmarks/quality/embed_*.py` write.
 """
 
 import gzip
@@ -33,14 +33,15 @@ class Dataset(NamedTuple):
 
 
 def split_rows(features, labels, rng, defect_rate=None):
-    """Hold out 30%. With `defect_rate`, each class's surplus rows move to the test set."""
+    """Hold out 30%, and the rows above class rates that fall from `defect_rate` to a quarter."""
     is_test = np.zeros(len(labels), bool)
-    for label in range(labels.max() + 1):
+    counts = np.bincount(labels).astype(float)
+    if defect_rate:
+        rates = np.geomspace(defect_rate, defect_rate / 4, labels.max())
+        counts[1:] = np.minimum(counts[1:], rates * counts[0])
+    for label, count in enumerate(counts):
         rows = rng.permutation(np.flatnonzero(labels == label))
-        pool_count = 0.7 * (
-            defect_rate * np.sum(labels == 0) if label and defect_rate else len(rows)
-        )
-        is_test[rows[round(pool_count) :]] = True
+        is_test[rows[round(0.7 * count) :]] = True
     weights = np.bincount(labels[~is_test]) / np.bincount(labels[is_test])
     rounds = rng.choice([0, 8, 16, 24, 32, 40], np.sum(~is_test), p=[0.6] + [0.08] * 5)
     features = features.astype(np.float32)
@@ -107,8 +108,11 @@ def merge_classes(labels, defect_count, rng):
     """Keep `defect_count` random classes as defects, and make all others normal."""
     if defect_count is None:
         return labels
-    mapping = rng.permutation(labels.max() + 1)
-    return np.where(mapping <= defect_count, mapping, 0)[labels]
+    mapping, large_classes = np.zeros(labels.max() + 1, int), np.bincount(labels) >= 500
+    mapping[rng.permutation(np.flatnonzero(large_classes))[:defect_count]] = 1 + np.arange(
+        defect_count
+    )
+    return mapping[labels]
 
 
 def load_fashion(directory, rng):
@@ -126,9 +130,9 @@ def load_fashion(directory, rng):
     return split_rows(features, labels, rng, 0.01)
 
 
-def load_embeddings(directory, rng):
-    table = load_labeled_table(directory / "fashion.parquet", "label")
-    return split_rows(table.features, merge_classes(table.labels, 4, rng), rng, 0.007)
+def load_embeddings(directory, rng, name, defect_count):
+    table = load_labeled_table(directory / f"{name}.parquet", "label")
+    return split_rows(table.features, merge_classes(table.labels, defect_count, rng), rng, 0.01)
 
 
 LABEL_ERROR_RATES = {"noisy": 0.1}
@@ -158,10 +162,10 @@ BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "late": partial(generate_product_scenario, round_count=144, late_defect_round=48, drift=3.0),
     "shuttle": partial(load_table, name="shuttle"),
     "letter": partial(load_table, name="letter"),
-    "letter-rare": partial(load_table, name="letter", defect_count=6, defect_rate=0.008),
+    "letter-rare": partial(load_table, name="letter", defect_count=5, defect_rate=0.012),
     "fashion": load_fashion,
-    "resnet": load_embeddings,
-    "satellite": partial(load_table, name="satellite"),
+    "resnet": partial(load_embeddings, name="fashion", defect_count=4),
+    "wordnet": partial(load_embeddings, name="wordnet", defect_count=5),
     "noisy": partial(generate_product_scenario, unit_count=100_000, glitch_rate=0.02),
 }
 

@@ -1,7 +1,7 @@
 """Runs a learner and a strategy centrally, with floating-point noise and an exact top-k.
 
-It enforces the same per-unit budgets as the sites, and prints macro average precision at about 250,
-500, 1,200, 2,000 and 6,000 labels. `--set` overrides module constants, for ablations.
+It enforces the same per-unit budgets as the sites, and prints macro average precision at about 500,
+1,200, 2,000, 3,000 and 6,000 labels. `--set` overrides module constants, for ablations.
 
     PYTHONPATH=. python experiments/learning/harness.py DIRECTORY --set training.epoch.STEP_COUNT=4
 """
@@ -21,7 +21,7 @@ from fedlabel.model.classifier import predict_probabilities
 from tests.support.central_run import CentralRun
 
 LABELS_PER_ROUND = 42
-CHECKPOINT_ROUNDS = (6, 12, 28, 48, 142)
+CHECKPOINT_ROUNDS = (12, 28, 48, 71, 142)
 
 
 def compute_average_precisions(dataset, probabilities):

@@ -5,6 +5,7 @@ import pytest
 
 from fedlabel import codec
 from fedlabel.model.classifier import predict_probabilities
+from fedlabel.training.epoch import LARGE_STEP_COUNT
 from fedlabel.training.interface import LabelBatch, LearnerState
 from tests.support.central_run import CentralRun, sum_blocks
 from tests.support.defect_data import draw_defects, measure_precisions, run_rounds
@@ -71,6 +72,14 @@ def test_imported_labels_are_learned_in_one_round():
     run.active_rows = np.arange(3000)
     run_rounds(run, 1, pick_count=0)
     assert measure_precisions(run, labels).min() > 0.9
+
+
+def test_large_epoch_takes_all_of_its_steps():
+    features, labels = draw_defects(20_000, defect_rate=0.03)
+    run = CentralRun(features, labels)
+    run.active_rows = np.arange(3000)
+    run_rounds(run, 1, pick_count=0)
+    assert [query.name for query in run.round_queries].count("gradient") == LARGE_STEP_COUNT
 
 
 def test_daily_training_learns_from_the_first_day():

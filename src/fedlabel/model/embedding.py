@@ -1,5 +1,8 @@
 """The public transform from raw features to the coordinates in which the classifier is linear."""
 
+import functools
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
@@ -10,6 +13,9 @@ DIRECTION_GAIN = 1.3
 """With this gain, a typical defect has a norm near 1."""
 NORM_OFFSET = 0.4
 OUTLIER_GAIN = 1.2
+PRODUCT_GAIN = 1.1
+TYPICAL_SQUARED_NORM = DIRECTION_GAIN**2 / (1 + SQUARED_RADIUS)
+"""Of the direction columns."""
 
 
 class Embedding(msgspec.Struct, frozen=True):
@@ -24,14 +30,38 @@ class Embedding(msgspec.Struct, frozen=True):
     offsets: np.ndarray
     outlier_thresholds: tuple[float, ...] = ()
     """Each adds a column for each feature, which is nonzero beyond this signed compressed value."""
+    has_products: bool = False
+    """Adds a column for each pair of direction columns, so that boundaries can be curved."""
 
     @property
     def feature_count(self) -> int:
         return len(self.centers)
 
     @property
+    def product_count(self) -> int:
+        return self.has_products * self.feature_count * (self.feature_count + 1) // 2
+
+    @property
     def output_count(self) -> int:
-        return self.feature_count * (1 + len(self.outlier_thresholds)) + 1
+        return self.feature_count * (1 + len(self.outlier_thresholds)) + self.product_count + 1
+
+
+class ProductTerms(NamedTuple):
+    """The product columns are `(directions[:, first] * directions[:, second] - means) * gains`."""
+
+    first: np.ndarray
+    second: np.ndarray
+    means: np.ndarray
+    gains: np.ndarray
+
+
+@functools.cache
+def create_product_terms(feature_count: int) -> ProductTerms:
+    """The gains make the inner product of two frames' columns invariant under rotation."""
+    first, second = np.triu_indices(feature_count)
+    means = (first == second) * TYPICAL_SQUARED_NORM / feature_count
+    gains = PRODUCT_GAIN * np.sqrt(1 + (first != second))
+    return ProductTerms(first, second, means.astype(np.float32), gains.astype(np.float32))
 
 
 def compute_squared_norms(rows: np.ndarray) -> np.ndarray:
@@ -61,13 +91,21 @@ def whiten_compressed(embedding: Embedding, compressed: np.ndarray) -> np.ndarra
     return whitened
 
 
+def _compute_products(directions: np.ndarray) -> np.ndarray:
+    first, second, means, gains = create_product_terms(directions.shape[1])
+    products: np.ndarray = (directions[:, first] * directions[:, second] - means) * gains
+    return products
+
+
 def compute_columns(
     embedding: Embedding, compressed: np.ndarray, whitened: np.ndarray
 ) -> list[np.ndarray]:
-    """Return the blocks of the embedding: direction, one for each outlier threshold, and norm."""
+    """Return the blocks: direction, products, one for each outlier threshold, and norm."""
     inverse_squares = 1 / (compute_squared_norms(whitened) + SQUARED_RADIUS)
+    directions = whitened * (DIRECTION_GAIN * np.sqrt(inverse_squares))
     return [
-        whitened * (DIRECTION_GAIN * np.sqrt(inverse_squares)),
+        directions,
+        *([_compute_products(directions)] if embedding.has_products else []),
         *(
             OUTLIER_GAIN * np.tanh(np.maximum((compressed / threshold - 1) * abs(threshold), 0))
             for threshold in embedding.outlier_thresholds

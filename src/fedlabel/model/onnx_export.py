@@ -11,6 +11,7 @@ from fedlabel.model.embedding import (
     OUTLIER_GAIN,
     SQUARED_RADIUS,
     Embedding,
+    create_product_terms,
 )
 
 INPUT_NAME = "features"
@@ -51,6 +52,11 @@ def _add_embedding(graph: _GraphBuilder, embedding: Embedding) -> str:
     columns = [
         add_node("Mul", whitened, add_node("Div", DIRECTION_GAIN, add_node("Sqrt", squares))),
     ]
+    if embedding.has_products:
+        first, second, means, gains = create_product_terms(embedding.feature_count)
+        identity = np.eye(embedding.feature_count)
+        factors = [add_node("MatMul", columns[0], identity[:, pair]) for pair in (first, second)]
+        columns.append(add_node("Mul", add_node("Sub", add_node("Mul", *factors), means), gains))
     for threshold in embedding.outlier_thresholds:
         excess = add_node("Mul", add_node("Sub", compressed, threshold), np.sign(threshold))
         columns.append(add_node("Mul", add_node("Tanh", add_node("Relu", excess)), OUTLIER_GAIN))

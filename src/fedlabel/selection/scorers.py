@@ -12,7 +12,11 @@ from fedlabel.training.yields import BAND_EDGES, MAX_UNPREDICTED_LOGIT
 JITTER = 3.0
 """In logits. Without it, the same units stay near the threshold and exhaust their search budget."""
 EXPLORATION_PENALTY = 20.0
-NOVELTY_WEIGHT = 1.7
+MIN_JITTER_SHARE = 0.07
+NOVELTY_SLOPES = (0.15, 0.95)
+"""The assumed gain in log odds for each unit of novelty, at a best yield of 0 and of 1."""
+EXCESS_NOVELTY_PENALTY = 1.1
+"""Beyond the band with the best yield, frames are more likely glitches."""
 MIN_MARGIN = 0.2
 MAX_EXAMPLE_LOGIT = 1.0
 """Scores are flat beyond these two, so that a large pool yields a sample and not its extremes."""
@@ -70,15 +74,19 @@ def create_exploration_scorer(encoder: Encoder, components: Components, band: in
 
 
 def create_example_scorer(
-    encoder: Encoder, components: Components, index: int, novelty: float, confidence: float
+    encoder: Encoder, components: Components, index: int, yields: np.ndarray, confidence: float
 ) -> Scorer:
-    """Prefer frames that component `index` alone predicts, and whose novelty is near `novelty`.
+    """Prefer frames that component `index` alone predicts.
 
-    While `confidence` is low the logits are small and mostly noise, so novelty has more weight.
+    Even weights that are mostly noise rank their class first more often than chance does. While
+    `confidence` is low, novelty adds to the logit as much as the `yields` of its bands justify.
     """
+    band = 1 + int(yields[1:].argmax())
+    novelty = BAND_EDGES[band] + np.log(2)
+    slopes = [np.interp(yields[band], (0, 1), NOVELTY_SLOPES), EXCESS_NOVELTY_PENALTY]
     logits = get_logit_columns(components)
     own, others = logits[:, [index + 1]], np.delete(logits, index + 1, axis=1)
-    heads = [own, others, _create_distance_columns(encoder, novelty, novelty)]
-    head_weights = [1, -1, -NOVELTY_WEIGHT * (1 - confidence)]
-    jitter = JITTER * max(confidence, 0.2)
+    heads = [own, others, _create_distance_columns(encoder, novelty, novelty) * slopes]
+    jitter = JITTER * max(confidence, MIN_JITTER_SHARE)
+    head_weights = [1, -1, confidence - 1]
     return assemble_scorer(encoder, heads, head_weights, max_score=MAX_EXAMPLE_LOGIT, jitter=jitter)

@@ -12,15 +12,18 @@ from fedlabel.training.components import Components, compute_confidences
 from fedlabel.training.interface import LearnerSettings, LearnerState, RoundContext
 from fedlabel.training.plugins import Factory, find_factory
 from fedlabel.training.state import read_section
-from fedlabel.training.yields import BAND_EDGES, Yields, estimate_yields
+from fedlabel.training.yields import Yields, estimate_yields
 
 # Frequencies of rounds, relative to a total of at most 1 for the rounds that seek examples.
-EXPLORATION_WEIGHTS = (0.5, 0.16)
-"""At a mean confidence of 0 and of 1."""
-MARGIN_WEIGHT = 4.0
-MARGIN_EXPONENT = 4
-"""Margin rounds take over only once nearly all classes are known."""
-LATER_COMPONENT_WEIGHT = 0.45
+EXPLORATION_WEIGHT = 0.07
+MARGIN_WEIGHT = 2.0
+MARGIN_EXPONENT = 2.5
+"""Margin rounds take over only once most classes are known."""
+ABUNDANCE_WEIGHT = 15.0
+ABUNDANCE_EXPONENT = 6
+"""If most ordinary frames are defects, margin and random rounds replace the search for them."""
+ADDITIONAL_COMPONENT_WEIGHT = 0.33
+NEED_SATURATION = 0.1
 IDLE_PENALTY = 0.5
 _SEQUENCE_STEPS = np.array([(5**0.5 - 1) / 2, 2**0.5 - 1])
 
@@ -55,7 +58,7 @@ class MarginStrategy:
 
 @dataclass(frozen=True)
 class DefaultStrategy:
-    """Each round explores a novelty band, samples the margin, or seeks examples of one component.
+    """Each round seeks examples of a component, or samples the margin, a novelty band or the pool.
 
     A round has one purpose because it has one threshold, and scores of different purposes are not
     comparable. Rounds follow a low-discrepancy sequence, so any few of them have the intended mix.
@@ -68,27 +71,30 @@ class DefaultStrategy:
         confidences = compute_confidences(components, self.settings.feature_count)
         yields = estimate_yields(read_section(state, Yields))
         purpose_position, band_position = (context.round_index + 1) * _SEQUENCE_STEPS % 1
-        index = _choose_index(self._compute_weights(components, confidences), purpose_position)
+        weights = _compute_weights(components, confidences, yields[0])
+        index = _choose_index(weights, purpose_position)
+        if index == len(weights) - 1 or not components.information.any():
+            band = _choose_index(yields**2, band_position)
+            return scorers.create_exploration_scorer(encoder, components, band)
         if index < len(confidences):
-            novelty = BAND_EDGES[1 + yields[1:].argmax()] + np.log(2)
             confidence = float(confidences[index])
-            return scorers.create_example_scorer(encoder, components, index, novelty, confidence)
+            return scorers.create_example_scorer(encoder, components, index, yields, confidence)
         if index == len(confidences):
             return scorers.create_margin_scorer(encoder, components)
-        band = _choose_index(yields**2, band_position)
-        return scorers.create_exploration_scorer(encoder, components, band)
+        return scorers.assemble_scorer(encoder, [], [])
 
-    def _compute_weights(self, components: Components, confidences: np.ndarray) -> np.ndarray:
-        """Return the frequency of each component's rounds, of margin and of exploration."""
-        defect_count = self.settings.class_count - 1
-        # Examples can be found once there is some confidence, and are needed until it is high.
-        needs = confidences**0.4 * (1 - confidences) ** 2
-        needs /= 1 + IDLE_PENALTY * components.idle_epochs
-        needs[defect_count:] *= LATER_COMPONENT_WEIGHT
-        mean_confidence = confidences[:defect_count].mean()
-        margin = MARGIN_WEIGHT * mean_confidence**MARGIN_EXPONENT
-        exploration = np.interp(mean_confidence, (0, 1), EXPLORATION_WEIGHTS)
-        return np.append(needs / (needs.sum() + 0.5), [margin, exploration])
+
+def _compute_weights(
+    components: Components, confidences: np.ndarray, ordinary_yield: float
+) -> np.ndarray:
+    """Return the frequency of each component's rounds, then of margin, random and exploration."""
+    needs = (1 - confidences) ** 2 / (1 + IDLE_PENALTY * components.idle_epochs)
+    needs[components.is_additional] *= ADDITIONAL_COMPONENT_WEIGHT
+    mean_confidence = confidences[~components.is_additional].mean()
+    abundance = ABUNDANCE_WEIGHT * ordinary_yield**ABUNDANCE_EXPONENT
+    margin = (MARGIN_WEIGHT + abundance) * mean_confidence**MARGIN_EXPONENT
+    other_weights = [margin, abundance * (1 - mean_confidence), EXPLORATION_WEIGHT]
+    return np.append(needs / (needs.sum() + NEED_SATURATION), other_weights)
 
 
 def _choose_index(weights: np.ndarray, position: float) -> int:

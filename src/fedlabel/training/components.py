@@ -9,17 +9,19 @@ from msgspec.structs import replace
 from fedlabel.model.embedding import Embedding, embed_features
 
 MAX_COMPONENTS_PER_CLASS = 4
-GROWTH_CONFIDENCE = 0.7
+GROWTH_CONFIDENCE = 0.65
 """A class gets another component once its last one has this confidence."""
-UNTRAINED_LOGIT = -4.5
-PRIOR_NORM_WEIGHT = 4.0
+UNCONFIRMED_PENALTY = 3.0
+"""In logits. An additional component may have learned only noise and wrong labels."""
+UNTRAINED_LOGIT = -5.3
+PRIOR_NORM_WEIGHT = 1.0
 """An untrained component ranks frames by their distance from the pool's mean."""
-BOUNDARY_DISTANCE = 4.0
+BOUNDARY_DISTANCE = 3.7
 """The prior distance of a class boundary from the pool's mean, in standard deviations."""
-BOUNDARY_DIMENSIONS = 30
+BOUNDARY_DIMENSIONS = 48
 """Added to the feature count, so that with few features the boundary stays inside the ball."""
-PRIOR_INFORMATION_PER_FEATURE = 3.0
-PRIOR_INFORMATION_OFFSET = 60.0
+PRIOR_INFORMATION_PER_FEATURE = 4.0
+PRIOR_INFORMATION_OFFSET = 75.0
 
 
 class Components(msgspec.Struct, frozen=True):
@@ -32,6 +34,11 @@ class Components(msgspec.Struct, frozen=True):
     """The precision of `weights`: n^2 after one sum in which n labels spend their whole budget."""
     idle_epochs: np.ndarray
     """The number of epochs since the component last received a significant number of labels."""
+
+    @property
+    def is_additional(self) -> np.ndarray:
+        """Whether each component follows another of its class."""
+        return np.arange(len(self.classes)) >= int(self.classes.max())
 
 
 def create_components(embedding: Embedding, classes: np.ndarray) -> Components:
@@ -58,15 +65,31 @@ def compute_confidences(components: Components, feature_count: int) -> np.ndarra
     return np.asarray(components.information / (components.information + prior))
 
 
-def compute_prior_biases(weights: np.ndarray, feature_count: int) -> tuple[np.ndarray, np.ndarray]:
+def compute_published_biases(components: Components, feature_count: int) -> np.ndarray:
+    """Lower the bias of each additional component until labels have confirmed it."""
+    penalties = UNCONFIRMED_PENALTY * (1 - compute_confidences(components, feature_count))
+    return np.asarray(components.biases - components.is_additional * penalties, np.float32)
+
+
+def compute_weight_scales(embedding: Embedding) -> np.ndarray:
+    """Return a column with the effect of each weight on a logit, relative to a direction's."""
+    scales, size = np.ones((embedding.output_count, 1)), embedding.feature_count
+    scales[size : size + embedding.product_count] = math.sqrt(2 / (size + 1))
+    return scales
+
+
+def compute_prior_biases(
+    weights: np.ndarray, embedding: Embedding
+) -> tuple[np.ndarray, np.ndarray]:
     """Return the biases that put boundaries at `BOUNDARY_DISTANCE`, and their derivatives.
 
     A rare class has too few labels to learn its bias through the noise, so only the difference
     from this prior is learned.
     """
-    squared_cosine = BOUNDARY_DISTANCE**2 / (BOUNDARY_DIMENSIONS + feature_count)
-    biases = -np.sqrt(squared_cosine * np.sum(weights**2, axis=0) + UNTRAINED_LOGIT**2)
-    return biases, squared_cosine * weights / biases
+    squared_cosine = BOUNDARY_DISTANCE**2 / (BOUNDARY_DIMENSIONS + embedding.feature_count)
+    scaled = squared_cosine * compute_weight_scales(embedding) ** 2 * weights
+    biases = -np.sqrt(np.sum(scaled * weights, axis=0) + UNTRAINED_LOGIT**2)
+    return biases, scaled / biases
 
 
 def grow_components(components: Components, embedding: Embedding) -> Components:

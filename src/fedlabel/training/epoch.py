@@ -20,10 +20,11 @@ from fedlabel.privacy.contribution import OuterProduct
 from fedlabel.training.components import (
     Components,
     compute_prior_biases,
+    compute_weight_scales,
     get_prior_information,
     grow_components,
 )
-from fedlabel.training.emphasis import Emphasis, update_emphasis
+from fedlabel.training.emphasis import Emphasis, apply_emphasis, update_emphasis
 from fedlabel.training.interface import LabelBatch
 
 STEP_COUNT = 8
@@ -32,30 +33,35 @@ LARGE_LABEL_COUNT = 1300
 """Daily training and imports bring this many labels at once, and take more, smaller steps."""
 BUDGET_SHARE = 0.6
 """A misclassified label spends this share of its remaining budget in an epoch."""
-LEARNING_RATE = 40.0
-MAX_WEIGHT_NORM = 60.0
+LEARNING_RATE = 36.0
+MAX_WEIGHT_NORM = 72.0
 WIDTH_EXPONENT = 0.33
 """The two values above hold at 64 features, and scale with this power of the feature count."""
-MASS_WEIGHT = 0.35
+MASS_WEIGHT = 0.3
 """Of the entries that sum the residuals. A mass of n equals n labels at their whole budget."""
-DEFECT_SATURATION = 0.15
-NORMAL_SATURATION = 0.5
-"""A label whose residual is below its saturation spends less, in proportion to the square."""
-LABEL_ERROR_PROBABILITY = 0.0005
+SATURATION = 0.25
+"""A label whose residual is below this spends less, in proportion to the square."""
+LABEL_ERROR_PROBABILITY = 0.0003
 """A defect label to which the model gives less than this is more likely wrong than right."""
-FORGETTING = 0.2
+FORGETTING = 0.18
 """The share of a component's information that an epoch with many labels replaces."""
-INFORMATION_DECAY = 0.95
+WEIGHT_DECAY = 0.3
+"""Earlier weights shrink by this times the epoch's share of all information."""
+INFORMATION_DECAY = 0.98
 """In each epoch, so that months of wrong labels do not slow the learning of a new defect."""
-SAMPLING_VARIANCE = 0.5
-BIAS_DAMPING = 32.0
+SAMPLING_VARIANCE = 0.9
+BIAS_DAMPING = 38.0
 """About 10 noise standard deviations of a mass. Smaller masses barely move a bias."""
-BIAS_RATE = 1.4
-MIN_BIAS_OFFSET = -4.0
+BIAS_RATE = 1.3
+MIN_BIAS_OFFSET = -2.4
 """Relative to the prior bias. It bounds the random walk of a class that has no labels."""
+WRONG_LABEL_MASSES = (4.0, 9.0)
+"""Attributed to wrong labels, for a class's first component and for the others."""
+MASS_PRIOR = 3.2
+"""The estimated mass if only that of wrong labels is observed. Noise hides a few real labels."""
 SIGNIFICANT_MASS = 8.0
 IDLE_EPOCH_RANGE = (6, 20)
-"""Over this range of idle epochs, up to `SIGNIFICANT_MASS` is attributed to noise."""
+"""Over this range of idle epochs, the prior fades and `SIGNIFICANT_MASS` is attributed to noise."""
 
 
 class Epoch(msgspec.Struct, frozen=True):
@@ -93,8 +99,7 @@ def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarra
     residuals: np.ndarray = (own - own_total * probabilities) / (
         own_total + LABEL_ERROR_PROBABILITY
     )
-    saturations = np.where(is_defect, DEFECT_SATURATION, NORMAL_SATURATION)
-    residuals /= np.maximum(np.linalg.norm(residuals, axis=1, keepdims=True), saturations)
+    residuals /= np.maximum(np.linalg.norm(residuals, axis=1, keepdims=True), SATURATION)
     return residuals
 
 
@@ -104,7 +109,7 @@ def compute_gradient_vectors(
     """Return each label's gradient, then the positive and the negative part of its residuals."""
     embedded = embed_features(embedding, batch.features)
     residuals = compute_residuals(embedded @ epoch.weights + epoch.biases, classes, batch.labels)
-    emphasized = embedded @ epoch.emphasis
+    emphasized = apply_emphasis(epoch.emphasis, embedded.T).T
     squared_norms = np.sum(emphasized**2, axis=1) + MASS_WEIGHT**2
     residuals *= np.sqrt(2 * get_step_share(epoch) * batch.remaining_rho / squared_norms)[:, None]
     masses = np.maximum(np.hstack([residuals, -residuals]), 0)
@@ -114,30 +119,36 @@ def compute_gradient_vectors(
     ]
 
 
+def _estimate_masses(epoch: Epoch, components: Components) -> np.ndarray:
+    """Return about the posterior mean of each component's mass of correct labels."""
+    idleness = np.interp(components.idle_epochs, IDLE_EPOCH_RANGE, (0, 1))
+    floors = np.choose(components.is_additional, WRONG_LABEL_MASSES) + idleness * SIGNIFICANT_MASS
+    excess = epoch.mass_sum * math.sqrt(epoch.step_count) / epoch.step_index - floors
+    masses: np.ndarray = excess / 2 + np.hypot(excess / 2, MASS_PRIOR * (1 - idleness))
+    return masses
+
+
 def _compute_gains(
     epoch: Epoch, components: Components, feature_count: int
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return each component's Kalman gain, and its information after the epoch."""
-    noise_floors = np.interp(components.idle_epochs, IDLE_EPOCH_RANGE, (0, SIGNIFICANT_MASS))
-    masses = np.maximum(
-        epoch.mass_sum * math.sqrt(epoch.step_count) / epoch.step_index - noise_floors, 0
-    )
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return each component's Kalman gain, its new information, and the epoch's share of that."""
+    masses = _estimate_masses(epoch, components)
     # Beyond about `feature_count` labels, sampling error exceeds the privacy noise.
     reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (feature_count + 1))
     prior, added = get_prior_information(feature_count), masses * reliable_masses
     retention = INFORMATION_DECAY - FORGETTING * added / (added + prior)
     information = retention * components.information + added
-    return reliable_masses / (information + prior), information
+    return reliable_masses / (information + prior), information, added / (information + prior)
 
 
 def apply_gradient_sum(
-    epoch: Epoch, components: Components, feature_count: int, total: np.ndarray
+    epoch: Epoch, components: Components, embedding: Embedding, total: np.ndarray
 ) -> Epoch:
     """Take one step. The gain is applied to all steps so far, since its estimate improves."""
     rows = total.reshape(-1, len(epoch.biases))
     positive, negative = rows[-2:] / MASS_WEIGHT
-    prior_biases, bias_derivatives = compute_prior_biases(epoch.weights, feature_count)
-    gradient = rows[:-2] + (positive - negative) * (epoch.emphasis @ bias_derivatives)
+    prior_biases, bias_derivatives = compute_prior_biases(epoch.weights, embedding)
+    gradient = rows[:-2] + (positive - negative) * apply_emphasis(epoch.emphasis, bias_derivatives)
     epoch = replace(
         epoch,
         gradient_sum=(epoch.gradient_sum + gradient / math.sqrt(epoch.step_count)).astype(
@@ -146,21 +157,23 @@ def apply_gradient_sum(
         mass_sum=epoch.mass_sum + positive,
         step_index=epoch.step_index + 1,
     )
-    scale = (feature_count / 64) ** WIDTH_EXPONENT
-    gains, _ = _compute_gains(epoch, components, feature_count)
-    filtered = epoch.emphasis @ epoch.gradient_sum
-    weights = components.weights + scale * LEARNING_RATE * gains * filtered
-    weights /= np.maximum(np.linalg.norm(weights, axis=0) / (scale * MAX_WEIGHT_NORM), 1)
+    scale = (embedding.feature_count / 64) ** WIDTH_EXPONENT
+    gains, _, shares = _compute_gains(epoch, components, embedding.feature_count)
+    filtered = apply_emphasis(epoch.emphasis, epoch.gradient_sum)
+    weights = components.weights * (1 - WEIGHT_DECAY * shares)
+    weights += scale * LEARNING_RATE * gains * filtered
+    norms = np.linalg.norm(weights * compute_weight_scales(embedding), axis=0)
+    weights /= np.maximum(norms / (scale * MAX_WEIGHT_NORM), 1)
     bias_steps = BIAS_RATE * (positive - negative) / (abs(positive) + abs(negative) + BIAS_DAMPING)
     offsets = np.maximum(epoch.biases - prior_biases + bias_steps, MIN_BIAS_OFFSET)
-    biases = compute_prior_biases(weights, feature_count)[0] + offsets
+    biases = compute_prior_biases(weights, embedding)[0] + offsets
     return replace(epoch, weights=weights.astype(np.float32), biases=biases.astype(np.float32))
 
 
 def finish_epoch(
     epoch: Epoch, components: Components, emphasis: Emphasis, embedding: Embedding, noise_std: float
 ) -> tuple[Components, Emphasis]:
-    gains, information = _compute_gains(epoch, components, embedding.feature_count)
+    gains, information, _ = _compute_gains(epoch, components, embedding.feature_count)
     masses = epoch.mass_sum / math.sqrt(epoch.step_count)
     idle_epochs = (components.idle_epochs + 1) * (masses < SIGNIFICANT_MASS)
     trained = Components(components.classes, epoch.weights, epoch.biases, information, idle_epochs)

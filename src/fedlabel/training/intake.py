@@ -21,9 +21,10 @@ COUNT_SHARES = (0.1, 0.015)
 """Of the training budget, for a normal and for a defect label."""
 LEARNING_RATE = 0.3
 """Small enough that the noise of thousands of rounds leaves a trained component intact."""
-EPOCH_GROWTH = 0.35
+EPOCH_GROWTH = 0.2
 """An epoch is due once the new labels are this fraction of all earlier ones."""
-MIN_EPOCH_LABELS = 110
+FIRST_EPOCH_LABELS = 110
+MIN_EPOCH_LABELS = 190
 MAX_EPOCH_LABELS = 1000
 MAX_WAIT_ROUNDS = 24
 """After this many rounds, `MIN_DETECTED_LABELS` suffice for an epoch."""
@@ -92,9 +93,8 @@ def is_epoch_due(intake: Intake, context: RoundContext) -> bool:
     if context.has_leaving_site:
         return True
     round_count = context.round_index - intake.epoch_round_index
-    required_count = np.clip(
-        EPOCH_GROWTH * intake.trained_count, MIN_EPOCH_LABELS, MAX_EPOCH_LABELS
-    )
+    min_count = MIN_EPOCH_LABELS if intake.trained_count else FIRST_EPOCH_LABELS
+    required_count = np.clip(EPOCH_GROWTH * intake.trained_count, min_count, MAX_EPOCH_LABELS)
     if round_count >= MAX_WAIT_ROUNDS:
         required_count = MIN_DETECTED_LABELS
     return round_count >= MAX_IDLE_ROUNDS or bool(

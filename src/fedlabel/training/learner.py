@@ -13,7 +13,12 @@ from fedlabel.model.classifier import Classifier
 from fedlabel.model.encoder import Encoder
 from fedlabel.privacy.contribution import OuterProduct
 from fedlabel.training import epoch, intake, survey, yields
-from fedlabel.training.components import Components, create_components, transfer_components
+from fedlabel.training.components import (
+    Components,
+    compute_published_biases,
+    create_components,
+    transfer_components,
+)
 from fedlabel.training.emphasis import Emphasis, create_emphasis
 from fedlabel.training.epoch import Epoch
 from fedlabel.training.intake import Intake
@@ -117,7 +122,8 @@ class DefaultLearner:
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, trained = read_section(state, Encoder).embedding, read_section(state, Components)
-        return Classifier(embedding, trained.weights, trained.biases, trained.classes)
+        biases = compute_published_biases(trained, embedding.feature_count)
+        return Classifier(embedding, trained.weights, biases, trained.classes)
 
     def _apply_pool_sum(
         self,
@@ -165,10 +171,10 @@ class DefaultLearner:
 
     def _apply_gradient_sum(self, state: LearnerState, total: np.ndarray) -> LearnerState:
         running, components = read_section(state, Epoch), read_section(state, Components)
-        running = epoch.apply_gradient_sum(running, components, self._settings.feature_count, total)
-        if running.step_index < epoch.STEP_COUNT:
-            return write_sections(running)
         embedding = read_section(state, Encoder).embedding
+        running = epoch.apply_gradient_sum(running, components, embedding, total)
+        if running.step_index < running.step_count:
+            return write_sections(running)
         emphasis, noise_std = read_section(state, Emphasis), self._settings.noise_std
         trained = epoch.finish_epoch(running, components, emphasis, embedding, noise_std)
         return write_sections(*trained, Schedule())

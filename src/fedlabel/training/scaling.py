@@ -21,6 +21,8 @@ SIGNIFICANCE = 5.0
 MAX_OUTLIER_COLUMNS = 48
 OUTLIER_THRESHOLDS = (4.0, -4.0, 2.0, -2.0)
 """As many pairs are used as fit in `MAX_OUTLIER_COLUMNS`, so wide embeddings get none."""
+MAX_PRODUCT_FEATURES = 20
+"""Wider embeddings get no product columns, whose number grows with the square of the width."""
 
 _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
 
@@ -90,4 +92,5 @@ def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
         projection=4 * np.eye(size, dtype=np.float32),
         offsets=np.zeros(size, np.float32),
         outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],
+        has_products=size <= MAX_PRODUCT_FEATURES,
     )

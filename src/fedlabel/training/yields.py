@@ -14,7 +14,7 @@ BAND_EDGES = -np.log([1, 0.03, 0.01, 0.003, 0.001, 1e-12])
 """The novelty above which these fractions of the pool lie."""
 BAND_COUNT = len(BAND_EDGES) - 1
 MAX_UNPREDICTED_LOGIT = -2.0
-DEFECT_SHARE = 0.04
+DEFECT_SHARE = 0.025
 NORMAL_SHARE = 0.1
 """The shares of the training budget that a label pays, once, if the model did not predict it."""
 DECAY = 0.8
