@@ -75,7 +75,6 @@ SCENARIOS = {
             "wordnet.parquet",
             {"food": 0.01, "body": 0.007, "possession": 0.005, "time": 0.003, "feeling": 0.002},
         ),
-        is_held_out=True,
     ),
     "combined": BenchmarkScenario(
         SyntheticSettings(
@@ -93,6 +92,27 @@ SCENARIOS = {
             unscaled=True,
         ),
         AllianceSettings(site_count=6, label_error_rate=0.05, max_labels_per_expert_per_day=25),
+    ),
+    "packages": BenchmarkScenario(
+        PublicTable(
+            "packages.parquet",
+            {"games": 0.01, "sound": 0.007, "fonts": 0.005, "mail": 0.003, "hamradio": 0.002},
+        ),
+        is_held_out=True,
+    ),
+    "wide": BenchmarkScenario(
+        SyntheticSettings(
+            unit_count=120_000,
+            feature_count=192,
+            class_count=5,
+            max_defect_rate=0.008,
+            severity=5,
+            mean_clip_length=1.5,
+            glitch_rate=0.01,
+            drift=1,
+            unscaled=True,
+        ),
+        AllianceSettings(site_count=7, label_error_rate=0.03, arrival_interval=5),
         is_held_out=True,
     ),
 }
