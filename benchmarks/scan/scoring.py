@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 import click
 import numba
 import numpy as np
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from fedlabel.benchmark.workload import Workload, generate_batch
@@ -44,8 +45,12 @@ def create_segment(clip_length: float, index: int) -> Segment:
 
 def create_scorers() -> dict[str, Scorer]:
     create = functools.partial(create_scorer, FEATURE_COUNT)
+    dense = create((1,) * CLASS_COUNT, head_weights=np.zeros(CLASS_COUNT))
+    # As in fedlabel's classifier, the normal class has no weights and no class uses novelty.
+    weights = np.pad(dense.weights[:-1, 1:], ((0, 1), (1, 0)))
     return {
-        "margin": create((1,) * CLASS_COUNT, head_weights=np.zeros(CLASS_COUNT)),
+        "margin": replace(dense, weights=weights),
+        "margin-dense": dense,
         "maxout-32": create((16, 16)),
         "maxout-64": create((32, 32)),
     }
@@ -64,8 +69,10 @@ def read_memory(values):
 @numba.njit(nogil=True)
 def multiply_cached(codes, weights, outputs, product_count):
     """Do only the multiply-add instructions of a scan, on operands in the L1 cache."""
-    for _ in range(product_count // (64 * 4 * simd.LANE_COUNT * simd.TILE_OUTPUTS)):
-        for index, total in enumerate(simd.multiply_quads(codes, 0, weights, 0, 64)):
+    shape = simd.SPAN_QUADS, simd.TILE_OUTPUTS
+    for _ in range(product_count // (4 * simd.LANE_COUNT * shape[0] * shape[1])):
+        totals = simd.multiply_tile(codes, weights, (0, 0), shape, (0, 0))
+        for index, total in enumerate(totals):
             simd.store_vector(outputs, index * simd.LANE_COUNT, total)
 
 
@@ -103,12 +110,13 @@ def report_roofline(segments: Sequence[Segment], cache: EncodedCache, core_count
 
     def read_frames(scorer, shard):
         for segment in shard:
-            for array in cache.get(segment, scorer.encoder):
+            codes, factors = cache.get(segment, scorer.encoder)
+            for array in (codes, factors if scorer.weights[-1].any() else factors[:-1]):
                 read_memory(array.reshape(-1).view(np.int32))
 
     def multiply_frames(scorer, shard):
         codes, weights, outputs = allocate_aligned(3 * 2**14).view(np.int32).reshape(3, -1)
-        product_count = len(shard) * SEGMENT_ROWS * scorer.weights.size
+        product_count = len(shard) * SEGMENT_ROWS * np.count_nonzero(scorer.weights)
         multiply_cached(codes, weights, outputs.view(np.float32), product_count)
 
     def measure_rate(function, scorer):
@@ -137,10 +145,10 @@ def create_contenders(scorer: Scorer) -> dict[str, Callable[[np.ndarray], np.nda
     from sklearn.linear_model import LogisticRegression
 
     classes = np.arange(CLASS_COUNT)
-    training_features = np.eye(CLASS_COUNT, len(scorer.weights), dtype=np.float32)
+    training_features = np.eye(CLASS_COUNT, len(scorer.weights) - 1, dtype=np.float32)
     wrapper = SklearnClassifier(LogisticRegression(), classes=classes)
     model = wrapper.fit(training_features, classes).estimator_
-    model.coef_, model.intercept_ = scorer.weights.T.copy(), scorer.biases
+    model.coef_, model.intercept_ = scorer.weights[:-1].T.copy(), scorer.biases
 
     def select_smallest(values):
         return np.argpartition(values, PICK_COUNT)[:PICK_COUNT]
@@ -161,7 +169,7 @@ def create_contenders(scorer: Scorer) -> dict[str, Callable[[np.ndarray], np.nda
 
 def report_contenders(segment: Segment, own_rate: float) -> None:
     scorer = create_scorers()["margin"]
-    encoded = encode_features(scorer.encoder, segment.features)
+    encoded = encode_features(scorer.encoder, segment.features)[:, :-1].copy()
 
     def measure_rate(select, chunk_count):
         chunks = np.array_split(encoded, chunk_count)

@@ -5,17 +5,24 @@ import os
 import subprocess
 import sys
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
+from fedlabel.model.encoder import encode_features
+from fedlabel.model.scorer import score_encoded
 from fedlabel.pool import simd
 from fedlabel.pool.cache import EncodedCache
+from fedlabel.pool.encoding import quantize_encoded, quantize_frames
 from fedlabel.pool.memory import MemoryPool
-from fedlabel.pool.quantization import EXACT_COLUMNS, SPAN_QUADS, quantize_frames
+from fedlabel.pool.quantization import (
+    EXACT_COLUMNS,
+    SPAN_QUADS,
+    QuantizedFrames,
+    count_quads,
+)
 from fedlabel.pool.scan import scan_shard
 from fedlabel.pool.scoring import compile_scorer, score_rows, score_runs
 from tests.support.pools import create_batch, create_request, create_scorer, draw_features
@@ -31,20 +38,40 @@ def create_extreme_vectors(feature_count):
     return np.concatenate([vectors, -vectors])
 
 
+def quantize_vectors(vectors):
+    """Return one block of frames whose encoded columns are `vectors`."""
+    quad_count, lane_count = count_quads(vectors.shape[1]), simd.BLOCK_ROWS
+    codes = np.empty((1, quad_count, lane_count), np.int32)
+    factors = np.zeros((1 + EXACT_COLUMNS, 1, lane_count), np.float32)
+    quantize_encoded(vectors, 0, codes, factors)
+    return QuantizedFrames(codes, factors)
+
+
 def test_dot_products_are_exact_for_extreme_vectors():
     for feature_count in (1, 7, 64, 65, 512):
         vectors = np.pad(create_extreme_vectors(feature_count), ((0, 0), (0, EXACT_COLUMNS)))
         zero = np.zeros(1, np.float32)
         linear = {"biases": zero, "head_weights": zero + 1}
-        with mock.patch("fedlabel.pool.quantization.encode_features", lambda _, raw: raw):
-            frames = quantize_frames(create_scorer(feature_count).encoder, vectors)
+        frames = quantize_vectors(vectors)
         codes = frames.codes[0].T.copy().view(np.uint8).astype(np.int64) - 128
         for vector in vectors:
             scorer = create_scorer(feature_count, (1,), weights=vector[:, None], **linear)
             compiled = compile_scorer(scorer)
             weights = np.delete(compiled.codes[0, :, 0], np.s_[:: SPAN_QUADS + 1]).view(np.int8)
-            expected = np.float32(codes @ weights) * (frames.factors[0, 0] * compiled.factors[0, 0])
-            assert np.array_equal(score_rows(compiled, frames, 0, len(codes)), expected)
+            frames.factors[0] = compiled.factors[0, 0] = 1
+            assert np.array_equal(score_rows(compiled, frames, 0, len(codes)), codes @ weights)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_outputs_and_columns_with_zero_weights_match_the_reference(seed):
+    rng, scorer, features = np.random.default_rng(seed), create_scorer(70), draw_features(500, 70)
+    weights = scorer.weights.copy()
+    weights[:-EXACT_COLUMNS] *= rng.random(weights.shape[1]) < seed / 7
+    weights[-1] *= seed % 2
+    scorer = replace(scorer, weights=weights)
+    scores = score_rows(compile_scorer(scorer), quantize_frames(scorer.encoder, features), 0, 500)
+    expected = score_encoded(scorer, encode_features(scorer.encoder, features))
+    assert np.abs(scores - expected).max() < 0.2 * expected.std() + 1e-5
 
 
 @pytest.mark.parametrize("mean_length", [1, 2, 31, 3000])

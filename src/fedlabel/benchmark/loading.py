@@ -20,6 +20,7 @@ import pyarrow.parquet as pq
 from fedlabel.benchmark.workload import Workload, generate_batch
 from fedlabel.cluster.local import LocalCluster
 from fedlabel.node.config import Role
+from fedlabel.pool.container import write_synced
 from fedlabel.pool.merge import MAX_MERGED_BYTES, merge_segments
 from fedlabel.pool.probe import probe_segments
 from fedlabel.pool.segment import open_segment
@@ -30,7 +31,6 @@ from fedlabel.worker.storage import get_segment_path
 
 _BATCH_VALUES = 2**24
 _MAX_BATCH_ROWS = 2**18
-_SYNC_BYTES = 4 * 2**20
 _FUTURE_EPOCHS = 1000
 """Workers do not delete an unlisted file of a future epoch, however long loading takes."""
 
@@ -133,14 +133,6 @@ def _install_segment(
     for directory in data_directories:
         path = get_segment_path(directory, manifest.get_file_name(entry))
         path.parent.mkdir(parents=True, exist_ok=True)
-        _write_incrementally(path, segment.buffer)
+        with path.open("wb") as file:
+            write_synced(file, [segment.buffer])
     return entry
-
-
-def _write_incrementally(path: Path, buffer: memoryview) -> None:
-    """Sync each part. etcd's own fsync would otherwise wait for gigabytes of queued writeback."""
-    with path.open("wb") as file:
-        for start in range(0, len(buffer), _SYNC_BYTES):
-            file.write(buffer[start : start + _SYNC_BYTES])
-            file.flush()
-            os.fsync(file.fileno())

@@ -16,7 +16,8 @@ from fedlabel.pool.container import (
     verify_checksum,
     write_synced,
 )
-from fedlabel.pool.quantization import QUANTIZATION_VERSION, QuantizedFrames, quantize_frames
+from fedlabel.pool.encoding import quantize_frames
+from fedlabel.pool.quantization import QUANTIZATION_VERSION, QuantizedFrames
 from fedlabel.pool.segment import Segment
 
 CACHE_DIRECTORY_NAME = "encoded"
@@ -47,11 +48,11 @@ class EncodedCache:
         self._directory = directory
         self._lock = threading.Lock()
         self._slots: dict[str, _Slot] = collections.defaultdict(_Slot)
+        self._last_encoder: tuple[Encoder | None, str] = None, ""
 
     def get(self, segment: Segment, encoder: Encoder, *, sync: bool = False) -> QuantizedFrames:
         """With `sync`, a new entry leaves no dirty pages to be written back in a burst."""
-        encoding = codec.compute_digest((QUANTIZATION_VERSION, encoder))
-        name = f"{segment.digest}.{encoding[:16].hex()}{_SUFFIX}"
+        name = f"{segment.digest}.{self._identify_encoder(encoder)}{_SUFFIX}"
         with self._lock:
             slot = self._slots[segment.digest]
         with slot.lock:
@@ -73,6 +74,13 @@ class EncodedCache:
             slot = self._slots.get(digest)
             if digest not in segment_digests or (slot and slot.name not in ("", path.name)):
                 path.unlink(missing_ok=True)
+
+    def _identify_encoder(self, encoder: Encoder) -> str:
+        last_encoder, identifier = self._last_encoder
+        if encoder is not last_encoder:
+            identifier = codec.compute_digest((QUANTIZATION_VERSION, encoder))[:16].hex()
+            self._last_encoder = encoder, identifier
+        return identifier
 
     def _load_entry(self, name: str, segment: Segment, encoder: Encoder, sync: bool) -> memoryview:
         if self._directory is None:

@@ -10,7 +10,10 @@ import xxhash
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-_INLINED_MODULES = ("compiler", "hashing", "quantization", "simd")
+_INLINED_MODULES = (
+    *(f"pool/{name}" for name in ("compiler", "hashing", "quantization", "simd")),
+    *(f"model/{name}" for name in ("codebook", "embedding", "encoder")),
+)
 
 
 def declare_input(dtype: Any, dimension_count: int = 1) -> Any:
@@ -36,7 +39,7 @@ def compile_kernel(*argument_types: Any, allocates: bool = True) -> Callable[[Fu
 
 @functools.cache
 def _compute_inlined_source_digest() -> str:
-    paths = [Path(__file__).with_name(f"{name}.py") for name in _INLINED_MODULES]
+    paths = [Path(__file__).parents[1] / f"{name}.py" for name in _INLINED_MODULES]
     return xxhash.xxh3_64_hexdigest(b"".join(path.read_bytes() for path in paths))
 
 

@@ -12,22 +12,20 @@ most 181. By the Cauchy-Schwarz inequality the dot product of two halves then fi
 from typing import NamedTuple
 
 import numpy as np
-from numba import float32, int8, int64
+from numba import float32, int32, int64
 
-from fedlabel.model.encoder import Encoder, encode_features
-from fedlabel.pool.compiler import compile_kernel, declare_input
-from fedlabel.pool.simd import BLOCK_ROWS, TILE_OUTPUTS, create_accumulators
+from fedlabel.pool.compiler import compile_kernel, declare_input, inline_function
+from fedlabel.pool.simd import BLOCK_ROWS, SPAN_QUADS, TILE_OUTPUTS, create_accumulators
 
-QUANTIZATION_VERSION = 2
-SPAN_QUADS = 16
+QUANTIZATION_VERSION = 3
 EXACT_COLUMNS = 2
 """The last encoded columns stay float32, because scorers rank frames by them alone."""
 
-_CHUNK_ROWS = 512
 _MAX_HALF_NORM = 178.0
 """Before rounding, which adds at most sqrt(32) / 2."""
 _MAX_CODE = 127
 _CODE_OFFSET = 128
+_SIGN_BITS = np.uint32(0x80808080).view(np.int32)
 _MAX_WEIGHT = 64
 """AVX2 saturates the sum of two products: 2 * 255 * 64 < 2^15."""
 _MIN_SCALE = 1e-30
@@ -39,86 +37,77 @@ class QuantizedFrames(NamedTuple):
     codes: np.ndarray
     """int32 `[block, quad, BLOCK_ROWS]`. Each element is 4 bytes of code + 128."""
     factors: np.ndarray
-    """float32 `[block, 1 + EXACT_COLUMNS, BLOCK_ROWS]`: the scale and the exact columns."""
+    """float32 `[1 + EXACT_COLUMNS, block, BLOCK_ROWS]`: the scale and the exact columns."""
 
 
 class QuantizedWeights(NamedTuple):
-    """An affine map, padded to whole tiles of outputs."""
+    """A linear map."""
 
     codes: np.ndarray
     """int32 `[tile, row, TILE_OUTPUTS]`. Each span has a row of initial sums that cancel the
     frames' code offset, and then a row of 4 signed bytes for each quad."""
     factors: np.ndarray
     """float32 `[output, 1 + EXACT_COLUMNS]`."""
-    biases: np.ndarray
 
 
-@compile_kernel(declare_input(float32, 3), int64, int8[:, :, ::1], float32[:])
+def count_quads(column_count: int) -> int:
+    return -(-(column_count - EXACT_COLUMNS) // 4)
+
+
+@inline_function
+def _compute_scales(quads: np.ndarray, max_code: int, scales: np.ndarray) -> None:
+    max_squares, max_halves, halves = np.zeros((3, len(scales)))
+    for start in range(0, len(quads), SPAN_QUADS):
+        for byte in (0, 2):
+            halves[:] = 0
+            for quad in range(start, min(start + SPAN_QUADS, len(quads))):
+                for lane in range(len(scales)):
+                    first = np.float64(quads[quad, byte, lane]) ** 2
+                    second = np.float64(quads[quad, byte + 1, lane]) ** 2
+                    max_squares[lane] = max(max_squares[lane], first, second)
+                    halves[lane] += first + second
+            for lane in range(len(scales)):
+                max_halves[lane] = max(max_halves[lane], halves[lane])
+    for lane in range(len(scales)):
+        square = max(max_squares[lane] / max_code**2, max_halves[lane] / _MAX_HALF_NORM**2)
+        scales[lane] = max(np.sqrt(square), _MIN_SCALE)
+
+
+@compile_kernel(declare_input(float32, 3), int64, int32[:, ::1], float32[::1])
 def _round_vectors(quads: np.ndarray, max_code: int, codes: np.ndarray, scales: np.ndarray) -> None:
-    for row in range(len(quads)):
-        max_square = max_half = 0.0
-        for start in range(0, quads.shape[1], SPAN_QUADS):
-            span, low, high = quads[row, start : start + SPAN_QUADS], 0.0, 0.0
-            for quad in range(len(span)):
-                first, second = np.float64(span[quad, 0]) ** 2, np.float64(span[quad, 1]) ** 2
-                third, fourth = np.float64(span[quad, 2]) ** 2, np.float64(span[quad, 3]) ** 2
-                max_square = max(max_square, max(max(first, second), max(third, fourth)))
-                low += first + second
-                high += third + fourth
-            max_half = max(max_half, low, high)
-        scales[row] = max(
-            np.sqrt(max_square) / max_code, np.sqrt(max_half) / _MAX_HALF_NORM, _MIN_SCALE
-        )
-        values, row_codes, scale = quads[row].ravel(), codes[row].ravel(), scales[row]
-        for index in range(len(values)):
-            row_codes[index] = np.int32(np.rint(values[index] / scale))
+    """Convert `[quad, 4, vector]` values to `[quad, vector]` groups of 4 signed bytes."""
+    _compute_scales(quads, max_code, scales)
+    for quad in range(len(quads)):
+        for lane in range(len(scales)):
+            word, inverse = np.int32(0), np.float32(1) / scales[lane]
+            for byte in range(4):
+                code = np.int32(np.rint(quads[quad, byte, lane] * inverse))
+                word = np.int32(word | (code & 0xFF) << 8 * byte)
+            codes[quad, lane] = word
 
 
-def _quantize_vectors(
-    vectors: np.ndarray, max_code: int, group_size: int
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return int32 codes `[group, quad, group_size]` and the factors of each padded vector."""
-    row_count, column_count = vectors.shape
-    code_count = max(0, column_count - EXACT_COLUMNS)
-    shape = row_count + -row_count % group_size, max(1, -(-code_count // 4)), 4
-    quads, codes = np.zeros(shape, np.float32), np.empty(shape, np.int8)
-    quads.reshape(-1, 4 * shape[1])[:row_count, :code_count] = vectors[:, :code_count]
-    factors = np.zeros((shape[0], 1 + EXACT_COLUMNS), np.float32)
-    factors[:row_count, 1 : 1 + column_count - code_count] = vectors[:, code_count:]
-    _round_vectors(quads, max_code, codes, factors[:, 0])
-    return codes.view(np.int32).reshape(-1, group_size, shape[1]).transpose(0, 2, 1).copy(), factors
+@inline_function
+def quantize_block(quads: np.ndarray, codes: np.ndarray, scales: np.ndarray) -> None:
+    """Fill one block of `QuantizedFrames` from `[quad, 4, BLOCK_ROWS]` encoded columns."""
+    _round_vectors(quads, _MAX_CODE, codes, scales)
+    for quad in range(len(codes)):
+        for lane in range(BLOCK_ROWS):
+            codes[quad, lane] ^= _SIGN_BITS
 
 
-def _quantize_chunk(encoder: Encoder, features: np.ndarray) -> QuantizedFrames:
-    # Every chunk has the same shape, because BLAS rounds differently for other shapes.
-    chunk = np.zeros((_CHUNK_ROWS, features.shape[1]), np.float32)
-    chunk[: len(features)] = features
-    encoded = encode_features(encoder, chunk)[: len(features)]
-    codes, factors = _quantize_vectors(encoded, _MAX_CODE, BLOCK_ROWS)
-    return QuantizedFrames(
-        (codes.view(np.uint8) + _CODE_OFFSET).view(np.int32),
-        factors.reshape(-1, BLOCK_ROWS, factors.shape[1]).transpose(0, 2, 1).copy(),
-    )
-
-
-def quantize_frames(encoder: Encoder, features: np.ndarray) -> QuantizedFrames:
-    block_count = -(-len(features) // BLOCK_ROWS)
-    first = _quantize_chunk(encoder, features[:_CHUNK_ROWS])
-    codes, factors = (np.empty((block_count, *array.shape[1:]), array.dtype) for array in first)
-    for start in range(0, len(features), _CHUNK_ROWS):
-        blocks = slice(start // BLOCK_ROWS, (start + _CHUNK_ROWS) // BLOCK_ROWS)
-        rows = features[start : start + _CHUNK_ROWS]
-        codes[blocks], factors[blocks] = _quantize_chunk(encoder, rows) if start else first
-    return QuantizedFrames(codes, factors)
-
-
-def quantize_weights(weights: np.ndarray, biases: np.ndarray) -> QuantizedWeights:
-    """Quantize the map `encoded @ weights + biases`."""
-    codes, factors = _quantize_vectors(weights.T, _MAX_WEIGHT, TILE_OUTPUTS)
+def quantize_weights(weights: np.ndarray) -> QuantizedWeights:
+    """Quantize the map `encoded @ weights`."""
+    quad_count, output_count = count_quads(len(weights)), weights.shape[1]
+    columns = np.zeros((4 * quad_count, output_count), np.float32)
+    columns[: len(weights) - EXACT_COLUMNS] = weights[:-EXACT_COLUMNS]
+    codes = np.empty((quad_count, output_count), np.int32)
+    factors = np.empty((1 + EXACT_COLUMNS, output_count), np.float32)
+    factors[1:] = weights[-EXACT_COLUMNS:]
+    _round_vectors(columns.reshape(quad_count, 4, output_count), _MAX_WEIGHT, codes, factors[0])
     pair_sums = codes.view(np.int8).reshape(*codes.shape, 2, 2).sum(axis=-1)
-    span_starts = np.arange(0, codes.shape[1], SPAN_QUADS)
-    half_sums = np.add.reduceat(pair_sums, span_starts, axis=1)
-    codes = np.insert(codes, span_starts, create_accumulators(-_CODE_OFFSET * half_sums), axis=1)
-    padded_biases = np.zeros(len(factors), np.float32)
-    padded_biases[: len(biases)] = biases
-    return QuantizedWeights(codes, factors, padded_biases)
+    span_starts = np.arange(0, quad_count, SPAN_QUADS)
+    half_sums = np.add.reduceat(pair_sums, span_starts)
+    codes = np.insert(codes, span_starts, create_accumulators(-_CODE_OFFSET * half_sums), axis=0)
+    padding = np.zeros((len(codes), -output_count % TILE_OUTPUTS), np.int32)
+    tiles = np.hstack([codes, padding]).reshape(len(codes), -1, TILE_OUTPUTS)
+    return QuantizedWeights(tiles.transpose(1, 0, 2).copy(), factors.T)

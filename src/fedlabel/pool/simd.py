@@ -23,11 +23,12 @@ def _select_instruction_set() -> str:
 
 
 INSTRUCTION_SET = _select_instruction_set()
-LANE_COUNT = 64 if INSTRUCTION_SET == "avx512vnni" else 16
-"""Four accumulators of this width use half of the registers of AVX-512, AVX2 or NEON."""
+LANE_COUNT = {"avx512vnni": 64, "avx2": 32, "portable": 16}[INSTRUCTION_SET]
+"""A vector is 4 registers, so the accumulators of a tile are 8."""
 PREFIX_LANE_COUNT = 32
 BLOCK_ROWS = 64
-TILE_OUTPUTS = 4
+TILE_OUTPUTS = 2
+SPAN_QUADS = 16
 
 _I8, _I16, _I32 = ir.IntType(8), ir.IntType(16), ir.IntType(32)
 _INTEGERS = ir.VectorType(_I32, LANE_COUNT)
@@ -120,11 +121,13 @@ def store_vector(builder: Any, data: Any, index: Any, vector: Any) -> None:
     builder.store(vector, _emit_address(builder, data, index), align=4)
 
 
-@_returns_nothing
-def prefetch_element(builder: Any, data: Any, index: Any) -> None:
+def _emit_prefetch(builder: Any, data: Any, index: Any) -> None:
     """Request a cache line. An `index` beyond the array is harmless."""
     address = builder.bitcast(builder.gep(data, [index]), _I8.as_pointer())
     _call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), address, _I32(0), _I32(3), _I32(1))
+
+
+prefetch_element = _returns_nothing(_emit_prefetch)
 
 
 @_define_operation(_Vector)
@@ -132,14 +135,14 @@ def broadcast_scalar(builder: Any, value: Any) -> Any:
     return _emit_broadcast(builder, value)
 
 
+@_define_operation(lambda array, _: _Vector(array.dtype))
+def broadcast_element(builder: Any, data: Any, index: Any) -> Any:
+    return _emit_broadcast(builder, builder.load(builder.gep(data, [index])))
+
+
 @_returns_first_type
 def multiply_lanes(builder: Any, left: Any, right: Any) -> Any:
     return builder.fmul(left, right)
-
-
-@_returns_first_type
-def add_lanes(builder: Any, left: Any, right: Any) -> Any:
-    return builder.fadd(left, right)
 
 
 @_returns_first_type
@@ -245,31 +248,72 @@ def _disable_unrolling(branch: Any) -> None:
     branch.set_metadata("llvm.loop", loop_id)
 
 
-@_define_operation(lambda *_: types.UniTuple(_Vector(types.float32), TILE_OUTPUTS))
-def multiply_quads(
-    builder: Any, codes: Any, code_index: Any, weights: Any, weight_index: Any, quad_count: Any
-) -> Any:
-    """Return the exact dot products of `LANE_COUNT` frames and `TILE_OUTPUTS` weight vectors.
-
-    From the flat indices on, `codes` is `[quad_count, BLOCK_ROWS]`, and `weights` is
-    `[1 + quad_count, TILE_OUTPUTS]` with the result of `create_accumulators` as its first row.
-    """
+def _emit_span(
+    builder: Any, codes: Any, weights: Any, ahead: Any, stride: Any, length: Any, output_count: int
+) -> list[Any]:
+    """Return the dot products over `length` quads. `codes`, `weights` and `ahead` are pointers."""
 
     def load_weight(row: Any, output: int) -> Any:
         offset = builder.add(builder.mul(row, row.type(TILE_OUTPUTS)), row.type(output))
-        address = builder.gep(weights, [builder.add(weight_index, offset)])
-        return _emit_broadcast(builder, builder.load(address))
+        return _emit_broadcast(builder, builder.load(builder.gep(weights, [offset])))
 
     slots = [
-        cgutils.alloca_once_value(builder, load_weight(quad_count.type(0), output))
-        for output in range(TILE_OUTPUTS)
+        cgutils.alloca_once_value(builder, load_weight(length.type(0), output))
+        for output in range(output_count)
     ]
-    with cgutils.for_range(builder, quad_count) as loop:
+    builder.assume(builder.icmp_signed(">", length, length.type(0)))
+    with cgutils.for_range(builder, length) as loop:
         quad, body = loop.index, builder.block
-        index = builder.add(code_index, builder.mul(quad, quad.type(BLOCK_ROWS)))
-        frames = builder.load(_emit_address(builder, codes, index), align=4)
+        _emit_prefetch(builder, ahead, builder.mul(quad, stride))
+        address = _emit_address(builder, codes, builder.mul(quad, quad.type(BLOCK_ROWS)))
+        frames = builder.load(address, align=4)
         for output, slot in enumerate(slots):
             weight = load_weight(builder.add(quad, quad.type(1)), output)
             builder.store(_emit_accumulation(builder, builder.load(slot), frames, weight), slot)
     _disable_unrolling(body.terminator)
-    return cgutils.pack_array(builder, [_emit_total(builder, builder.load(slot)) for slot in slots])
+    return [_emit_total(builder, builder.load(slot)) for slot in slots]
+
+
+@_define_operation(lambda *_: types.UniTuple(_Vector(types.float32), TILE_OUTPUTS))
+def multiply_tile(
+    builder: Any, codes: Any, weights: Any, indexes: Any, shape: Any, prefetch: Any
+) -> Any:
+    """Return the exact dot products of `LANE_COUNT` frames and a tile of weight vectors.
+
+    `shape` is the number of quads and of outputs; further results are undefined. From the two flat
+    `indexes` on, `codes` is `[quad, BLOCK_ROWS]` and `weights` is a tile of `QuantizedWeights`.
+    `prefetch` is the first index and the stride of the codes that each quad requests.
+    """
+    quad_count, output_count = cgutils.unpack_tuple(builder, shape)
+    ahead, stride = cgutils.unpack_tuple(builder, prefetch)
+    starts, integer = [*cgutils.unpack_tuple(builder, indexes), ahead], quad_count.type
+    span_strides = (
+        integer(SPAN_QUADS * BLOCK_ROWS),
+        integer((1 + SPAN_QUADS) * TILE_OUTPUTS),
+        builder.mul(stride, integer(SPAN_QUADS)),
+    )
+    span_count = builder.udiv(builder.add(quad_count, integer(SPAN_QUADS - 1)), integer(SPAN_QUADS))
+
+    def emit_span(span: Any, size: int) -> list[Any]:
+        codes_start, weights_start, ahead_start = (
+            builder.gep(data, [builder.add(start, builder.mul(span, step))])
+            for data, start, step in zip((codes, weights, codes), starts, span_strides, strict=True)
+        )
+        remaining = builder.sub(quad_count, builder.mul(span, integer(SPAN_QUADS)))
+        length = _call_llvm(builder, "llvm.smin.i64", integer, remaining, integer(SPAN_QUADS))
+        return _emit_span(builder, codes_start, weights_start, ahead_start, stride, length, size)
+
+    totals = [
+        cgutils.alloca_once_value(builder, _FLOATS(ir.Undefined)) for _ in range(TILE_OUTPUTS)
+    ]
+    for size in range(TILE_OUTPUTS, 0, -1):
+        with builder.if_then(builder.icmp_signed("==", output_count, integer(size))):
+            for slot, value in zip(totals, emit_span(integer(0), size), strict=False):
+                builder.store(value, slot)
+            with (
+                cgutils.if_unlikely(builder, builder.icmp_signed(">", span_count, integer(1))),
+                cgutils.for_range(builder, span_count, start=integer(1)) as loop,
+            ):
+                for slot, value in zip(totals, emit_span(loop.index, size), strict=False):
+                    builder.store(builder.fadd(builder.load(slot), value), slot)
+    return cgutils.pack_array(builder, [builder.load(slot) for slot in totals])
