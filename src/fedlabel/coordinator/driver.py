@@ -67,13 +67,16 @@ class RoundDriver:
         self._waiting_for: dict[str, str] = {}
         self._wake_event = asyncio.Event()
         self._finish_event = asyncio.Event()
+        self._started_round: StoredRound | None = None
+        self._delivered_summary: RoundSummary | None = None
 
     @property
     def active_federation(self) -> Federation | None:
         return self.log.state.federation
 
-    def wake(self) -> None:
+    def wake(self, started_round: StoredRound | None = None) -> None:
         """Make `serve` drive the round that this replica has just started."""
+        self._started_round = started_round
         self._wake_event.set()
 
     async def run_round(self) -> None:
@@ -127,6 +130,8 @@ class RoundDriver:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         while True:
+            if self._delivered_summary and self._delivered_summary.round_index == round_index:
+                return self._delivered_summary
             finish_event = self._finish_event
             stored = await self._rounds.get_current()
             if not stored or stored.current.summary.round_index != round_index:
@@ -158,13 +163,29 @@ class RoundDriver:
             is_federation_pending=state.federation not in (None, self._get_federation()),
         )
 
-    async def _try_round(self) -> bool:
-        """Return `False` if another replica or an operator changed the round meanwhile."""
+    async def _find_position(self) -> tuple[StoredRound, PublicState] | None:
+        """Return the undelivered round, if any, and the state of the log."""
+        started, self._started_round, state = self._started_round, None, self.log.state
+        next_round_index = state.cohorts.round_indexes.max(initial=-1) + 1
+        if started and not state.round and started.current.summary.round_index == next_round_index:
+            # No entry lies between two rounds, so reads at the start would have returned these.
+            return started, state
         # The summary is read first: an abort request then proves that no opening is in flight.
         stored = await self._rounds.get_current()
         if not stored or stored.current.summary.is_delivered:
+            return None
+        return stored, await self.log.refresh()
+
+    def _notify_waiters(self) -> None:
+        self._finish_event.set()
+        self._finish_event = asyncio.Event()
+
+    async def _try_round(self) -> bool:
+        """Return `False` if another replica or an operator changed the round meanwhile."""
+        position = await self._find_position()
+        if position is None:
             return True
-        state = await self.log.refresh()
+        stored, state = position
         entry = None
         try:
             while stored.current.summary.state == "running":
@@ -178,8 +199,7 @@ class RoundDriver:
             return False
         finally:
             self._waiting_for = {}
-            self._finish_event.set()
-            self._finish_event = asyncio.Event()
+            self._notify_waiters()
         await self.log.compact()
         return True
 
@@ -283,6 +303,7 @@ class RoundDriver:
         ]
         request = SyncRequest(state.head_digest, [entry] if entry else [])
         await self._run_exchange(stored, state, site_names, request)
-        summary = replace(stored.current.summary, is_delivered=True)
+        summary = self._delivered_summary = replace(stored.current.summary, is_delivered=True)
+        self._notify_waiters()
         if not await self._rounds.update_summary(stored, summary):
             raise _InterruptedError

@@ -61,7 +61,7 @@ class RoundRegistry:
         return StoredRound(codec.decode(item.value, CurrentRound), item.revision) if item else None
 
     async def start_round(
-        self, tick: int | None = None, on_start: Callable[[], None] = lambda: None
+        self, tick: int | None = None, on_start: Callable[[StoredRound], None] = lambda _: None
     ) -> RoundSummary:
         """Start a round, unless one is running or `tick` has had one. `None` is a manual round.
 
@@ -78,9 +78,10 @@ class RoundRegistry:
             if tick is not None:
                 ticks = (*ticks, tick)[-_RECENT_TICK_COUNT:]
             summary = RoundSummary(round_index, "running", is_scheduled=tick is not None)
-            new = StoredRound(CurrentRound(summary, ticks), stored.revision if stored else ABSENT)
-            if await self.update_summary(new, summary):
-                on_start()
+            current = CurrentRound(summary, ticks)
+            expected = {CURRENT_KEY: stored.revision if stored else ABSENT}
+            if revision := await self._store.commit(expected, current.create_writes(summary)):
+                on_start(StoredRound(current, revision))
                 return summary
 
     async def update_summary(self, stored: StoredRound, summary: RoundSummary) -> bool:

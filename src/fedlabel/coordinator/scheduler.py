@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from fedlabel.clock import Clock
-from fedlabel.coordinator.rounds import RoundRegistry, RoundSummary
+from fedlabel.coordinator.rounds import RoundRegistry, RoundSummary, StoredRound
 from fedlabel.federation import Federation
 from fedlabel.web.documents import Schedule, describe_schedule
 
@@ -16,7 +16,7 @@ class Scheduler:
         get_federation: Callable[[], Federation],
         rounds: RoundRegistry,
         clock: Clock,
-        wake_driver: Callable[[], None],
+        wake_driver: Callable[[StoredRound], None],
     ) -> None:
         self.is_paused = False
         """The value at the last `read_schedule` call."""
