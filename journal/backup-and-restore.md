@@ -41,3 +41,9 @@ An end-to-end test expected picks right after a restore, and got none in 20 roun
 counts the day's upper bound (1,316, with about 43 assigned) as its own assignments, so every later
 reservation of that day exceeded the budget. That is the price of keeping the daily limit without
 the lost records. The tests now continue on the next day, and the manual says so.
+
+## A bug that a later test found
+
+Without `--workers-intact`, the `captured_at` rule was already in force while the surviving files were
+ingested, so 0 of 1,000 surviving frames were recovered and only their hashes were kept. The rule now
+starts after that step. [Fault schedules](fault-schedules.md) found more bugs in restores.

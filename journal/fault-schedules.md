@@ -36,4 +36,35 @@ workload lacks, and directed tests or a reading of the code against `docs/privac
 | Review | A store that lost exactly the pending record sent a second vector under one mask. | Each server keeps its last vector's digest outside the store. |
 
 The scan cache bug is the instructive one. It needs a round whose first step is a histogram, which
-happens only with daily training, and neither fault workload uses shifts.
+happens only with daily training, and no fault workload used shifts then.
+
+## Further workloads
+
+Six workloads now add shifts, capacities, membership changes, restores and rebuilds. One seed fixes the
+time of each operation, so enumerating single faults would repeat one timing thousands of times. They
+draw a new seed and 2 to 12 faults for every schedule instead. The `basic` workload is unchanged: ten
+schedules gave equal point and label counts under the old and the new harness.
+
+Of the first 12 schedules each, `shifts` and `capacities` failed none, `membership`, `restores` and
+`rebuilds` 4 each, and `combined` 5. Each product bug below got a failing test or schedule before its fix.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `membership` | A federation file that changed between the roll call and the first step made sites refuse an entry that was already in the log. Not even an abort could pass it. | A roll call's consent is stored, for that log index. |
+| `membership`, `restores` | After an abandoned label sum, the other sites' new labels missed the next version but reported it (P1). | The next training round uses all active labels. |
+| Review; `combined` showed the repeated commit | A backup from between a reservation and its commit replayed the commit, and queued frames that experts had labeled (P2). | Such picks are created as cancelled. |
+| `restores`, 1 of 150 | A restore that skipped a commit reported version 5 for labels of version 3. | They are marked when the site rejoins. |
+| Review | A label imported between a restore and the next round was marked as trained, and never was (P1). | Only labels older than the restore are marked. |
+| Review | A label saved after the cutoff of the backup's open round reported a version that lacked it. | It reports the later of the two possible versions. |
+| `combined`, 3 of 300 | After a restore in an aborted training round, labels reported a version that did not exist yet. | They are marked at the next commit. |
+| `rebuilds` | A late request forked the log. | See [the rebuild](alliance-rebuild.md). |
+
+One finding stays. In 6 of 150 `combined` schedules the rounds stopped; in the four that I traced, a site was
+restored from a backup older than the federation in force, while its file already named the next one.
+It had no record of approving the former. Trusting the coordinator would let it add members and so
+lower the site's noise. The runbook has the operator's step, and the simulated operator now takes it.
+
+The checker had to learn rosters and restores. It keeps the records that a restore discards, so charges
+and claims are checked across both histories. It excuses only what the manual lists: a label saved after
+the backup, a label whose lost sum was abandoned, and a version that is one too high. None of this
+applies to a history without a restore.

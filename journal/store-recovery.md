@@ -63,8 +63,12 @@ records from zeroed sectors would not do: our values contain runs of zeros.
 - **At most once.** A re-sent write can wait in a paused member's socket and be applied after a
   later write. Every commit therefore compares and rewrites a private sequencer key. A failed
   comparison advances it too, or the delayed copy could succeed later. As a side effect, "comparison
-  failed" never means "my own earlier copy won". The keys are not collected: one small key remains
-  for each concurrent commit of each process start.
+  failed" never means "my own earlier copy won".
+- **Collecting those keys.** At first, each process start and failed commit left one behind. Deleting a
+  key is unsafe: a delayed first commit expects it to be absent, and would apply again. Fixed names for
+  each node would be shared with commands that borrow its configuration. The keys now have a 6-hour
+  lease, which a client uses for 3 hours. etcd refuses a whole transaction that names an expired lease,
+  as `tests/store/test_sequencers.py` confirms by replaying one.
 - **Wrong guess:** that the JSON gateway has no response limit. The contract test found that 3.4.16
   refuses responses above 4 MiB, which a page of log records can exceed. Such reads are now split
   at a pinned revision.

@@ -231,3 +231,20 @@ async def test_restore_that_skips_a_commit_reports_its_version():
     await restore_store(alliance, site, await back_up_during_round(alliance, site, HistogramQuery))
     await alliance.run_next_round()
     assert [item.first_model_version for item in (await site.queue.list_labels())[0]] == [1]
+
+
+async def test_restored_label_reports_no_version_before_it_is_published():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    await import_label(alliance, site)
+    backup = copy.deepcopy(site.store)
+    alliance.cut_off("a", HistogramQuery)
+    blocked_round = await alliance.start_blocked_round()
+    await restore_store(alliance, site, backup)
+    alliance.intercept = None
+    assert (await blocked_round).state == "aborted"
+    labels, _ = await site.queue.list_labels()
+    assert await get_label_versions(site, labels) == {None}
+    await alliance.run_next_round()
+    assert await get_label_versions(site, labels) == {1}
+    assert len(site.participant.log.state.labels.units) == 0

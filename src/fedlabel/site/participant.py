@@ -30,7 +30,7 @@ from fedlabel.site.reports import (
     create_privacy_report,
     create_status,
 )
-from fedlabel.site.restore import mark_used_labels
+from fedlabel.site.restore import prepare_adoption
 from fedlabel.site.round_inputs import estimate_capacity
 from fedlabel.site.round_outputs import write_round_outputs
 from fedlabel.site.state import SiteState, apply_pin, finish_action, open_site_log
@@ -188,13 +188,9 @@ class Participant:
     async def _adopt_state(self, state: SiteState, public: PublicState) -> SiteState:
         if not self._get_federation().can_replace(public.federation):
             raise RefusalError("unapproved_federation", "the alliance's fixed settings differ")
-        keeps_labels = (
-            state.restored_sequence is None
-            or public.last_label_step_index < state.public.next_index
-        )
-        if state.restored_sequence is not None:
-            await mark_used_labels(self._store, state, public)
-        return await self._append_record(state, AdoptionRecord(public, keeps_labels))
+        if state.restored_sequence is None:
+            return await self._append_record(state, AdoptionRecord(public))
+        return await self._append_record(state, await prepare_adoption(self._store, state, public))
 
     async def _apply_entry(self, state: SiteState, entry: Entry, answers_step: bool) -> SiteState:
         federation = self._get_federation()

@@ -58,6 +58,8 @@ class AdoptionRecord(msgspec.Struct, frozen=True, tag="adoption"):
     public_state: PublicState | None
     """`None` if the restored log was complete."""
     keeps_labels: bool = True
+    used_units: np.ndarray = np.zeros(0, np.uint64)
+    """Labels that a lost step may have used for a version that is not published yet."""
 
 
 SiteRecord = EntryRecord | RestoreRecord | AdoptionRecord

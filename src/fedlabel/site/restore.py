@@ -2,6 +2,7 @@
 
 import time
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedlabel import codec
@@ -17,7 +18,7 @@ from fedlabel.site.assignments import (
     format_assignment_id,
     update_assignments,
 )
-from fedlabel.site.records import RestoreRecord
+from fedlabel.site.records import AdoptionRecord, RestoreRecord
 from fedlabel.site.round_outputs import mark_labels_published
 from fedlabel.site.state import SiteState, open_site_log
 from fedlabel.store.interface import Store, iterate_items
@@ -51,26 +52,36 @@ def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
     return replace(old, state="cancelled") if old and old.state in ("queued", "claimed") else None
 
 
-async def mark_used_labels(store: Store, backup: SiteState, current: PublicState) -> None:
-    """Keep the labels that a lost label step may have used from being trained on again."""
+async def prepare_adoption(store: Store, backup: SiteState, current: PublicState) -> AdoptionRecord:
+    """Return the record with which a restored site rejoins, and trains on no label twice."""
     backup_round, version = backup.public.round, backup.public.lineage.version + 1
-    has_lost_step = current.last_label_step_index >= backup.public.next_index
-    if has_lost_step or current.lineage.version >= version:
-        used_ids = list(map(format_assignment_id, backup.unpublished_units.tolist()))
-        await mark_labels_published(store, used_ids, version)
-    if not has_lost_step:
-        return
+    if version <= current.lineage.version:
+        await _publish_units(store, backup.unpublished_units.tolist(), version)
+    if current.last_label_step_index < backup.public.next_index:
+        return AdoptionRecord(current)
     if backup_round and backup_round.context.is_training_round:
         is_last = backup_round.context.round_index == current.last_training_round
         if backup_round.has_label_step and is_last:
-            return  # Only the first label step of a round reads new labels.
+            # Only the first label step of a round reads new labels.
+            return AdoptionRecord(current, keeps_labels=False)
         # The other labels may have missed that round's cutoff, so they report the later version.
         version = min(version, current.lineage.version) + 1
+    units = await _list_unpublished_backup_units(store)
+    if version > current.lineage.version:
+        return AdoptionRecord(current, keeps_labels=False, used_units=np.array(units, np.uint64))
+    await _publish_units(store, units, version)
+    return AdoptionRecord(current, keeps_labels=False)
+
+
+async def _publish_units(store: Store, units: list[int], version: int) -> None:
+    await mark_labels_published(store, list(map(format_assignment_id, units)), version)
+
+
+async def _list_unpublished_backup_units(store: Store) -> list[int]:
     restore = await store.get(RESTORE_TIME_KEY)
     assert restore is not None
-    saved_ids = [
-        item.key.removeprefix(UNPUBLISHED_PREFIX)
+    return [
+        codec.decode(item.value, Assignment).frame.unit
         async for item in iterate_items(store, UNPUBLISHED_PREFIX)
         if item.revision < restore.revision
     ]
-    await mark_labels_published(store, saved_ids, version)

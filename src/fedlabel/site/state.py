@@ -196,10 +196,11 @@ def _apply_adoption(state: SiteState, record: AdoptionRecord) -> SiteState:
         retired_sequence=max(sequences),
         budget_day=BudgetDay(public.budget.day, assigned_count),
         max_charges=state.max_charges,
+        unpublished_units=np.union1d(state.unpublished_units, record.used_units),
         imported_units=state.imported_units,
         is_federation_approved=state.is_federation_approved
         and public.federation == state.public.federation,
     )
     if not record.keeps_labels:
         return adopted
-    return replace(adopted, labels=state.labels, unpublished_units=state.unpublished_units)
+    return replace(adopted, labels=state.labels)
