@@ -4,7 +4,7 @@ Rows belong to the shard of their unit. A fingerprint belongs to the shard of it
 one is looked up in one shard, whatever unit its frame is uploaded with.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -103,7 +103,7 @@ class Upload:
 
     def build_segments(self, results: Sequence[ProbeResult], sequence: int) -> dict[int, Segment]:
         """`results` answers every shard's probe, against all uploads before `sequence`."""
-        return self.serialize_rows(self.accept_rows(concatenate_results(results), sequence))
+        return dict(self.serialize_rows(self.accept_rows(concatenate_results(results), sequence)))
 
     def accept_rows(self, result: ProbeResult, sequence: int) -> AcceptedRows:
         """`result` answers `probe`, against all uploads before `sequence`."""
@@ -119,17 +119,17 @@ class Upload:
         unit_sequences = np.where(stored, stored, np.uint32(sequence))
         return AcceptedRows(sequence, indices, self._row_units[indices], unit_sequences, added)
 
-    def serialize_rows(self, accepted: AcceptedRows) -> dict[int, Segment]:
-        """Return the new segment of each shard that gains rows or fingerprints."""
+    def serialize_rows(self, accepted: AcceptedRows) -> Iterator[tuple[int, Segment]]:
+        """Yield each shard that gains rows or fingerprints, with its new segment."""
         row_slices = _split_by_shard(accepted.units, self._shard_count)
         added_slices = _split_by_shard(accepted.fingerprints, self._shard_count)
-        return {
-            shard: build_segment(
-                self._take_rows(accepted, rows), accepted.fingerprints[added], ExpiredUnits()
-            )
-            for shard, (rows, added) in enumerate(zip(row_slices, added_slices, strict=True))
-            if rows.start < rows.stop or added.start < added.stop
-        }
+        for shard, (rows, added) in enumerate(zip(row_slices, added_slices, strict=True)):
+            fingerprints = accepted.fingerprints[added]
+            if rows.start < rows.stop or len(fingerprints):
+                yield (
+                    shard,
+                    build_segment(self._take_rows(accepted, rows), fingerprints, ExpiredUnits()),
+                )
 
     def _take_rows(self, accepted: AcceptedRows, rows: slice) -> Rows:
         indices, times = accepted.indices[rows], self._batch.captured_at

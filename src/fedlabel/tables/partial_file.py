@@ -22,27 +22,25 @@ class PartialFile(NamedTuple):
     footer_bytes: int
 
 
-class PartialFileReader(io.RawIOBase):
+class PartialFileReader(io.FileIO):
     """Presents the bytes in their original order. A read blocks until they have arrived."""
 
     def __init__(self, source: PartialFile) -> None:
+        super().__init__(source.path)
         self._source = source
         self._position = 0
 
-    def readable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return True
+    def tell(self) -> int:
+        return self._position
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._position = offset + (0, self._position, self._source.byte_count)[whence]
         return self._position
 
-    def read(self, size: int = -1) -> bytes:
+    def read(self, size: int | None = -1) -> bytes:
         _, byte_count, footer_bytes = self._source
         start, footer_start = self._position, byte_count - footer_bytes
-        end = byte_count if size < 0 else min(start + size, byte_count)
+        end = byte_count if size is None or size < 0 else min(start + size, byte_count)
         data = self._read_stored(footer_bytes + start, footer_bytes + min(end, footer_start))
         data += self._read_stored(max(0, start - footer_start), end - footer_start)
         self._position += len(data)
@@ -51,11 +49,10 @@ class PartialFileReader(io.RawIOBase):
     def _read_stored(self, start: int, end: int) -> bytes:
         if start >= end:
             return b""
-        try:
-            while self._source.path.stat().st_size < end:
+        # One system call for each read, because each one hands over the GIL.
+        while len(data := os.pread(self.fileno(), end - start, start)) < end - start:
+            while (status := os.fstat(self.fileno())).st_size < end:
+                if not status.st_nlink:
+                    raise UnavailableError("the upload stopped before its end")
                 time.sleep(_POLL_SECONDS)
-            with self._source.path.open("rb") as file:
-                file.seek(start)
-                return file.read(end - start)
-        except FileNotFoundError as error:
-            raise UnavailableError("the upload stopped before its end") from error
+        return data

@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -31,7 +32,7 @@ from fedlabel.worker.writes import SegmentWriter, WrittenSegment
 
 MAX_ATTEMPT_COUNT = 10
 BUILDER_THREAD_COUNT = 2
-MAX_PENDING_BATCH_COUNT = 4
+MAX_PENDING_BATCH_COUNT = 5
 CONFLICT_SECONDS = 5.0
 """For this long after a conflict, batches are not pipelined, because most would be discarded."""
 PRIORITY_TIMEOUT_SECONDS = 2.0
@@ -82,6 +83,12 @@ def _accept_rows(
         [(rows.units, rows.unit_sequences) for rows in pending],
     )
     return upload.accept_rows(result, sequence + len(pending) + 1)
+
+
+def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(discard_result)
 
 
 def _count_parts(manifest: Manifest) -> int:
@@ -140,9 +147,7 @@ class Ingestor:
                     result += await commits.pop(0)
             return sum(await asyncio.gather(*commits), result)
         finally:
-            for commit in commits:
-                commit.cancel()
-                commit.add_done_callback(discard_result)
+            _cancel_tasks(commits)
 
     async def _commit_batch(self, hashed: _HashedBatch) -> IngestResult:
         for _ in range(MAX_ATTEMPT_COUNT):
@@ -212,12 +217,17 @@ class Ingestor:
     async def _write_rows(
         self, manifest: Manifest, upload: Upload, accepted: AcceptedRows
     ) -> list[WrittenSegment]:
-        segments = await asyncio.wrap_future(self._builders.submit(upload.serialize_rows, accepted))
-        writes = []
-        for part, segment in segments.items():
-            index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
-            writes.append(self._writer.write_segment(manifest, index, segment, half))
-        return await asyncio.gather(*writes)
+        """Send each segment while the next one is built."""
+        segments, writes = upload.serialize_rows(accepted), []
+        try:
+            while item := await asyncio.wrap_future(self._builders.submit(next, segments, None)):
+                part, segment = item
+                index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
+                write = self._writer.write_segment(manifest, index, segment, half)
+                writes.append(asyncio.create_task(write))
+            return await asyncio.gather(*writes)
+        finally:
+            _cancel_tasks(writes)
 
     async def _commit_segments(
         self, base: Manifest, sequence: int, written: Sequence[WrittenSegment]
