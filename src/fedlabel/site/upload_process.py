@@ -10,7 +10,6 @@ import logging
 import os
 import signal
 import socket
-import sys
 from multiprocessing.context import ForkProcess, SpawnProcess
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -91,8 +90,6 @@ def _run_child(
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, signal.SIG_IGN)
     configure_logging(config.name)
-    # Arrow imports pandas if it is installed, which would delay the first upload by 0.4 s.
-    sys.modules["pandas"] = None  # type: ignore[assignment]
     uvloop.run(_serve_requests(config, feature_count, channel))
 
 
