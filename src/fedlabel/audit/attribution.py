@@ -107,7 +107,10 @@ def run_trial(options: AttributionOptions, seed: int) -> Trial:
     with asyncio.Runner() as runner:
         rounds = [runner.run(alliance.observe_period()) for _ in range(options.round_count)]
     visible, unmasked = map(np.array, zip(*rounds, strict=True))
-    return Trial(site_index == 1, _summarize_series(visible), _summarize_series(unmasked))
+    # Which site has the larger total depends neither on when nor on how many defects are picked.
+    totals = unmasked.sum(axis=0).reshape(len(alliance.sites), -1)
+    unmasked_features = np.append(_summarize_series(unmasked), np.sign(totals[1] - totals[0]))
+    return Trial(site_index == 1, _summarize_series(visible), unmasked_features)
 
 
 def _create_members(setting: Setting) -> list[Member]:
