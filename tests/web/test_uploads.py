@@ -49,7 +49,7 @@ def count_frames(cluster):
 
 @contextlib.contextmanager
 def start_upload(cluster, data):
-    """Send half of `data`, footer first, and wait for its first batch. Yield the unsent bytes."""
+    """Send `data` footer first, except for one byte, and wait for its first batch."""
     body, frame_count = data[-FOOTER_BYTES:] + data[:-FOOTER_BYTES], count_frames(cluster)
     address = cluster.configs[SERVER].listen_address
     context = ssl.create_default_context(cafile=cluster.ca_file)
@@ -58,9 +58,9 @@ def start_upload(cluster, data):
     headers = {"Authorization": f"Bearer {token}", "Content-Length": len(body)}
     with contextlib.closing(connection):
         path = f"/v1/frames?footer_bytes={FOOTER_BYTES}"
-        connection.request("POST", path, body[: len(body) // 2], headers)
-        wait_until(lambda: count_frames(cluster) == frame_count + BATCH_ROW_COUNT)
-        yield connection, body[len(body) // 2 :]
+        connection.request("POST", path, body[:-1], headers)
+        wait_until(lambda: count_frames(cluster) >= frame_count + BATCH_ROW_COUNT)
+        yield connection, body[-1:]
 
 
 def test_batches_commit_while_the_file_arrives(cluster):
@@ -80,7 +80,7 @@ def test_retry_completes_an_interrupted_upload(cluster):
     progress = []
     result = cluster.create_site_client(SITE).upload_frames(data, progress.append)
     assert (progress[0], progress[-1]) == (FOOTER_BYTES, len(data))
-    assert result["duplicate_count"] == BATCH_ROW_COUNT
+    assert result["duplicate_count"] >= BATCH_ROW_COUNT
     assert count_frames(cluster) == frame_count + ROW_COUNT - 1
 
 
@@ -93,7 +93,7 @@ def test_killed_upload_process_gives_503_and_is_replaced(cluster):
         connection.send(remainder)
         assert connection.getresponse().status == 503
     response = send_request(cluster, "POST", f"{site.urls[0]}/v1/frames", site.operator_token, data)
-    assert response.json()["duplicate_count"] == BATCH_ROW_COUNT
+    assert response.json()["duplicate_count"] >= BATCH_ROW_COUNT
     assert count_frames(cluster) == frame_count + ROW_COUNT - 1
 
 

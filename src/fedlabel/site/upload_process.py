@@ -90,6 +90,9 @@ def _run_child(
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, signal.SIG_IGN)
     configure_logging(config.name)
+    if "jemalloc" in pa.supported_memory_backends():
+        # The default pool takes more page faults, and retains the memory of finished threads.
+        pa.set_memory_pool(pa.jemalloc_memory_pool())
     uvloop.run(_serve_requests(config, feature_count, channel))
 
 

@@ -19,7 +19,8 @@ from fedlabel.tables.partial_file import PartialFile, PartialFileReader
 TableSource = Path | bytes | PartialFile
 
 _SAMPLE_BYTES = 1 << 20
-_READ_BUFFER_BYTES = 1 << 20
+_READ_BUFFER_BYTES = 16 << 20
+"""For all columns of a Parquet file together."""
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 
@@ -75,7 +76,9 @@ def _read_csv(
 
 def _read_parquet(source: TableSource, chunk_row_count: int) -> Iterator[TableChunk]:
     with _open_stream(source) as stream:
-        file = pq.ParquetFile(stream, buffer_size=_READ_BUFFER_BYTES, pre_buffer=False)
+        metadata = pq.ParquetFile(stream).metadata
+        buffer_size = _READ_BUFFER_BYTES // max(1, metadata.num_columns)
+        file = pq.ParquetFile(stream, metadata=metadata, buffer_size=buffer_size, pre_buffer=False)
         column_indices = select_columns(file.schema_arrow.names)
         batches = (
             file.iter_batches(chunk_row_count)

@@ -31,19 +31,12 @@ from fedlabel.worker.reads import ShardRead, ShardReader
 from fedlabel.worker.writes import SegmentWriter, WrittenSegment
 
 MAX_ATTEMPT_COUNT = 10
-BUILDER_THREAD_COUNT = 2
-MAX_PENDING_BATCH_COUNT = 5
+BUILDER_THREAD_COUNT = 3
+MAX_PENDING_BATCH_COUNT = 6
 CONFLICT_SECONDS = 5.0
 """For this long after a conflict, batches are not pipelined, because most would be discarded."""
 PRIORITY_TIMEOUT_SECONDS = 2.0
 PRIORITY_POLL_SECONDS = 0.02
-
-
-class _HashedBatch:
-    def __init__(self, batch: FrameBatch, part_count: int) -> None:
-        self.batch = batch
-        self.part_count = part_count
-        self.upload = Upload(batch, part_count)
 
 
 class _Attempt:
@@ -132,14 +125,11 @@ class Ingestor:
 
     async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
         """Commit each batch atomically. After an error, the earlier batches stay committed."""
-        part_count = _count_parts(await self._manifests.read_at_least(0))
         result = IngestResult()
-        hashed = prefetch_items(
-            _HashedBatch(batch, part_count) for batch in prefetch_items(batches)
-        )
+        parsed = prefetch_items(batches)
         commits: list[asyncio.Task[IngestResult]] = []
         try:
-            while batch := await asyncio.to_thread(next, hashed, None):
+            while batch := await asyncio.to_thread(next, parsed, None):
                 await self._batch_slots.acquire()
                 commits.append(asyncio.create_task(self._commit_batch(batch)))
                 commits[-1].add_done_callback(lambda _: self._batch_slots.release())
@@ -149,7 +139,7 @@ class Ingestor:
         finally:
             _cancel_tasks(commits)
 
-    async def _commit_batch(self, hashed: _HashedBatch) -> IngestResult:
+    async def _commit_batch(self, batch: FrameBatch) -> IngestResult:
         for _ in range(MAX_ATTEMPT_COUNT):
             earlier, attempt = list(self._attempts), _Attempt()
             self._attempts.append(attempt)
@@ -157,7 +147,7 @@ class Ingestor:
                 if time.monotonic() < self._serial_until:
                     while earlier:
                         await earlier.pop().is_finished.wait()
-                if (result := await self._run_attempt(hashed, attempt, earlier)) is not None:
+                if (result := await self._run_attempt(batch, attempt, earlier)) is not None:
                     attempt.is_committed = True
                     return result
             finally:
@@ -180,39 +170,37 @@ class Ingestor:
             await asyncio.sleep(PRIORITY_POLL_SECONDS)
 
     async def _run_attempt(
-        self, hashed: _HashedBatch, attempt: _Attempt, earlier: Sequence[_Attempt]
+        self, batch: FrameBatch, attempt: _Attempt, earlier: Sequence[_Attempt]
     ) -> IngestResult | None:
         """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
-        hashed, results = await self._probe_batch(manifest, hashed)
+        if manifest.min_captured_at is not None:
+            batch = _reject_earlier_frames(batch, manifest.min_captured_at)
+        upload, results = await self._probe_batch(manifest, batch)
         predecessors = await _find_predecessors(earlier, manifest)
         accepted = await asyncio.to_thread(
-            _accept_rows, hashed.upload, results, manifest.sequence, list(predecessors.values())
+            _accept_rows, upload, results, manifest.sequence, list(predecessors.values())
         )
         if len(accepted.indices):
             attempt.outcome = manifest, accepted
         attempt.is_deduplicated.set()
-        written = await self._write_rows(manifest, hashed.upload, accepted)
+        written = await self._write_rows(manifest, upload, accepted)
         for predecessor in predecessors:
             await predecessor.is_finished.wait()
             if not predecessor.is_committed:
                 return None
         if written and not await self._commit_segments(manifest, accepted.sequence, written):
             return None
-        return hashed.batch.create_result(len(accepted.indices))
+        return batch.create_result(len(accepted.indices))
 
     async def _probe_batch(
-        self, manifest: Manifest, hashed: _HashedBatch
-    ) -> tuple[_HashedBatch, list[ProbeResult]]:
-        """Return the batch as `manifest` filters and shards it, and the result of each part."""
-        batch, part_count = hashed.batch, _count_parts(manifest)
-        if manifest.min_captured_at is not None:
-            batch = _reject_earlier_frames(batch, manifest.min_captured_at)
-        if batch is not hashed.batch or part_count != hashed.part_count:
-            hashed = await asyncio.to_thread(_HashedBatch, batch, part_count)
-        queries = {part: ProbeQuery(hashed.upload.get_probe(part)) for part in range(part_count)}
+        self, manifest: Manifest, batch: FrameBatch
+    ) -> tuple[Upload, list[ProbeResult]]:
+        part_count = _count_parts(manifest)
+        upload = await asyncio.wrap_future(self._builders.submit(Upload, batch, part_count))
+        queries = {part: ProbeQuery(upload.get_probe(part)) for part in range(part_count)}
         read = ShardRead(part_count, queries, ProbeResult)
-        return hashed, await self._reader.read_all_shards(manifest, read)
+        return upload, await self._reader.read_all_shards(manifest, read)
 
     async def _write_rows(
         self, manifest: Manifest, upload: Upload, accepted: AcceptedRows
