@@ -131,11 +131,9 @@ def _add_to_head(scorer: CompiledScorer, head_maxima: np.ndarray, output: int, v
 def _scale_products(
     scorer: CompiledScorer, factors: np.ndarray, row: int, output: int, products: Any
 ) -> Any:
-    return simd.multiply_add(
-        simd.multiply_lanes(products, load_vector(factors, row)),
-        broadcast_element(scorer.factors, output * _FACTOR_COUNT + _SCALE),
-        _sum_exact_terms(scorer, factors, row, output),
-    )
+    output_scale = broadcast_element(scorer.factors, output * _FACTOR_COUNT + _SCALE)
+    scales = simd.multiply_lanes(output_scale, load_vector(factors, row))
+    return simd.multiply_add(products, scales, _sum_exact_terms(scorer, factors, row, output))
 
 
 @inline_function
