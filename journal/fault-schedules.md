@@ -56,7 +56,7 @@ Of the first 12 schedules each, `shifts` and `capacities` failed none, `membersh
 | `restores`, 1 of 150 | A restore that skipped a commit reported version 5 for labels of version 3. | They are marked when the site rejoins. |
 | Review | A label imported between a restore and the next round was marked as trained, and never was (P1). | Only labels older than the restore are marked. |
 | Review | A label saved after the cutoff of the backup's open round reported a version that lacked it. | It reports the later of the two possible versions. |
-| `combined`, 3 of 300 | After a restore in an aborted training round, labels reported a version that did not exist yet. | They are marked at the next commit. |
+| `combined`, 3 of 300 | After a restore in an aborted training round, labels reported a version that did not exist yet. | They are marked at the next commit. That delayed a version that was certain in 1 of 300, so the site now also reads the backup's cutoff. |
 | `rebuilds` | A late request forked the log. | See [the rebuild](alliance-rebuild.md). |
 
 One finding stays. In 6 of 150 `combined` schedules the rounds stopped; in the four that I traced, a site was

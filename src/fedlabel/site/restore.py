@@ -9,6 +9,7 @@ from fedlabel import codec
 from fedlabel.protocol.state import PublicState
 from fedlabel.site.assignments import (
     CLAIM_PREFIX,
+    CUTOFF_KEY,
     GENERATION_KEY,
     QUEUE_PREFIX,
     REGRESSION_KEY,
@@ -59,7 +60,9 @@ async def prepare_adoption(store: Store, backup: SiteState, current: PublicState
         await _publish_units(store, backup.unpublished_units.tolist(), version)
     if current.last_label_step_index < backup.public.next_index:
         return AdoptionRecord(current)
-    if backup_round and backup_round.context.is_training_round:
+    cutoff = await store.get(CUTOFF_KEY)
+    is_reading_labels = cutoff and codec.decode(cutoff.value, int) == backup.public.next_index
+    if backup_round and (backup_round.has_label_step or is_reading_labels):
         is_last = backup_round.context.round_index == current.last_training_round
         if backup_round.has_label_step and is_last:
             # Only the first label step of a round reads new labels.

@@ -55,8 +55,9 @@ def check_durability(
             due_version = None if save.label is None else find_due_version(save)
             reported = assignment.first_model_version
             # A restored site assumes that a lost step used the label, for one of two versions.
-            assumed = {reported, reported - 1} if reported and backup_times else set()
-            if version is None and assumed and assumed & _list_abandoned_versions(transitions):
+            upper_bound = reported or latest_version + 1
+            assumed = {upper_bound, upper_bound - 1} if backup_times else set()
+            if version is None and reported and assumed & _list_abandoned_versions(transitions):
                 continue
             if due_version and (version is None or version > due_version):
                 yield f"{name} is missing from version {due_version}"
