@@ -1,30 +1,37 @@
+import math
+
 import pytest
 
 from fedlabel.federation import Federation, Member, PrivacySettings, Shift
 from fedlabel.protocol.shifts import compute_training_interval
 
+UNEVEN_SHIFTS = (Shift(0, 12, 3), Shift(12, 12, 9))
+
 
 @pytest.mark.parametrize(
-    ("capacities", "shifts", "is_enabled", "has_window"),
+    ("capacities", "shifts", "is_enabled", "window_round_count"),
     [
-        ((120, 2000, 2000), (), True, True),
-        ((120, None, None), (), True, True),
-        ((120, 2000, 2000), (), False, False),
-        ((120, 120, 120), (), True, False),
-        ((480, 2000, None), (), True, True),
-        ((480, 600, 600), (), True, False),
-        ((480, 600, 720), (), True, True),
-        ((120, 160, 160), (), True, True),
-        ((680, 2000, None), (), True, False),
-        ((0, 2000, 2000), (), True, False),
-        ((240, 2000, 2000), (Shift(8, 8, 6),), True, False),
+        ((120, 2000, 2000), (), True, 48),
+        ((120, None, None), (), True, 48),
+        ((120, 2000, 2000), (), False, 0),
+        ((120, 120, 120), (), True, 0),
+        ((320, 2000, None), (), True, 25),
+        ((480, 2000, None), (), True, 17),
+        ((480, 600, 600), (), True, 0),
+        ((480, 600, 720), (), True, 17),
+        ((120, 160, 160), (), True, 48),
+        ((680, 2000, None), (), True, 0),
+        ((680, 2000, None), UNEVEN_SHIFTS, True, 24),
+        ((0, 2000, 2000), (), True, 0),
+        ((240, 2000, 2000), (Shift(8, 8, 6),), True, 0),
+        ((160, 2000, 2000), (Shift(8, 8, 4),), True, 48),
     ],
 )
-def test_slow_site_delays_training(capacities, shifts, is_enabled, has_window):
+def test_slow_site_delays_training(capacities, shifts, is_enabled, window_round_count):
     members = tuple(
         Member(f"site_{index}", f"key_{index}", daily_label_capacity=capacity, shifts=shifts)
         for index, capacity in enumerate(capacities)
     )
     privacy = PrivacySettings(capacity_defence=is_enabled)
     federation = Federation(("normal", "defect"), 4, members, privacy=privacy)
-    assert (compute_training_interval(federation) > 0) == has_window
+    assert math.ceil(compute_training_interval(federation) / 1800) == window_round_count
