@@ -38,8 +38,8 @@ class CentralRun:
         labels: np.ndarray,
         strategy: str = "default",
         seed: int = 0,
-        statistics_rho: float = 0.12,
-        training_rho: float = 0.72,
+        statistics_rho: float = 0.104,
+        training_rho: float = 0.778,
         label_error_rate: float = 0.02,
         candidate_count: int = 10**9,
     ) -> None:

@@ -37,12 +37,12 @@ class Purpose(enum.StrEnum):
 
 
 BUDGET_PERCENTAGES = {
-    Purpose.STATISTICS: 12,
+    Purpose.STATISTICS: 10,
     Purpose.BROAD_SEARCH: 2,
-    Purpose.NARROW_SEARCH: 10,
+    Purpose.NARROW_SEARCH: 7,
     Purpose.BUDGET: 4,
     Purpose.CAPACITY: 2,
-    Purpose.TRAINING: 70,
+    Purpose.TRAINING: 75,
 }
 
 
