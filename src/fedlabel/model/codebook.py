@@ -8,7 +8,7 @@ from fedlabel.model.embedding import compute_squared_norms
 SPHERE_RADIUS = 2.0
 MAX_NORM_NOVELTY = 4.0
 """A large norm alone ranks a frame in the top 2% at most, since glitches have the largest."""
-_MIN_DISTANCE = 0.01
+MIN_DISTANCE = 0.01
 
 
 class Codebook(msgspec.Struct, frozen=True):
@@ -36,7 +36,7 @@ def find_cells(codebook: Codebook, points: np.ndarray) -> tuple[np.ndarray, np.n
     """Return the index of each point's nearest centroid, and the logarithm of its distance."""
     similarities = points @ codebook.centroids
     cells = similarities.argmax(axis=1)
-    return cells, np.log(1 + _MIN_DISTANCE - similarities[np.arange(len(cells)), cells])
+    return cells, np.log(1 + MIN_DISTANCE - similarities[np.arange(len(cells)), cells])
 
 
 def measure_frames(codebook: Codebook, whitened: np.ndarray) -> np.ndarray:
@@ -45,7 +45,7 @@ def measure_frames(codebook: Codebook, whitened: np.ndarray) -> np.ndarray:
     The second finds a rare cluster that has a centroid of its own.
     """
     cells, log_distances = find_cells(codebook, project_to_sphere(whitened))
-    log_norms = np.log(compute_squared_norms(whitened) + _MIN_DISTANCE)
+    log_norms = np.log(compute_squared_norms(whitened) + MIN_DISTANCE)
     return np.column_stack([log_distances - codebook.cell_offsets[cells], log_norms])
 
 

@@ -123,7 +123,7 @@ def _store_novelties(
         for lane in range(BLOCK_ROWS):
             cells[lane] = cell if products[cell, lane] > best[lane] else cells[lane]
             best[lane] = max(best[lane], products[cell, lane])
-    radius, min_distance = codebook.SPHERE_RADIUS, codebook._MIN_DISTANCE
+    radius, min_distance = codebook.SPHERE_RADIUS, codebook.MIN_DISTANCE
     for lane in range(BLOCK_ROWS):
         similarity = best[lane] * 2 * radius / (squares[lane] + radius**2)
         best[lane] = _compute_logarithm(1 + min_distance - similarity)

@@ -143,7 +143,7 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         is_training_round=state.lineage.version == 0 or state.time >= next_training_time,
         rounds_since_training=opening.round_index - state.last_training_round,
         assigned_estimate=state.earlier_days_estimate + state.budget.estimate,
-        has_leaving_site=bool(opening.leaving_sites) or state.has_abandoned_labels,
+        requires_all_labels=bool(opening.leaving_sites) or state.has_abandoned_labels,
     )
     new_round = Round(
         context=context,

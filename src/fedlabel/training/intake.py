@@ -90,7 +90,7 @@ def estimate_new_labels(intake: Intake, context: RoundContext) -> float:
 
 
 def is_epoch_due(intake: Intake, context: RoundContext) -> bool:
-    if context.has_leaving_site:
+    if context.requires_all_labels:
         return True
     round_count = context.round_index - intake.epoch_round_index
     min_count = MIN_EPOCH_LABELS if intake.trained_count else FIRST_EPOCH_LABELS

@@ -43,7 +43,7 @@ class RoundContext(NamedTuple):
     """1 if every round trains; about 48 when the sites' shifts differ."""
     assigned_estimate: float
     """A noisy count of all assignments since the first round."""
-    has_leaving_site: bool = False
+    requires_all_labels: bool = False
     """Some labels are offered for the last time, or were in a sum that was never opened."""
 
 
