@@ -45,7 +45,7 @@ async def copy_records(
     byte_count: int = 0,
 ) -> None:
     """Repeat the values under `prefix` until they number `count`, or else fill `byte_count`."""
-    values = [item.value for item in await store.list_items(prefix)]
+    values = [item.value for item in await store.list_items(prefix, limit=100)]
     mean_bytes = statistics.fmean(map(len, values))
     count = count or int(byte_count / mean_bytes)
     print(f"{prefix} {count:,} records of {mean_bytes + len(format_key(0)):.0f} bytes")
