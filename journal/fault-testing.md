@@ -15,7 +15,7 @@ coordinator and worker code, from the promises and the documentation.
 | A full disk without root | `RLIMIT_FSIZE` of 0 on the live process | A small file system needs a mount. The cost: nodes see `EFBIG`, not `ENOSPC`. |
 | Unknown outcomes | Clients retry until they get an answer, and one operation spans the retries | A linearizability search. Every operation is idempotent or monotonic, so sorting suffices. |
 | When is a label due? | In the version of any round later than one seen running after the acknowledgement | The client's own start request as the bound: a delayed duplicate can start the round earlier. |
-| Replay of charges | Own counters, from the records and the plans | The site audit's replay needs the site's private key and shares its state machine. |
+| Replay of charges | Counters from the records and the plans alone, which the site audit now shares (`audit/charges.py`) | The audit's first replay needed the site's private key and took its label rows from the site's ledger. |
 
 ## What it found
 

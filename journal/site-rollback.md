@@ -49,3 +49,11 @@ Witnesses are best effort, since labeling must continue without workers. If no r
 the lost write, the site's state is identical to that after a power loss, so no rule can satisfy both
 P2 and P5. [The manual](../docs/faults.md#limits) lists the cases. A generation is the system time of
 its restore, so a restore under a clock that is behind the previous restore's must be repeated.
+
+## Under faults
+
+Every kind of fault once (35 faults, 24 simulated experts, the first design) gave no violation and no
+false alarm. With the final design and 12 single kills, a claim or save took at most 0.42 s, against
+0.49 s without watermarks. With 120 experts at a load average of 30 on 8 cores, the maxima were 3.0 to
+5.7 s. The worst came during a coordinator's kill, which labeling does not depend on, so I attribute
+them to the overload; I did not run that size without watermarks.

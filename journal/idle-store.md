@@ -1,0 +1,38 @@
+# CPU use of an idle store
+
+## Problem
+
+The 12 etcd processes of an idle three-site cluster were seen at 0.8 core. `experiments/idle_store.py`
+and a profile measured 0.30 to 0.64 core for unchanged settings on one shared 8-core VM, and more when the machine
+was less busy. I did not reproduce 0.8.
+
+## Cause
+
+It is thread wake-ups, not work. The processes switched context 9,800 times a second for 67 requests.
+`perf` put 56% of the site stores' time in the kernel, 42% in two scheduler functions, and no etcd
+function above 2%. With all clients stopped, a half to four fifths of the CPU time remained.
+
+## Options
+
+Each cell has two 15 s samples, at load averages near 20 and near 10.
+
+| Change | Cores, all nodes | Cores, no clients |
+|---|---|---|
+| None | 0.30, 0.48 | 0.16, 0.39 |
+| `GOMAXPROCS=1` | 0.32, 0.54 | 0.16, 0.28 |
+| Heartbeat 80 ms, the most that a 400 ms election timeout allows | 0.33, 0.53 | 0.19, 0.32 |
+| Heartbeat 500 ms, election 2.5 s | 0.23, 0.62 | 0.10, 0.16 |
+| The same, with a backend commit every 5 s | -, 0.40 | -, 0.18 |
+
+My guess was the 50 ms heartbeat. Ten times fewer heartbeats save about half without clients, nothing
+reliable with them, and break the 2 s failover. So no etcd flag changed. Context switches repeat much
+better than CPU time, so I counted those:
+
+| Change, each alone | Requests/s | Switches/s | Kept |
+|---|---|---|---|
+| An idle coordinator reads one key every 0.5 s, not two every 0.2 s (alliance store) | 44 to 28 | 3,830 to 2,470-3,100 | Yes |
+| Timer slack of 1 ms, which merges the Go runtime's 20 µs sleeps (all stores) | 52 | 8,400 to 6,200 | No: its effect on the latency of label saves is not established |
+| `GOMAXPROCS=1` in addition to the slack | 51 | 6,200 to 3,600 | No: one long request would delay heartbeats |
+
+The rollback check added one read a second for each site server. What remains is the price of a fast
+failover: about 0.04 core for each store member.
