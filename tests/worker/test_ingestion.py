@@ -146,3 +146,8 @@ async def test_pipelines_of_both_servers_accept_each_frame_once(site: WorkerSite
     )
     assert sum(result.accepted_count for result in results) == 3200
     assert (await site.pools[0].get_status()).frame_count == 3200
+
+
+async def test_batch_without_valid_rows_does_not_end_the_upload(site: WorkerSite) -> None:
+    rejected = dataclasses.replace(create_batch(0).take_rows(np.arange(0)), rejected_count=7)
+    assert await site.pools[0].ingest([rejected, create_batch(1)]) == IngestResult(2000, 0, 7)

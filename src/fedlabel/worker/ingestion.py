@@ -129,7 +129,7 @@ class Ingestor:
         parsed = prefetch_items(batches)
         commits: list[asyncio.Task[IngestResult]] = []
         try:
-            while batch := await asyncio.to_thread(next, parsed, None):
+            while (batch := await asyncio.to_thread(next, parsed, None)) is not None:
                 await self._batch_slots.acquire()
                 commits.append(asyncio.create_task(self._commit_batch(batch)))
                 commits[-1].add_done_callback(lambda _: self._batch_slots.release())
