@@ -95,6 +95,13 @@ async def test_a_response_may_exceed_the_default_grpc_message_size(store):
         assert [item.value == values[item.key] for item in items] == [True] * len(values)
 
 
+async def test_a_large_listing_may_have_more_keys_than_a_transaction(store):
+    keys = [f"many/{index:03}" for index in range(300)]
+    for start in range(0, len(keys), 50):
+        await store.commit({}, dict.fromkeys(keys[start : start + 50], bytes(15_000)))
+    assert [item.key for item in await store.list_items("many/")] == keys
+
+
 async def test_concurrent_increments_are_not_lost(store):
     async def increment_counter():
         while True:

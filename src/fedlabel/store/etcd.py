@@ -11,7 +11,7 @@ import msgspec
 from fedlabel.errors import UnavailableError
 from fedlabel.node.config import NodeConfig
 from fedlabel.store.gateway import Gateway, ResponseTooLargeError, open_gateway
-from fedlabel.store.interface import ABSENT, Item
+from fedlabel.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item
 from fedlabel.store.limits import check_operation_count, check_transaction
 
 RESERVED_PREFIX = b"\xff"
@@ -119,7 +119,7 @@ class EtcdStore:
             return await self._read_keys(keys, _LATEST_REVISION)
         except ResponseTooLargeError:
             response = await self._call("range", {"key": RESERVED_PREFIX}, _RangeResponse)
-            return await self._read_halves(keys, response.header.revision)
+            return await self._read_parts(keys, response.header.revision)
 
     async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
         if limit == 0:  # etcd would take it as no limit.
@@ -130,7 +130,7 @@ class EtcdStore:
         except ResponseTooLargeError:
             response = await self._call("range", request | {"keys_only": True}, _RangeResponse)
             keys = [pair.key.decode() for pair in response.kvs]
-            return list(filter(None, await self._read_halves(keys, response.header.revision)))
+            return list(filter(None, await self._read_parts(keys, response.header.revision)))
         return [pair.to_item() for pair in response.kvs]
 
     async def _read_keys(self, keys: Sequence[str], revision: int) -> list[Item | None]:
@@ -139,14 +139,16 @@ class EtcdStore:
         ranges = (operation.response_range.kvs for operation in response.responses)
         return [pairs[0].to_item() if pairs else None for pairs in ranges]
 
-    async def _read_halves(self, keys: Sequence[str], revision: int) -> list[Item | None]:
+    async def _read_parts(self, keys: Sequence[str], revision: int) -> list[Item | None]:
         """Read `keys`, whose values exceed one response, from the snapshot at `revision`."""
         items = []
-        for half in (keys[: len(keys) // 2], keys[len(keys) // 2 :]):
+        part_size = min(-(-len(keys) // 2), MAX_TRANSACTION_OPERATIONS)
+        for start in range(0, len(keys), part_size or 1):
+            part = keys[start : start + part_size]
             try:
-                items += await self._read_keys(half, revision)
+                items += await self._read_keys(part, revision)
             except ResponseTooLargeError:
-                items += await self._read_halves(half, revision)
+                items += await self._read_parts(part, revision)
         return items
 
     async def read_snapshot(self) -> list[Item]:
