@@ -7,12 +7,12 @@ from fedlabel.pool.hashing import (
     get_shards,
     hash_text,
     hash_unit,
+    hash_vectors,
     match_sorted,
     sample_units,
 )
 from fedlabel.pool.probe import find_positions, match_hashes
 from fedlabel.pool.text import TextColumn
-from fedlabel.pool.vector_hash import hash_vectors
 
 
 def hash_ids(values):

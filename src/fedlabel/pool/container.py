@@ -27,6 +27,8 @@ _MAGIC = b"FLAR"
 _PREFIX = struct.Struct("<4sI16sQ")
 _CHECKSUM = slice(8, 24)
 _ALIGNMENT = 64
+_MIN_UNLOCKED_COPY_BYTES = 1 << 19
+"""NumPy releases the GIL to copy. Getting it back takes longer than a smaller copy."""
 _SYNC_INTERVAL_BYTES = 1 << 20
 
 
@@ -63,7 +65,11 @@ def pack_arrays(arrays: Mapping[str, np.ndarray]) -> memoryview:
     data_start = _align_offset(len(prefix))
     output = allocate_aligned(data_start + data_size)
     for offset, content in contents:
-        output[data_start + offset :][: len(content)] = content
+        target = output[data_start + offset :][: len(content)]
+        if len(content) < _MIN_UNLOCKED_COPY_BYTES:
+            target.data[:] = content.data
+        else:
+            target[:] = content
     buffer = output.data
     buffer[: len(prefix)] = prefix
     buffer[_CHECKSUM] = xxhash.xxh3_128_digest(buffer[_CHECKSUM.stop :])
@@ -104,12 +110,12 @@ def _view_array(data: memoryview, entry: _ArrayEntry) -> np.ndarray:
 def write_synced(file: BinaryIO, chunks: Iterable[bytes | memoryview]) -> None:
     """Sync in small steps, because one large sync delays the store's writes to the same disk."""
     unsynced_count = 0
-    for chunk in map(memoryview, chunks):
+    for chunk in chunks:
         for start in range(0, len(chunk), _SYNC_INTERVAL_BYTES):
             if unsynced_count >= _SYNC_INTERVAL_BYTES:
                 os.fsync(file.fileno())
                 unsynced_count = 0
-            unsynced_count += file.write(chunk[start : start + _SYNC_INTERVAL_BYTES])
+            unsynced_count += file.write(memoryview(chunk)[start : start + _SYNC_INTERVAL_BYTES])
     file.flush()
     os.fsync(file.fileno())
 

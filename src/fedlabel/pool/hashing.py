@@ -8,7 +8,9 @@ import enum
 from collections.abc import Callable
 
 import numpy as np
+from numba import int64, uint8, uint32, uint64
 
+from fedlabel.pool.compiler import compile_kernel, declare_input, inline_function
 from fedlabel.pool.text import TextColumn
 
 MIX_ROUNDS = (
@@ -21,7 +23,7 @@ JITTER_BITS = 24
 
 _GOLDEN_GAMMA = np.uint64(0x9E3779B97F4A7C15)
 _WORD_BYTES = 8
-_WORD_MASKS = np.array([256**length - 1 for length in range(_WORD_BYTES + 1)], np.uint64)
+_NEGATIVE_ZERO_BITS = 0x8000_0000
 
 
 class Domain(enum.IntEnum):
@@ -51,23 +53,30 @@ def derive_seed(domain: Domain, salt: int = 0) -> np.uint64:
     return np.uint64(mix_bits(np.array([value], np.uint64))[0])
 
 
-def hash_text(column: TextColumn, domain: Domain) -> np.ndarray:
-    """Return the hash of each row. One pass absorbs the next 8 bytes of every unfinished row."""
-    first, last = int(column.offsets[0]), int(column.offsets[-1])
-    padded = np.concatenate([column.data[first:last], np.zeros(_WORD_BYTES, np.uint8)])
-    words = np.ndarray(last - first + 1, "<u8", padded.data, strides=(1,))
-    remaining = column.get_lengths()
-    hashes = mix_bits(remaining.astype(np.uint64) ^ derive_seed(domain))
-    rows = np.flatnonzero(remaining)
-    positions, remaining = column.offsets[rows].astype(np.int64) - first, remaining[rows]
-    while len(rows):
-        word = words[positions] & _WORD_MASKS[np.minimum(remaining, _WORD_BYTES)]
-        hashes[rows] = mix_bits(hashes[rows] ^ word)
-        unfinished = remaining > _WORD_BYTES
-        rows = rows[unfinished]
-        positions = positions[unfinished] + _WORD_BYTES
-        remaining = remaining[unfinished] - _WORD_BYTES
+@inline_function
+def _mix_word(word: np.uint64) -> np.uint64:
+    for shift, multiplier in MIX_ROUNDS:
+        word = (word ^ word >> shift) * multiplier
+    return word ^ word >> MIX_FINAL_SHIFT
+
+
+@compile_kernel(declare_input(int64), declare_input(uint8), uint64)
+def _hash_strings(offsets: np.ndarray, data: np.ndarray, seed: np.uint64) -> np.ndarray:
+    hashes = np.empty(len(offsets) - 1, np.uint64)
+    for row in range(len(hashes)):
+        end = offsets[row + 1]
+        state = _mix_word(np.uint64(end - offsets[row]) ^ seed)
+        for start in range(offsets[row], end, _WORD_BYTES):
+            for index in range(min(_WORD_BYTES, end - start)):
+                state ^= np.uint64(data[np.uint64(start + index)]) << np.uint64(8 * index)
+            state = _mix_word(state)
+        hashes[row] = state
     return hashes
+
+
+def hash_text(column: TextColumn, domain: Domain) -> np.ndarray:
+    """Return the hash of each row, which absorbs its length and then 8 bytes at a time."""
+    return _hash_strings(column.get_wide_offsets(), column.data, derive_seed(domain))
 
 
 def hash_units(frame_hashes: np.ndarray, group_ids: TextColumn) -> np.ndarray:
@@ -81,6 +90,33 @@ def hash_unit(frame_id: str, group_id: str | None) -> int:
     """Return the unit of one frame."""
     frame_hashes = hash_text(TextColumn.from_strings([frame_id]), Domain.FRAME_ID)
     return int(hash_units(frame_hashes, TextColumn.from_strings([group_id or ""]))[0])
+
+
+@inline_function
+def _hash_pair(low: np.uint32, high: np.uint32, seed: np.uint64) -> np.uint64:
+    word = seed ^ np.uint64(np.uint32(0) if low == _NEGATIVE_ZERO_BITS else low)
+    word ^= np.uint64(np.uint32(0) if high == _NEGATIVE_ZERO_BITS else high) << np.uint64(32)
+    return _mix_word(word)
+
+
+@compile_kernel(declare_input(uint32, 2), declare_input(uint64))
+def _hash_rows(bits: np.ndarray, seeds: np.ndarray) -> np.ndarray:
+    hashes, pair_count = np.empty(len(bits), np.uint64), bits.shape[1] // 2
+    for row in range(len(bits)):
+        total = np.uint64(0)
+        for pair in range(pair_count):
+            total += _hash_pair(bits[row, 2 * pair], bits[row, 2 * pair + 1], seeds[pair])
+        if pair_count < len(seeds):
+            total += _hash_pair(bits[row, 2 * pair_count], np.uint32(0), seeds[pair_count])
+        hashes[row] = _mix_word(total)
+    return hashes
+
+
+def hash_vectors(features: np.ndarray) -> np.ndarray:
+    """Return a hash of the float32 values of each row. -0.0 equals 0.0."""
+    pairs = np.arange((features.shape[1] + 1) // 2, dtype=np.uint64)
+    bits = np.ascontiguousarray(features, np.float32).view(np.uint32)
+    return _hash_rows(bits, mix_bits(pairs ^ derive_seed(Domain.VECTOR)))
 
 
 def hash_with_salt(units: np.ndarray, domain: Domain, salt: int) -> np.ndarray:

@@ -14,14 +14,18 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numba import uint32, uint64
 
+from fedlabel.pool.compiler import compile_kernel, declare_input
 from fedlabel.pool.container import map_file, pack_arrays, unpack_arrays, verify_checksum
 from fedlabel.pool.interface import Frame, PoolView
 from fedlabel.pool.rows import Rows
 from fedlabel.pool.text import TextColumn
 
 _NARROW_DTYPES = (np.uint8, np.int8, np.uint16, np.int16, np.float16)
-_PRECHECK_ROWS = 16
+_PRECHECK_VALUE_COUNT = 256
+"""NumPy keeps the GIL for up to 500 values."""
+_SEQUENCES = declare_input(uint32).copy(layout="A")
 
 
 class ExpiredUnits(NamedTuple):
@@ -122,8 +126,8 @@ def open_segment(path: Path) -> Segment:
 def _narrow_features(features: np.ndarray) -> np.ndarray:
     """Return `features` in the narrowest type that represents every value exactly."""
     with np.errstate(invalid="ignore", over="ignore"):
+        head = features.reshape(-1)[:_PRECHECK_VALUE_COUNT]
         for dtype in _NARROW_DTYPES:
-            head = features[:_PRECHECK_ROWS]
             if np.array_equal(head.astype(dtype), head):
                 narrowed = features.astype(dtype, copy=False)
                 if narrowed is features or np.array_equal(narrowed, features):
@@ -135,28 +139,49 @@ def _collapse_constant(values: np.ndarray, dtype: type) -> np.ndarray:
     """Convert `values`, to a broadcast scalar if all of them have the same bits."""
     values = values.astype(dtype, copy=False)
     bits = values.view(f"u{values.itemsize}")
-    is_constant = len(values) > 1 and (bits == bits[0]).all()
+    is_constant = len(values) > 1 and bits[0] == bits[-1]
+    if is_constant and any(bits.strides):
+        is_constant = (bits == bits[0]).all()
     return np.broadcast_to(values[0], values.shape) if is_constant else values
 
 
 _compact_integers = functools.partial(_collapse_constant, dtype=np.uint32)
 
 
-def _get_bounds(values: np.ndarray) -> list[int]:
-    return [int(values.min()), int(values.max())] if len(values) else [0, 0]
+@compile_kernel(declare_input(uint64), _SEQUENCES, _SEQUENCES)
+def _find_runs(
+    units: np.ndarray, sequences: np.ndarray, unit_sequences: np.ndarray
+) -> tuple[np.ndarray, ...]:
+    """Return the runs' offsets, units, unit and run sequences, their bounds, and continuations."""
+    offsets, run_units = np.empty(len(units) + 1, np.uint32), np.empty(len(units), np.uint64)
+    values, bounds = np.empty((2, len(units)), np.uint32), np.zeros(4, np.int64)
+    continuations, run, continuation_count = np.empty(len(units), np.int64), 0, 0
+    for row in range(len(units)):
+        if row and units[row] == units[row - 1] and sequences[row] == sequences[row - 1]:
+            continue
+        offsets[run], run_units[run] = row, units[row]
+        for index, value in enumerate((unit_sequences[row], sequences[row])):
+            values[index, run] = value
+            bounds[2 * index] = min(bounds[2 * index], value) if run else value
+            bounds[2 * index + 1] = max(bounds[2 * index + 1], value)
+        continuations[continuation_count] = run
+        continuation_count += sequences[row] != unit_sequences[row]
+        run += 1
+    offsets[run] = len(units)
+    continuations = continuations[:continuation_count]
+    return offsets[: run + 1], run_units[:run], values[:, :run], bounds, continuations
 
 
 def build_segment(rows: Rows, fingerprints: np.ndarray, expired: ExpiredUnits) -> Segment:
     """Serialize `rows`, which are ordered by unit and sequence, and sorted `fingerprints`."""
-    is_run_start = np.ones(len(rows.units), bool)
-    is_run_start[1:] = (np.diff(rows.units) != 0) | (np.diff(rows.sequences) != 0)
-    starts = np.flatnonzero(is_run_start)
-    run_sequences, unit_sequences = rows.sequences[starts], rows.unit_sequences[starts]
+    offsets, units, (unit_sequences, run_sequences), bounds, continuations = _find_runs(
+        rows.units, rows.sequences, rows.unit_sequences
+    )
     arrays = {
-        "sequence_bounds": np.array(_get_bounds(unit_sequences) + _get_bounds(run_sequences)),
-        "continuation_runs": np.flatnonzero(run_sequences != unit_sequences),
-        "run_units": rows.units[starts],
-        "run_offsets": np.append(starts, len(rows.units)).astype(np.uint32),
+        "sequence_bounds": bounds,
+        "continuation_runs": continuations,
+        "run_units": units,
+        "run_offsets": offsets,
         "run_sequences": _compact_integers(run_sequences),
         "unit_sequences": _compact_integers(unit_sequences),
         "fingerprints": fingerprints,
@@ -167,7 +192,7 @@ def build_segment(rows: Rows, fingerprints: np.ndarray, expired: ExpiredUnits) -
     }
     for name, column in (
         ("frame_id", rows.frame_ids),
-        ("group_id", rows.group_ids.take_rows(starts)),
+        ("group_id", rows.group_ids.take_rows(offsets[:-1])),
         ("image_uri", rows.image_uris),
     ):
         arrays[f"{name}_offsets"] = _compact_integers(column.offsets)

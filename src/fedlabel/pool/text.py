@@ -4,6 +4,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numba import int64, uint8
+
+from fedlabel.pool.compiler import compile_kernel, declare_input
 
 
 def compute_offsets(lengths: np.ndarray) -> np.ndarray:
@@ -19,6 +22,22 @@ def expand_ranges(starts: np.ndarray, lengths: np.ndarray) -> np.ndarray:
     indices = np.repeat(starts - offsets[:-1], lengths)
     indices += np.arange(len(indices))
     return indices
+
+
+@compile_kernel(declare_input(int64), declare_input(uint8), declare_input(int64))
+def _take_strings(
+    offsets: np.ndarray, data: np.ndarray, rows: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    new_offsets = np.empty(len(rows) + 1, np.int64)
+    new_offsets[0] = 0
+    for index, row in enumerate(rows):
+        new_offsets[index + 1] = new_offsets[index] + offsets[row + 1] - offsets[row]
+    new_data = np.empty(new_offsets[-1], np.uint8)
+    for index, row in enumerate(rows):
+        shift = new_offsets[index] - offsets[row]
+        for position in range(offsets[row], offsets[row + 1]):
+            new_data[np.uint64(position + shift)] = data[np.uint64(position)]
+    return new_offsets, new_data
 
 
 @dataclass(frozen=True)
@@ -44,8 +63,11 @@ class TextColumn:
         parts = [column.data[column.offsets[0] : column.offsets[-1]] for column in columns]
         return cls(compute_offsets(lengths), np.concatenate(parts))
 
+    def get_wide_offsets(self) -> np.ndarray:
+        return np.ascontiguousarray(self.offsets, np.int64)
+
     def get_lengths(self) -> np.ndarray:
-        return np.diff(self.offsets.astype(np.int64, copy=False))
+        return np.diff(self.get_wide_offsets())
 
     def get_text(self, row: int) -> str:
         return self.data[self.offsets[row] : self.offsets[row + 1]].tobytes().decode()
@@ -53,6 +75,5 @@ class TextColumn:
     def take_rows(self, rows: np.ndarray) -> "TextColumn":
         if not len(self.data):
             return self.create_empty(len(rows))
-        starts = self.offsets[rows].astype(np.int64)
-        lengths = self.offsets[rows + 1].astype(np.int64) - starts
-        return TextColumn(compute_offsets(lengths), self.data[expand_ranges(starts, lengths)])
+        indices = np.ascontiguousarray(rows, np.int64)
+        return TextColumn(*_take_strings(self.get_wide_offsets(), self.data, indices))

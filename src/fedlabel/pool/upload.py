@@ -9,13 +9,14 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from numba import int64, uint64
 
-from fedlabel.pool.hashing import Domain, get_shards, hash_text, hash_units
+from fedlabel.pool.compiler import compile_kernel, declare_input
+from fedlabel.pool.hashing import Domain, hash_text, hash_units, hash_vectors
 from fedlabel.pool.lookup import Probe, ProbeResult
 from fedlabel.pool.rows import Rows
 from fedlabel.pool.segment import ExpiredUnits, Segment, build_segment
 from fedlabel.pool.text import TextColumn
-from fedlabel.pool.vector_hash import hash_vectors
 from fedlabel.tables.frames import FrameBatch
 
 
@@ -26,41 +27,47 @@ def _convert_text(strings: pa.StringArray | None, row_count: int) -> TextColumn:
         strings = strings.fill_null("").cast(pa.string())
     _, offsets, data = strings.buffers()
     return TextColumn(
-        np.frombuffer(offsets, np.int32, row_count + 1, 4 * strings.offset),
+        np.frombuffer(offsets, np.int32, row_count + 1, 4 * strings.offset).astype(np.int64),
         np.frombuffer(data, np.uint8),
     )
 
 
-def _take_text(strings: pa.StringArray | None, indices: np.ndarray) -> TextColumn:
-    """Arrow copies whole strings, where `TextColumn.take_rows` computes an index for each byte."""
-    return _convert_text(None if strings is None else strings.take(indices), len(indices))
-
-
 def _split_by_shard(sorted_hashes: np.ndarray, shard_count: int) -> list[slice]:
-    bounds = np.searchsorted(get_shards(sorted_hashes, shard_count), np.arange(shard_count + 1))
-    return [slice(bounds[shard], bounds[shard + 1]) for shard in range(shard_count)]
+    """`first_hashes` holds the lowest hash that `get_shards` maps to each shard."""
+    first_hashes = [-(-(shard << 32) // shard_count) << 32 for shard in range(shard_count)]
+    starts = np.searchsorted(sorted_hashes, np.array(first_hashes, np.uint64)).tolist()
+    return list(map(slice, starts, [*starts[1:], len(sorted_hashes)]))
+
+
+@compile_kernel(declare_input(uint64), int64[::1])
+def _group_hashes(hashes: np.ndarray, order: np.ndarray) -> tuple[np.ndarray, ...]:
+    """Make the sorting permutation `order` stable, and return the arrays of `_DistinctHashes`."""
+    values, inverse = np.empty(len(hashes), np.uint64), np.empty(len(hashes), np.int64)
+    next_positions, value_count = np.empty(len(hashes), np.int64), 0
+    is_start, is_repeat = np.empty(len(hashes), np.bool_), np.empty(len(hashes), np.bool_)
+    for position, index in enumerate(order):
+        is_start[position] = position == 0 or hashes[index] != values[value_count - 1]
+        if is_start[position]:
+            values[value_count], next_positions[value_count] = hashes[index], position
+            value_count += 1
+        inverse[index] = value_count - 1
+    for index, value_index in enumerate(inverse):
+        position = next_positions[value_index]
+        order[position], is_repeat[index] = index, not is_start[position]
+        next_positions[value_index] += 1
+    return values[:value_count], inverse, is_repeat
 
 
 class _DistinctHashes:
-    """`np.unique` without its stable sort, which is several times slower than the SIMD sort."""
+    """`np.unique` without its stable sort, which is several times slower than the SIMD sort.
+
+    `inverse` is the index in `values` of each input, and `is_repeat` whether it occurred earlier.
+    """
 
     def __init__(self, hashes: np.ndarray, shard_count: int) -> None:
-        order = np.argsort(hashes)
-        sorted_hashes = hashes[order]
-        is_start = np.ones(len(hashes), bool)
-        is_start[1:] = sorted_hashes[1:] != sorted_hashes[:-1]
-        sorted_indices = np.cumsum(is_start) - 1
-        self.values = sorted_hashes[is_start]
+        self.stable_order = np.argsort(hashes)
+        self.values, self.inverse, self.is_repeat = _group_hashes(hashes, self.stable_order)
         self.shard_slices = _split_by_shard(self.values, shard_count)
-        self.inverse = np.empty_like(order)
-        """The index in `values` of each input."""
-        self.inverse[order] = sorted_indices
-        if len(self.values) < len(hashes):
-            order = np.sort(sorted_indices << 32 | order) & 0xFFFF_FFFF
-        self.stable_order = order
-        self.is_repeat = np.zeros(len(hashes), bool)
-        """Whether each input equals an earlier one."""
-        self.is_repeat[order[~is_start]] = True
 
 
 class AcceptedRows(NamedTuple):
@@ -87,8 +94,11 @@ class Upload:
 
     def __init__(self, batch: FrameBatch, shard_count: int) -> None:
         self._batch = batch
-        frame_hashes = hash_text(_convert_text(batch.frame_ids, len(batch)), Domain.FRAME_ID)
-        self._row_units = hash_units(frame_hashes, _convert_text(batch.group_ids, len(batch)))
+        self._frame_ids = _convert_text(batch.frame_ids, len(batch))
+        self._group_ids = _convert_text(batch.group_ids, len(batch))
+        self._image_uris = _convert_text(batch.image_uris, len(batch))
+        frame_hashes = hash_text(self._frame_ids, Domain.FRAME_ID)
+        self._row_units = hash_units(frame_hashes, self._group_ids)
         self._units = _DistinctHashes(self._row_units, shard_count)
         fingerprints = np.concatenate([frame_hashes, hash_vectors(batch.features)])
         self._fingerprints = _DistinctHashes(fingerprints, shard_count)
@@ -139,7 +149,7 @@ class Upload:
             unit_sequences=accepted.unit_sequences[rows],
             features=self._batch.features.take(indices, axis=0),
             captured_at=np.broadcast_to(np.nan, len(indices)) if times is None else times[indices],
-            frame_ids=_take_text(self._batch.frame_ids, indices),
-            group_ids=_take_text(self._batch.group_ids, indices),
-            image_uris=_take_text(self._batch.image_uris, indices),
+            frame_ids=self._frame_ids.take_rows(indices),
+            group_ids=self._group_ids.take_rows(indices),
+            image_uris=self._image_uris.take_rows(indices),
         )

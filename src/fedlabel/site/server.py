@@ -38,7 +38,6 @@ async def run_site_server(config: NodeConfig) -> None:
     """Serve the site's clients and answer the coordinators, until cancelled."""
     if config.site is None or config.masking_key_file is None:
         raise InvalidInputError(f"{config.config_file} must set site and masking_key_file")
-    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     get_federation, clock = watch_federation(config), create_clock(config.clock_file)
     masking_key = MaskingKey.from_bytes(config.masking_key_file.read_bytes())
     async with (
@@ -47,6 +46,7 @@ async def run_site_server(config: NodeConfig) -> None:
         guard_store(config, etcd_store) as store,
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         participant = Participant(
             config.site, get_federation, store, pool, masking_key, ExactNoise(), clock
         )
