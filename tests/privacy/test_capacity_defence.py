@@ -35,3 +35,26 @@ def test_slow_site_delays_training(capacities, shifts, is_enabled, window_round_
     privacy = PrivacySettings(capacity_defence=is_enabled)
     federation = Federation(("normal", "defect"), 4, members, privacy=privacy)
     assert math.ceil(compute_training_interval(federation) / 1800) == window_round_count
+
+
+@pytest.mark.parametrize(
+    ("expert_counts", "window_round_count"),
+    [
+        (((1, 1), (1, 38), (1, 38)), 48),
+        (((5, 5), (6, 40), (6, 40)), 20),
+        (((1, 30), (30, 1), (30, 1)), 48),
+        (((1, 30), (1, 30), (1, 30)), 0),
+    ],
+)
+def test_rates_are_compared_at_each_time_of_day(expert_counts, window_round_count):
+    members = tuple(
+        Member(
+            f"site_{index}",
+            f"key_{index}",
+            daily_label_capacity=40 * (night_count + day_count),
+            shifts=(Shift(0, 12, night_count), Shift(12, 12, day_count)),
+        )
+        for index, (night_count, day_count) in enumerate(expert_counts)
+    )
+    interval = compute_training_interval(Federation(("normal", "defect"), 4, members))
+    assert math.ceil(interval / 1800) == window_round_count

@@ -9,8 +9,8 @@ training sums shows the size of its site. A window several times that long hides
 
 import functools
 import math
-from collections import Counter
-from typing import NamedTuple
+
+import numpy as np
 
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation, Shift
@@ -24,56 +24,49 @@ _FAST_ROUND_COUNT = 3
 _SLOW_ROUND_COUNT = 5
 _MAX_RATE_RATIO = 1.25
 _WINDOW_FACTOR = 4
-
-
-class _Calendar(NamedTuple):
-    staffed_minutes: frozenset[int]
-    min_minute_share: float
-    """The share of the daily capacity in the staffed minute that has the fewest experts."""
+_RATE_TOLERANCE = 1e-9
 
 
 @functools.lru_cache(maxsize=256)
-def _compute_calendar(shifts: tuple[Shift, ...]) -> _Calendar:
-    expert_counts = Counter[int]()
+def _compute_minute_shares(shifts: tuple[Shift, ...]) -> np.ndarray:
+    """Return the share of a site's daily capacity in each minute of the day."""
+    expert_counts = np.zeros(_MINUTES_PER_DAY)
     for shift in shifts or (Shift(0, 24, 1),):
-        start = round(shift.start_hour_utc * 60)
-        minutes = range(start, start + round(shift.duration_hours * 60))
-        expert_counts += Counter(
-            {minute % _MINUTES_PER_DAY: shift.expert_count for minute in minutes}
-        )
-    min_share = min(expert_counts.values(), default=0) / max(1, expert_counts.total())
-    return _Calendar(frozenset(expert_counts), min_share)
+        minutes = round(shift.start_hour_utc * 60) + np.arange(round(shift.duration_hours * 60))
+        np.add.at(expert_counts, minutes % _MINUTES_PER_DAY, shift.expert_count)
+    return expert_counts / max(1.0, float(expert_counts.sum()))
 
 
 def _count_capacity_window_rounds(federation: Federation) -> int:
-    """Return 0 unless declared capacities differ, and one is too low for a round's picks."""
-    labels_per_minute = {
-        round((member.daily_label_capacity or math.inf) * share, 9)
-        for member in federation.members
-        if member.daily_label_capacity != 0
-        and (share := _compute_calendar(member.shifts).min_minute_share)
-    }
-    if len(labels_per_minute) < 2:
-        return 0
-    slowest, fastest = min(labels_per_minute), max(labels_per_minute)
+    """Return 0 unless, at some time of day, rates differ and one is too low for a round's picks."""
+    members = [member for member in federation.members if member.daily_label_capacity != 0]
+    slowest, fastest = np.full(_MINUTES_PER_DAY, np.inf), np.zeros(_MINUTES_PER_DAY)
+    for member in members:
+        shares = _compute_minute_shares(member.shifts)
+        rates = np.where(shares > 0, shares, np.nan) * (member.daily_label_capacity or np.inf)
+        slowest, fastest = np.fmin(slowest, rates), np.fmax(fastest, rates)
     round_minutes = federation.timing.round_seconds / 60
-    round_count = math.floor(compute_round_share(federation)) / (slowest * round_minutes)
-    has_similar_rates = round(fastest / slowest, 6) <= _MAX_RATE_RATIO
-    if round_count <= (_SLOW_ROUND_COUNT if has_similar_rates else _FAST_ROUND_COUNT):
-        return 0
-    return math.ceil(_WINDOW_FACTOR * round_count)
+    round_counts = math.floor(compute_round_share(federation)) / (slowest * round_minutes)
+    fastest *= 1 - _RATE_TOLERANCE
+    limits = np.select(
+        [fastest <= slowest, fastest <= _MAX_RATE_RATIO * slowest],
+        [np.inf, _SLOW_ROUND_COUNT],
+        _FAST_ROUND_COUNT,
+    )
+    return math.ceil(_WINDOW_FACTOR * round_counts.max(where=round_counts > limits, initial=0))
 
 
+@functools.lru_cache(maxsize=4)
 def compute_training_interval(federation: Federation) -> int:
     """Return the minimum number of seconds between two training rounds."""
-    calendars = {_compute_calendar(member.shifts).staffed_minutes for member in federation.members}
+    is_staffed = np.array([_compute_minute_shares(site.shifts) > 0 for site in federation.members])
     round_seconds, seconds = federation.timing.round_seconds, SECONDS_PER_DAY
-    if not (federation.privacy.shift_defence and len(calendars) > 1):
+    if not (federation.privacy.shift_defence and (is_staffed != is_staffed[0]).any()):
         round_count = _count_capacity_window_rounds(federation)
         if not (federation.privacy.capacity_defence and round_count):
             return 0
         # With unstaffed hours, a shorter window could hold only the first minutes of a shift.
-        if all(len(minutes) == _MINUTES_PER_DAY for minutes in calendars):
+        if is_staffed.all():
             seconds = min(seconds, round_count * round_seconds)
     # Half a round of tolerance keeps a tick that is a second early from postponing training.
     return seconds - round_seconds // 2
