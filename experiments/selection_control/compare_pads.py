@@ -43,7 +43,7 @@ if __name__ == "__main__":
     for settings in [
         *((site_count, 2000, 8) for site_count in (9, 3, 4, 5, 32)),
         *((9, 2000, epsilon) for epsilon in (4, 2)),
-        *((9, budget, 8) for budget in (500, 200, 100, 60)),
+        *((9, budget, 8) for budget in (500, 200, 100, 80)),
     ]:
         days = [run_day(create_federation(*settings), seed) for seed in range(100, 100 + day_count)]
         counts, refusals = np.array([day[:2] for day in days]).T

@@ -1,7 +1,10 @@
+import itertools
+
 import pytest
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.privacy.accounting import Purpose, compute_budgets
+from fedlabel.privacy.pads import compute_pad_charge
 from fedlabel.selection import pacing
 from tests.support.selection_model import create_federation, run_day
 
@@ -57,3 +60,14 @@ def test_repeated_refusals_end_the_day():
         assert pacing.plan_target(state, FEDERATION, 0, True) > 0
         state, _ = pacing.apply_reservation(state, 20, 2500, FEDERATION, 42)
     assert pacing.plan_target(state, FEDERATION, 0, True) == 0
+
+
+@pytest.mark.parametrize(("site_count", "epsilon"), [(9, 8), (9, 16), (16, 20), (3, 100)])
+def test_planned_pad_never_exceeds_the_remaining_charge(site_count, epsilon):
+    federation = create_federation(site_count, 200, epsilon)
+    day_charge = compute_budgets(federation.privacy)[Purpose.BUDGET]
+    for percent, pick_count in itertools.product(range(50, 101, 2), range(1, 110, 3)):
+        state = pacing.BudgetState(0, 200, 86.0, day_charge * percent // 100, 10.0)
+        if (level := pacing.plan_pad_level(state, federation, pick_count)) is not None:
+            charge = compute_pad_charge(level, federation.honest_site_count, federation.privacy)
+            assert state.spent_charge + charge <= day_charge

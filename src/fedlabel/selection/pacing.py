@@ -69,8 +69,8 @@ def validate_daily_budget(federation: Federation) -> None:
 
 def compute_min_daily_budget(federation: Federation) -> int:
     """Return the smallest budget that assigns frames on nearly every day."""
-    level = _find_final_level(replace(federation, daily_label_budget=1))
-    variance = _compute_final_pick_variance(federation)
+    federation = replace(federation, daily_label_budget=1)
+    level, variance = _find_final_level(federation), _compute_final_pick_variance(federation)
     return math.ceil(_compute_headroom(level, federation, variance, std_count=3))
 
 
@@ -105,7 +105,7 @@ def plan_max_error(state: BudgetState, federation: Federation, target_count: flo
     noise_std = compute_min_noise_std(federation)
     later_count = max(0, _compute_available_count(state, federation) - target_count)
     usual_error = max(ERROR_TO_NOISE_RATIO * noise_std, target_count / 4)
-    return min(usual_error, _FINAL_ERROR_TO_NOISE_RATIO * noise_std + later_count / 5)
+    return min(usual_error, _compute_final_max_error(federation) + later_count / 5)
 
 
 def plan_pad_level(state: BudgetState, federation: Federation, pick_count: float) -> int | None:
@@ -126,7 +126,9 @@ def plan_pad_level(state: BudgetState, federation: Federation, pick_count: float
         std_count = _MARGIN_STDS + state.refusal_count + max(0, level - min_level - 16) / 10
         return _compute_headroom(level, federation, variance, min(std_count, _MAX_MARGIN_STDS))
 
-    return max(min_level, bisect.bisect_right(_PAD_LEVELS, slack, key=compute_headroom) - 1)
+    level = max(min_level, bisect.bisect_right(_PAD_LEVELS, slack, key=compute_headroom) - 1)
+    # At a high epsilon, delta sets the charge, and a larger pad can then cost more.
+    return min(min_level, level, key=lambda level: _compute_charge(level, federation))
 
 
 def charge_reservation(state: BudgetState, pad_level: int, federation: Federation) -> BudgetState:
@@ -184,9 +186,18 @@ def _compute_pick_variance(state: BudgetState, federation: Federation, pick_coun
     return (_MEAN_TO_MAX_ERROR_RATIO * plan_max_error(state, federation, pick_count)) ** 2
 
 
+def _compute_final_max_error(federation: Federation) -> float:
+    """Return the search error of the day's last picks.
+
+    A small budget removes few units from the pool, so precise searches would exhaust the top units.
+    """
+    noise_std = compute_min_noise_std(federation)
+    is_small = federation.daily_label_budget < 15 * noise_std
+    return noise_std * (1.5 if is_small else _FINAL_ERROR_TO_NOISE_RATIO)
+
+
 def _compute_final_pick_variance(federation: Federation) -> float:
-    max_error = _FINAL_ERROR_TO_NOISE_RATIO * compute_min_noise_std(federation)
-    return (_MEAN_TO_MAX_ERROR_RATIO * max_error) ** 2
+    return (_MEAN_TO_MAX_ERROR_RATIO * _compute_final_max_error(federation)) ** 2
 
 
 def _compute_day_charge(federation: Federation) -> int:
@@ -245,5 +256,5 @@ def _compute_available_count(state: BudgetState, federation: Federation) -> floa
     std = math.sqrt(pad_variance + estimate_variance + _compute_final_pick_variance(federation))
     # A refusal loses all of its picks, so fewer picks justify a smaller margin.
     count = slack - std * min(2, math.log(max(1, 0.8 * slack / std)))
-    # Repeated refusals suggest that the estimate is too low.
-    return count - min(count / 2, max(0, state.refusal_count - 1) * std)
+    # Repeated refusals suggest that the estimate is too low, or that the search overshoots.
+    return count - min(count / 2, max(0, state.refusal_count - 1) * max(std, count / 4))

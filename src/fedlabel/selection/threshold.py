@@ -29,6 +29,7 @@ _FINEST_STEPS_PER_ROUND = 4
 _FIRST_BROAD_PERCENT = 85
 _MIN_BROAD_COUNT_TO_NOISE_RATIO = 20
 _MAX_OVERSHOOT_FACTOR = 12
+_THIRD_HISTOGRAM_ERROR_FACTOR = 1.4
 _COVERAGE_PROBABILITY = 0.8
 _NON_EMPTY_PROBABILITY = 0.97
 _LOG_COUNT_STEP = 0.6
@@ -100,7 +101,7 @@ def plan_histogram(state: SearchState, federation: Federation) -> HistogramQuery
     if (
         len(state.observations) >= MAX_HISTOGRAM_COUNT
         or remaining_charge < narrow_allowance // 8
-        or _estimate_threshold(state).error <= state.max_error
+        or _is_precise(state, federation)
     ):
         return None
     total_std = _compute_total_noise_std(federation)
@@ -219,6 +220,13 @@ def _estimate_threshold(state: SearchState) -> _Estimate:
     counts = interpolate_curves(posterior.tail_counts, offset)
     error = math.sqrt(np.mean((counts - state.target_count) ** 2))
     return _Estimate(posterior.axis.convert_to_coordinates(offset)[0], float(counts.mean()), error)
+
+
+def _is_precise(state: SearchState, federation: Federation) -> bool:
+    """Return whether the error is acceptable. A usual search accepts more to end in three steps."""
+    is_usual = state.max_error >= ERROR_TO_NOISE_RATIO * compute_min_noise_std(federation)
+    factor = _THIRD_HISTOGRAM_ERROR_FACTOR if is_usual and len(state.observations) == 3 else 1
+    return _estimate_threshold(state).error <= factor * state.max_error
 
 
 def _find_lowest_row(state: SearchState, posterior: Posterior) -> int:
