@@ -63,7 +63,7 @@ class LabelingQueue:
         is_known_idle = expert in self._idle_experts
         self._idle_experts.discard(expert)
         while True:
-            if not is_known_idle and (assignment := await self._read_claim(expert)):
+            if not is_known_idle and (assignment := await self._resume_claim(expert)):
                 return assignment
             if item := await self._take_queued_item(expert):
                 if assignment := await self._commit_claim(item, expert):
@@ -72,7 +72,8 @@ class LabelingQueue:
                 return None
             is_known_idle = False
 
-    async def _read_claim(self, expert: str) -> Assignment | None:
+    async def _resume_claim(self, expert: str) -> Assignment | None:
+        """Rewrite an open claim, because rollback detection covers only this replica's commits."""
         while True:
             claim, regression = await self._store.get_many([CLAIM_PREFIX + expert, REGRESSION_KEY])
             _check_regression(regression)
@@ -80,8 +81,11 @@ class LabelingQueue:
                 return None
             item = _require_item(await self._store.get(_get_assignment_key(claim)))
             assignment = codec.decode(item.value, Assignment)
-            if assignment.state == "claimed" and assignment.expert == expert:
-                self._claimed_items[expert] = item
+            if assignment.state != "claimed" or assignment.expert != expert:
+                continue
+            expected, writes = {item.key: item.revision}, {item.key: item.value}
+            if revision := await self._store.commit(expected, writes):
+                self._claimed_items[expert] = item._replace(revision=revision)
                 return assignment
 
     async def _commit_claim(self, item: Item, expert: str) -> Assignment | None:
