@@ -53,7 +53,8 @@ def _count_capacity_window_rounds(federation: Federation) -> int:
         [np.inf, _SLOW_ROUND_COUNT],
         _FAST_ROUND_COUNT,
     )
-    return math.ceil(_WINDOW_FACTOR * round_counts.max(where=round_counts > limits, initial=0))
+    round_count: float = round_counts.max(where=round_counts > limits, initial=0)
+    return math.ceil(_WINDOW_FACTOR * round_count)
 
 
 @functools.lru_cache(maxsize=4)

@@ -119,9 +119,4 @@ def transfer_components(components: Components, old: Embedding, new: Embedding) 
     covariance = inputs.T @ inputs + np.eye(new.output_count + 1)
     mapping = np.linalg.solve(covariance, inputs.T @ embed_features(old, raw))
     solution = (mapping @ components.weights).astype(np.float32)
-    return replace(
-        components,
-        weights=solution[:-1],
-        biases=components.biases + solution[-1],
-        information=components.information / 2,
-    )
+    return replace(components, weights=solution[:-1], biases=components.biases + solution[-1])

@@ -19,6 +19,7 @@ from fedlabel.model.embedding import Embedding, embed_features
 from fedlabel.privacy.contribution import OuterProduct
 from fedlabel.training.components import (
     Components,
+    compute_confidences,
     compute_prior_biases,
     compute_weight_scales,
     get_prior_information,
@@ -43,12 +44,13 @@ SATURATION = 0.25
 """A label whose residual is below this spends less, in proportion to the square."""
 LABEL_ERROR_PROBABILITY = 0.0003
 """A defect label to which the model gives less than this is more likely wrong than right."""
-FORGETTING = 0.18
+FORGETTING = 0.3
 """The share of a component's information that an epoch with many labels replaces."""
 WEIGHT_DECAY = 0.3
 """Earlier weights shrink by this times the epoch's share of all information."""
-INFORMATION_DECAY = 0.98
-"""In each epoch, so that months of wrong labels do not slow the learning of a new defect."""
+INFORMATION_DECAY = 0.04
+"""In each epoch, so that months of wrong labels do not slow the learning of a new defect. It
+vanishes as confidence grows, so that they do not erase a defect that has stopped occurring."""
 SAMPLING_VARIANCE = 0.9
 BIAS_DAMPING = 38.0
 """About 10 noise standard deviations of a mass. Smaller masses barely move a bias."""
@@ -136,7 +138,8 @@ def _compute_gains(
     # Beyond about `feature_count` labels, sampling error exceeds the privacy noise.
     reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (feature_count + 1))
     prior, added = get_prior_information(feature_count), masses * reliable_masses
-    retention = INFORMATION_DECAY - FORGETTING * added / (added + prior)
+    decay = INFORMATION_DECAY * (1 - compute_confidences(components, feature_count)) ** 2
+    retention = 1 - decay - FORGETTING * (added / (added + prior)) ** 2
     information = retention * components.information + added
     return reliable_masses / (information + prior), information, added / (information + prior)
 
