@@ -68,16 +68,16 @@ def test_rounds_without_labels_do_not_erode_the_model():
     assert run.query_count < 1.1 * 5030
 
 
-def test_class_that_disappears_survives_a_month_of_wrong_labels(monkeypatch):
+def test_class_that_disappears_survives_two_months_of_wrong_labels(monkeypatch):
     monkeypatch.setattr(survey, "REFRESH_ROUNDS", 10)
     monkeypatch.setattr(survey, "_get_sample_limit", lambda _: 20_000)
-    features, labels = draw_defects(110_000, feature_count=32, class_count=5, defect_rate=0.004)
+    features, labels = draw_defects(160_000, feature_count=32, class_count=5, defect_rate=0.004)
     rows = np.flatnonzero((labels != 1) | (np.arange(len(labels)) < 30_000))
     run = CentralRun(features[rows], labels[rows], candidate_count=30_000)
     for _ in range(30):
         run.run_round(30_000, 42)
     # Each of these rounds has half a day's labels.
-    for round_index in range(70):
+    for round_index in range(120):
         run.run_round(30_000 + 1000 * round_index, 1000)
     probabilities = predict_probabilities(run.get_classifier(), features)
     assert compute_class_average_precision(labels, probabilities)[1] > 0.9
