@@ -106,6 +106,27 @@ is an upper bound for it, since no model would exist to choose those labels.
   scored 49.4 in its first generation and 49.0 in its last. The optimum is flat, and every large
   gain came from structure.
 
+## Product columns for few features
+
+I had rejected kernel features too early. With features of unit norm, the noise on a score does not
+depend on their number. What had failed was my features, most of whose norm was a constant. On 1,200
+ideal labels (prototype, 4 seeds, with and without noise):
+
+| Features | letter | letter-rare | shuttle |
+|---|--:|--:|--:|
+| Linear | 68 / 73 | 34 / 39 | 58 / 60 |
+| **Linear and all pairwise products** | 69 / 79 | 44 / 60 | 59 / 62 |
+| Linear and 256 random hinges | 67 / 78 | 40 / 58 | 59 / 62 |
+| Linear and 256 hinges at private centroids | 65 / 77 | 43 / 57 | 59 / 63 |
+| Linear and 96 such hinges | 64 / 75 | 36 / 51 | 58 / 60 |
+
+In the learner, products first gained nothing (`letter` 79 against 78 at 6,000 labels), because their
+noise counted in the weight norm that sets the bias. Scaling each weight by its column's variance gave
+84. `letter-rare` stayed at 40, since three of its classes are never found. Hinges lost on the wide
+embeddings, and products would not fit in a worker's memory there.
+
+[Discovery](discovery.md) has the later changes to the gains and the epoch schedule.
+
 ## Long runs
 
 `experiments/learning/long_run.py` runs 120 days on well-separated classes, with one seed. A class

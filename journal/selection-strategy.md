@@ -68,4 +68,4 @@ Sampling the codebook's cells uniformly enriched defects 1.7 times, against 5.2 
 ## What remains
 
 Discovery is the limit on embeddings of real images: novelty enriches their rare classes only about
-twofold. With daily training, the whole first day is exploration without feedback.
+twofold. [Discovery](discovery.md) follows that up, and replaces the novelty band of example rounds. With daily training, the whole first day is exploration without feedback.
