@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedlabel import codec
 from fedlabel.backup.alliance import read_checkpoint, rebuild_alliance_store
-from fedlabel.backup.offline import delete_prefix
+from fedlabel.backup.bulk_writes import delete_prefix
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.store.memory import MemoryStore

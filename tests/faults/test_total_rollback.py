@@ -1,7 +1,5 @@
 """Every disk of one store is rolled back, which that store cannot detect by itself."""
 
-import shutil
-
 import pytest
 
 from fedlabel.client import Client
@@ -10,15 +8,12 @@ from fedlabel.faults.frames import create_upload
 from fedlabel.node.config import Role
 from tests.support.cluster import wait_until
 from tests.support.commands import run_command, run_json_command
+from tests.support.store import copy_disks
 
 
-def copy_disks(cluster, role, site, source_name, target_name):
+def restart_with_disk_copy(cluster, role, site, source_name, target_name):
     cluster.kill()
-    for name in cluster.find_nodes(role, site):
-        directory = cluster.configs[name].data_directory.parent
-        shutil.rmtree(directory / target_name, ignore_errors=True)
-        ignore = shutil.ignore_patterns("*.tmp")
-        shutil.copytree(directory / source_name, directory / target_name, ignore=ignore)
+    copy_disks(cluster, cluster.find_nodes(role, site), source_name, target_name)
     cluster.start(wait=False)
 
 
@@ -35,12 +30,12 @@ def roll_back_store(cluster, role, site):
         cluster.create_site_client("site_0").upload_frames(create_upload(0, batch_id))
     operator = cluster.create_site_client("site_0")
     wait_until(lambda: run_delivered_round(cluster) or operator.list_assignments(), 300)
-    copy_disks(cluster, role, site, "data", "copy")
+    restart_with_disk_copy(cluster, role, site, "data", "copy")
     cluster.wait_until_ready()
     expert = cluster.create_site_client("site_0", 0)
     expert.save_label(expert.claim_assignment()["assignment_id"], "normal")
     run_delivered_round(cluster)
-    copy_disks(cluster, role, site, "copy", "data")
+    restart_with_disk_copy(cluster, role, site, "copy", "data")
     coordinator = cluster.create_coordinator_client()
     coordinator.start_round()
     wait_until(lambda: "diverged_log" in str(coordinator.get_status()))

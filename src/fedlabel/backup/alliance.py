@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from fedlabel.backup.offline import delete_prefix, write_in_order
+from fedlabel.backup.bulk_writes import delete_prefix, write_in_order
 from fedlabel.coordinator.driver import open_alliance_log
 from fedlabel.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary

@@ -7,8 +7,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.backup.archive import Snapshot, read_snapshot
-from fedlabel.backup.offline import check_servers_stopped, delete_prefix, write_in_order
+from fedlabel.backup.bulk_writes import delete_prefix, write_in_order
 from fedlabel.backup.pool import PoolRebuilder, locate_worker_files
+from fedlabel.backup.server_check import check_servers_stopped
 from fedlabel.clock import create_clock
 from fedlabel.errors import FormatError, InvalidInputError, NotFoundError
 from fedlabel.node.config import NodeConfig

@@ -7,7 +7,7 @@ import click
 
 from fedlabel.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
 from fedlabel.backup.archive import read_checked_file, write_checked_file
-from fedlabel.backup.offline import check_servers_stopped
+from fedlabel.backup.server_check import check_servers_stopped
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.cli.site_servers import find_coordinator, find_site_servers, site_option

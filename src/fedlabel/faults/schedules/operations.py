@@ -5,7 +5,7 @@ import copy
 import random
 
 from fedlabel.backup.alliance import read_checkpoint, rebuild_alliance_store
-from fedlabel.backup.offline import delete_prefix, write_in_order
+from fedlabel.backup.bulk_writes import delete_prefix, write_in_order
 from fedlabel.deployment.membership import add_member, remove_member
 from fedlabel.faults.evidence import Evidence, SiteEvidence
 from fedlabel.faults.history import RosterChange, SiteRestore
