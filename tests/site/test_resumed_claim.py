@@ -11,14 +11,25 @@ from fedlabel.site.rollback import GuardedStore, RollbackError
 from fedlabel.store.memory import MemoryStore
 
 
-async def test_rollback_of_a_claim_that_another_replica_committed_is_detected(tmp_path):
+async def claim_frame(store):
+    await LabelingQueue(store).claim("x")
+
+
+async def save_label(store):
+    await LabelingQueue(store).save_label(format_assignment_id(1), "x", 1)
+
+
+@pytest.mark.parametrize("send_request", [claim_frame, save_label])
+async def test_rollback_is_detected_after_a_retry_on_another_replica(tmp_path, send_request):
     store, frame = MemoryStore(), Frame(1, "frame", np.ones(1, np.float32))
     await create_assignments(store, [Assignment(format_assignment_id(1), frame, "queued", 0, 0)])
+    if send_request is save_label:
+        await claim_frame(store)
     old_state = copy.deepcopy(vars(store))
-    await LabelingQueue(store).claim("x")
+    await send_request(store)
     config = SimpleNamespace(name="server", data_directory=tmp_path)
     guarded_store = GuardedStore(store, config, SimpleNamespace(list_worker_names=list))
-    await LabelingQueue(guarded_store).claim("x")
+    await send_request(guarded_store)
     await guarded_store.verify_watermarks()
     vars(store).update(old_state)
     await LabelingQueue(guarded_store).claim("y")

@@ -56,6 +56,8 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     expert: str | None = None
     label: int | None = None
     first_model_version: int | None = None
+    is_retired: bool = False
+    """After a restore, the label's spend and first version are unknown, so no step may use it."""
 
 
 def format_assignment_id(unit: int) -> str:
@@ -86,7 +88,7 @@ def _create_index_entries(assignment: Assignment) -> dict[str, bytes]:
         return {f"{CLAIM_PREFIX}{assignment.expert}": codec.encode(assignment_id)}
     if assignment.state != "labeled":
         return {DISCARDED_PREFIX + assignment_id: codec.encode(assignment_id)}
-    if assignment.first_model_version is None:
+    if assignment.first_model_version is None and not assignment.is_retired:
         return {UNPUBLISHED_PREFIX + assignment_id: codec.encode(assignment)}
     return {}
 

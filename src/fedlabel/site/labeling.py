@@ -73,7 +73,6 @@ class LabelingQueue:
             is_known_idle = False
 
     async def _resume_claim(self, expert: str) -> Assignment | None:
-        """Rewrite an open claim, because rollback detection covers only this replica's commits."""
         while True:
             claim, regression = await self._store.get_many([CLAIM_PREFIX + expert, REGRESSION_KEY])
             _check_regression(regression)
@@ -83,10 +82,13 @@ class LabelingQueue:
             assignment = codec.decode(item.value, Assignment)
             if assignment.state != "claimed" or assignment.expert != expert:
                 continue
-            expected, writes = {item.key: item.revision}, {item.key: item.value}
-            if revision := await self._store.commit(expected, writes):
-                self._claimed_items[expert] = item._replace(revision=revision)
+            if await self._confirm_item(item):
+                self._claimed_items[expert] = item
                 return assignment
+
+    async def _confirm_item(self, item: Item) -> bool:
+        """Commit a comparison, because rollback detection covers only this replica's commits."""
+        return await self._store.commit({item.key: item.revision}, {}) is not None
 
     async def _commit_claim(self, item: Item, expert: str) -> Assignment | None:
         old = codec.decode(item.value, Assignment)
@@ -131,7 +133,9 @@ class LabelingQueue:
                 raise ConflictError(f"assignment {assignment_id} was cancelled by a site restore")
             if old.state != "claimed":
                 if old.label == label:
-                    return old
+                    if await self._confirm_item(item):
+                        return old
+                    continue
                 expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
                 _check_replacement(old, replace, item.revision < expected[CUTOFF_KEY])
             if saved := await self._commit_label(old, label, expected):
@@ -235,7 +239,8 @@ def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Fr
 
 
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:
-    if old.state == "labeled" and (is_before_cutoff or old.first_model_version is not None):
+    is_used = is_before_cutoff or old.is_retired or old.first_model_version is not None
+    if old.state == "labeled" and is_used:
         raise ConflictError(f"a round has already used the label of assignment {old.assignment_id}")
     if not replace:
         raise ConflictError(

@@ -76,7 +76,8 @@ class GuardedStore:
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> int | None:
-        if not any(key == HEAD_KEY or key.startswith(ASSIGNMENT_PREFIX) for key in writes):
+        has_assignment = any(key.startswith(ASSIGNMENT_PREFIX) for key in (*expected, *writes))
+        if not has_assignment and HEAD_KEY not in writes:
             return await self._store.commit(expected, writes)
         if not self._is_verified:
             await self.verify_watermarks()
