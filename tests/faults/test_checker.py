@@ -82,6 +82,7 @@ ALTERATIONS = {
     "is lost": alter_assignment(state="claimed"),
     "changed from": alter_assignment(label=7),
     "reports version 99": alter_assignment(first_model_version=99),
+    "reports version None": alter_assignment(first_model_version=None, is_retired=True),
     "is missing from version": alter_contributions(drop_labels),
     "lost 2 frames": add_events(Upload(0, 1, SITE, -1, 5), Upload(2, 3, SITE, -1, 2)),
     "sent again after its label": repeat_claim,

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel import codec
 from fedlabel.pool.interface import Frame
 from fedlabel.protocol.entries import ReservationQuery
 from fedlabel.protocol.messages import StepRequest
@@ -248,3 +249,43 @@ async def test_restored_label_reports_no_version_before_it_is_published():
     await alliance.run_next_round()
     assert await get_label_versions(site, labels) == {1}
     assert len(site.participant.log.state.labels.units) == 0
+
+
+async def test_restored_label_of_an_abandoned_sum_reports_no_version():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    await import_label(alliance, site)
+    backup = copy.deepcopy(site.store)
+    alliance.cut_off("a", LabelQuery)
+    blocked_round = await alliance.start_blocked_round()
+    await restore_store(alliance, site, backup)
+    alliance.intercept = None
+    assert (await blocked_round).state == "aborted"
+    assert (await alliance.run_next_round()).model_version == 1
+    (label,), _ = await site.queue.list_labels()
+    assert (label.first_model_version, label.is_retired) == (None, True)
+    assert len(site.participant.log.state.labels.units) == 0
+
+
+@pytest.mark.parametrize("site_name", ["a", "d"], ids=["restored", "joining"])
+async def test_adopting_site_stores_the_published_model_and_not_an_aborted_one(site_name):
+    alliance = create_alliance()
+    backup = copy.deepcopy(alliance.sites["a"].store)
+    await alliance.run_next_round()
+    await label_queue(alliance.sites["b"])
+    alliance.cut_off("b", HistogramQuery)
+    blocked_round = await alliance.start_blocked_round()
+    await alliance.rounds.request_abort(1)
+    assert (await alliance.driver.get_round(1, wait_seconds=60)).state == "aborted"
+    alliance.intercept = None
+    await blocked_round
+    if site_name == "a":
+        await restore_store(alliance, alliance.sites["a"], backup)
+    else:
+        set_members(alliance, "abcd")
+        alliance.sites["d"] = InProcessSite("d", alliance)
+    await alliance.run_next_round()
+    models, expected = alliance.sites[site_name].models, alliance.sites["b"].models
+    assert await models.get_lineage(1) == await expected.get_lineage(1)
+    classifiers = await models.get_classifier(1), await expected.get_classifier(1)
+    assert len(set(map(codec.compute_digest, classifiers))) == 1

@@ -48,4 +48,5 @@ def create_scorer(state: PublicState) -> Scorer:
 
 
 def export_classifier(state: PublicState) -> Classifier:
-    return get_learner(state.get_federation()).export_classifier(state.learner)
+    """Return the classifier of the latest published version."""
+    return get_learner(state.get_federation()).export_classifier(state.get_published_learner())

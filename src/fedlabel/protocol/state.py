@@ -56,11 +56,17 @@ class PublicState(msgspec.Struct, frozen=True):
     cohorts: Cohorts = Cohorts()
     lineage: Lineage = Lineage()
     """Covers all committed rounds. Its version is that of the latest published model."""
+    published_lineage: Lineage = Lineage()
+    """`lineage` as it was when its version was published."""
+    published_arrays: dict[str, np.ndarray | None] = {}
+    """The published value of each `learner` array that has changed since. `None` means absent."""
     last_training_time: int = 0
     last_training_round: int = -1
     last_label_step_index: int = -1
     has_abandoned_labels: bool = False
     """A sum over labels was never opened, and no version has been published since."""
+    last_abandonment_index: int = -1
+    """The last entry that aborted a round instead of opening its sum over labels."""
     schedule_start_round: int = 0
     """The first round with the current `round_seconds`."""
     departed_sites: tuple[str, ...] = ()
@@ -74,6 +80,10 @@ class PublicState(msgspec.Struct, frozen=True):
         if self.federation is None:
             raise ConflictError("no round has been opened yet")
         return self.federation
+
+    def get_published_learner(self) -> LearnerState:
+        arrays = self.learner | self.published_arrays
+        return {name: array for name, array in arrays.items() if array is not None}
 
     def get_round(self) -> Round:
         if self.round is None:
@@ -101,16 +111,18 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
         context = context._replace(query_index=context.query_index + 1)
         state = replace(state, round=replace(state.get_round(), context=context))
     if isinstance(state.pending_query, LabelQuery) and entry.action == Closing("aborted"):
-        state = replace(state, has_abandoned_labels=True)
+        state = replace(state, has_abandoned_labels=True, last_abandonment_index=state.next_index)
     budget = entry.budget or state.budget
     if budget.day != state.budget.day:
         estimate = state.earlier_days_estimate + state.budget.estimate
         state = replace(state, earlier_days_estimate=estimate, earlier_rosters_bound=0)
+    replaced_arrays = {name: state.learner.get(name) for name in entry.learner_changes}
     state = replace(
         state,
         time=entry.time,
         pending_query=None,
         learner=state.learner | entry.learner_changes,
+        published_arrays=replaced_arrays | state.published_arrays,
         search=entry.search or state.search,
         budget=budget,
     )
@@ -210,9 +222,12 @@ def _close_round(state: PublicState, closing: Closing) -> PublicState:
     lineage = state.lineage.add_round(current.context.round_index, federation.site_names)
     if not current.context.is_training_round:
         return replace(state, lineage=lineage)
+    lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
     return replace(
         state,
-        lineage=replace(lineage, version=lineage.version + 1, published_at=state.time),
+        lineage=lineage,
+        published_lineage=lineage,
+        published_arrays={},
         has_abandoned_labels=False,
         departed_sites=tuple(sorted({*state.departed_sites, *current.leaving_sites})),
     )

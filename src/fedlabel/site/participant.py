@@ -17,6 +17,7 @@ from fedlabel.privacy.noise import NoiseSource
 from fedlabel.protocol.entries import Entry, Query, ReservationQuery, Step, get_vector_length
 from fedlabel.protocol.messages import Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.protocol.models import ModelRegistry
+from fedlabel.protocol.plugins import export_classifier
 from fedlabel.protocol.state import PublicState
 from fedlabel.secagg.masks import MaskingKey
 from fedlabel.site.approvals import approve_roll_call, find_approved_federation
@@ -188,6 +189,8 @@ class Participant:
     async def _adopt_state(self, state: SiteState, public: PublicState) -> SiteState:
         if not self._get_federation().can_replace(public.federation):
             raise RefusalError("unapproved_federation", "the alliance's fixed settings differ")
+        if public.lineage.version:
+            await self._models.save_version(public.published_lineage, export_classifier(public))
         if state.restored_sequence is None:
             return await self._append_record(state, AdoptionRecord(public))
         return await self._append_record(state, await prepare_adoption(self._store, state, public))

@@ -22,7 +22,10 @@ from fedlabel.site.assignments import (
 from fedlabel.site.records import AdoptionRecord, RestoreRecord
 from fedlabel.site.round_outputs import mark_labels_published
 from fedlabel.site.state import SiteState, open_site_log
-from fedlabel.store.interface import Store, iterate_items
+from fedlabel.store.interface import Item, Store, iterate_items
+
+_FirstVersions = dict[int, int | None]
+"""The first model version of each unit's label, or `None` if it cannot be determined."""
 
 
 async def mark_restored(store: Store, pool_sequence: int, restore_time: float) -> None:
@@ -54,37 +57,59 @@ def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
 
 
 async def prepare_adoption(store: Store, backup: SiteState, current: PublicState) -> AdoptionRecord:
-    """Return the record with which a restored site rejoins, and trains on no label twice."""
-    backup_round, version = backup.public.round, backup.public.lineage.version + 1
-    if version <= current.lineage.version:
-        await _publish_units(store, backup.unpublished_units.tolist(), version)
-    if current.last_label_step_index < backup.public.next_index:
-        return AdoptionRecord(current)
-    cutoff = await store.get(CUTOFF_KEY)
-    is_reading_labels = cutoff and codec.decode(cutoff.value, int) == backup.public.next_index
-    if backup_round and (backup_round.has_label_step or is_reading_labels):
-        is_last = backup_round.context.round_index == current.last_training_round
-        if backup_round.has_label_step and is_last:
-            # Only the first label step of a round reads new labels.
-            return AdoptionRecord(current, keeps_labels=False)
-        # The other labels may have missed that round's cutoff, so they report the later version.
-        version = min(version, current.lineage.version) + 1
-    units = await _list_unpublished_backup_units(store)
-    if version > current.lineage.version:
-        return AdoptionRecord(current, keeps_labels=False, used_units=np.array(units, np.uint64))
-    await _publish_units(store, units, version)
-    return AdoptionRecord(current, keeps_labels=False)
+    """Return the record with which a restored site rejoins, and trains on no label twice.
+
+    A label that a lost step may have used reports its exact first version, or else is retired.
+    """
+    public = backup.public
+    versions: _FirstVersions = dict.fromkeys(
+        backup.unpublished_units.tolist(), public.lineage.version + 1
+    )
+    keeps_labels = current.last_label_step_index < public.next_index
+    if not keeps_labels:
+        versions = await _infer_first_versions(store, public, current) | versions
+        if public.has_abandoned_labels or current.last_abandonment_index >= public.next_index:
+            versions = dict.fromkeys(versions)
+    used_units: list[int] = []
+    for version in dict.fromkeys(versions.values()):
+        units = [unit for unit in versions if versions[unit] == version]
+        assignment_ids = list(map(format_assignment_id, units))
+        if version is None:
+            await update_assignments(store, assignment_ids, _retire_label)
+        elif version <= current.lineage.version:
+            await mark_labels_published(store, assignment_ids, version)
+        else:
+            used_units += units
+    return AdoptionRecord(current, keeps_labels, np.array(used_units, np.uint64))
 
 
-async def _publish_units(store: Store, units: list[int], version: int) -> None:
-    await mark_labels_published(store, list(map(format_assignment_id, units)), version)
+def _retire_label(_: str, old: Assignment | None) -> Assignment | None:
+    return replace(old, is_retired=True) if old and old.first_model_version is None else None
 
 
-async def _list_unpublished_backup_units(store: Store) -> list[int]:
-    restore = await store.get(RESTORE_TIME_KEY)
+async def _infer_first_versions(
+    store: Store, backup: PublicState, current: PublicState
+) -> _FirstVersions:
+    """Return the backup's labels that a lost step may have read, if every sum was opened."""
+    restore, cutoff = await store.get_many([RESTORE_TIME_KEY, CUTOFF_KEY])
     assert restore is not None
+    units, version = await _list_unpublished_units(store, restore), backup.lineage.version + 1
+    if backup.round and backup.round.has_label_step:
+        # Only the first label step of a round reads new labels.
+        round_index = backup.round.context.round_index
+        if round_index == current.last_training_round:
+            return {}
+        return dict.fromkeys(units, version + (round_index in current.lineage.rounds))
+    if cutoff and codec.decode(cutoff.value, int) == backup.next_index:
+        # A later label was read only if a retry of the step advanced the cutoff.
+        earlier_units = set(await _list_unpublished_units(store, cutoff))
+        return {unit: version if unit in earlier_units else None for unit in units}
+    return dict.fromkeys(units, version)
+
+
+async def _list_unpublished_units(store: Store, saved_before: Item) -> list[int]:
     return [
         codec.decode(item.value, Assignment).frame.unit
         async for item in iterate_items(store, UNPUBLISHED_PREFIX)
-        if item.revision < restore.revision
+        if item.revision < saved_before.revision
     ]

@@ -52,7 +52,7 @@ async def write_round_outputs(
 
 async def mark_labels_published(store: Store, assignment_ids: Sequence[str], version: int) -> None:
     def set_version(_: str, old: Assignment | None) -> Assignment | None:
-        if old is None or old.first_model_version is not None:
+        if old is None or old.is_retired or old.first_model_version is not None:
             return None
         frame = replace(old.frame, features=np.zeros(0, np.float32))
         return replace(old, frame=frame, first_model_version=version)

@@ -32,6 +32,7 @@ def check_durability(
     find_due_version = _create_version_bound(transitions, history)
     claims = {(claim.site, claim.assignment_id): claim for claim in select_events(history, Claim)}
     restores = select_events(history, SiteRestore)
+    abandoned_versions = _list_abandoned_versions(transitions)
     for key, saves in _group_acknowledged_saves(history).items():
         site, trained, save = evidence.sites[key[0]], training.labels.get(key), saves[0]
         assignment = site.assignments.get(key[1])
@@ -54,15 +55,18 @@ def check_durability(
             version = version if version and version <= latest_version else None
             due_version = None if save.label is None else find_due_version(save)
             reported = assignment.first_model_version
-            # A restored site assumes that a lost step used the label, for one of two versions.
-            upper_bound = reported or latest_version + 1
-            assumed = {upper_bound, upper_bound - 1} if backup_times else set()
-            if version is None and reported and assumed & _list_abandoned_versions(transitions):
-                continue
+            is_retired = assignment.is_retired and bool(backup_times)
+            # A restored site must not repeat a label that may have paid for an abandoned sum.
+            if due_version and is_retired and {due_version, due_version - 1} & abandoned_versions:
+                due_version = None
             if due_version and (version is None or version > due_version):
                 yield f"{name} is missing from version {due_version}"
-            elif version not in {reported, *assumed} and (
-                reported or _has_received(site, save.site, transitions, version, bool(backup_times))
+            elif reported != version and (
+                reported
+                or (
+                    not is_retired
+                    and _has_received(site, save.site, transitions, version, bool(backup_times))
+                )
             ):
                 yield f"{name} reports version {reported}, not {version}"
     yield from _check_uploads(select_events(history, Upload))

@@ -66,8 +66,8 @@ def _check_classifiers(evidence: Evidence, transitions: Sequence[Transition]) ->
             yield f"the model in entry {entry.index} does not follow from the opened sum"
         if version := transition.published_version:
             digest = codec.compute_digest(export_classifier(transition.after))
-            for name in transition.site_names:
-                site = evidence.sites[name]
+            for name, site in evidence.sites.items():
                 stored = site.classifier_digests.get(version)
-                if stored != digest and (stored or not site.may_lack_entry(entry.index)):
+                is_due = name in transition.site_names and not site.may_lack_entry(entry.index)
+                if stored != digest and (stored or is_due):
                     yield f"version {version} at {name} is not the model that the log publishes"
