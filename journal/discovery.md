@@ -105,5 +105,5 @@ fix moved daily training from 51.9 to 52.4 at 6,000 labels.
 With the new gains, a class that stopped occurring on day 5 fell from AP 0.999 to 0.005 by day 100.
 Every survey halved a component's information, so the class came to look unknown, and wrong labels
 replaced its weights. Slowing the decay of information was not enough (0.72, then 0.06 on day 120).
-Without the halving it stays at 0.999. My first two regression tests passed on the faulty code; the
-third forces frequent surveys and runs for 120 epochs.
+Without the halving it stays at 0.999. My first three regression tests passed on the faulty code,
+because the loss is a random walk. The present one also checks the confidence.

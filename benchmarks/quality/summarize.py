@@ -87,13 +87,11 @@ def create_quality_ratio_column(title: str, reference: str, method: str = "defau
     return Column(title, ".0%", compute_ratio)
 
 
-def create_label_ratio_column(
-    title: str, method: str, baseline: str, uses_lower_target: bool = False
-) -> Column:
-    """Compare the labels needed for the final AP of `baseline`, or the lower of both final APs."""
+def create_label_ratio_column(title: str, method: str, baseline: str, *others: str) -> Column:
+    """Compare the labels needed for the lowest final AP among `baseline` and `others`."""
 
     def compute_ratio(results: Results, name: str) -> float:
-        references = (method, baseline) if uses_lower_target else (baseline,)
+        references = (baseline, *others)
         reference = min(references, key=lambda item: results.compute_final_quality(name, item))
         baseline_count = results.count_labels_needed(name, baseline, reference)
         return results.count_labels_needed(name, method, reference) / baseline_count
@@ -124,17 +122,18 @@ TABLES = {
         create_label_column("Labels to match kernel random", "kernel_random"),
         create_quality_ratio_column("Share of kernel margin's AP", "kernel_margin"),
     ],
-    "Training once a day": [
+    "With unequal teams": [
         create_label_column("Labels to match random", "central_random", "small_team"),
         create_quality_ratio_column("Share of margin's AP", "central_margin", "small_team"),
         *(create_quality_column(f"AP at {n:,}", "small_team", n) for n in (1200, 2000, 6000)),
     ],
     "Against site quotas": [
-        create_label_ratio_column("fedlabel ÷ margin", "default", "margin_quota"),
-        create_label_ratio_column("Strategy alone ÷ margin", "default_quota", "margin_quota"),
+        create_label_ratio_column("For margin's final AP", "default", "margin_quota"),
+        create_label_ratio_column("For random's AP", "default", "margin_quota", "central_random"),
         create_label_ratio_column(
-            "Global ÷ quotas", "default", "default_quota", uses_lower_target=True
+            "The same, strategy alone", "default_quota", "margin_quota", "central_random"
         ),
+        create_label_ratio_column("Global ÷ quotas", "default", "default_quota", "default"),
         create_quality_column("AP at 1,200, global", "default", 1200),
         create_quality_column("AP at 1,200, quotas", "default_quota", 1200),
     ],

@@ -7,8 +7,10 @@ from fedlabel import codec
 from fedlabel.model.classifier import predict_probabilities
 from fedlabel.model.metrics import compute_class_average_precision
 from fedlabel.training import survey
+from fedlabel.training.components import Components, compute_confidences
 from fedlabel.training.epoch import LARGE_STEP_COUNT
 from fedlabel.training.interface import LabelBatch, LearnerState
+from fedlabel.training.state import read_section
 from tests.support.central_run import CentralRun, sum_blocks
 from tests.support.defect_data import draw_defects, measure_precisions, run_rounds
 
@@ -68,19 +70,20 @@ def test_rounds_without_labels_do_not_erode_the_model():
     assert run.query_count < 1.1 * 5030
 
 
-def test_class_that_disappears_survives_two_months_of_wrong_labels(monkeypatch):
+def test_class_that_disappears_survives_a_month_of_wrong_labels(monkeypatch):
     monkeypatch.setattr(survey, "REFRESH_ROUNDS", 10)
     monkeypatch.setattr(survey, "_get_sample_limit", lambda _: 20_000)
-    features, labels = draw_defects(160_000, feature_count=32, class_count=5, defect_rate=0.004)
+    features, labels = draw_defects(110_000, feature_count=32, class_count=5, defect_rate=0.004)
     rows = np.flatnonzero((labels != 1) | (np.arange(len(labels)) < 30_000))
-    run = CentralRun(features[rows], labels[rows], candidate_count=30_000)
+    run = CentralRun(features[rows], labels[rows], label_error_rate=0.06, candidate_count=30_000)
     for _ in range(30):
         run.run_round(30_000, 42)
     # Each of these rounds has half a day's labels.
-    for round_index in range(120):
+    for round_index in range(70):
         run.run_round(30_000 + 1000 * round_index, 1000)
     probabilities = predict_probabilities(run.get_classifier(), features)
     assert compute_class_average_precision(labels, probabilities)[1] > 0.9
+    assert compute_confidences(read_section(run.state, Components), 32)[0] > 0.85
 
 
 def test_imported_labels_are_learned_in_one_round():

@@ -1,5 +1,6 @@
 """`fedlabel federation`."""
 
+import math
 from pathlib import Path
 
 import click
@@ -28,8 +29,6 @@ from fedlabel.node.files import read_toml
 from fedlabel.protocol.shifts import compute_training_interval
 from fedlabel.selection.pacing import validate_daily_budget
 
-_DAILY_TRAINING = "once in 24 hours, to hide unequal shifts or capacities (see docs/privacy.md)"
-
 _file_argument = click.argument("file", type=INPUT_FILE)
 
 
@@ -37,7 +36,10 @@ def _print_summary(settings: Federation, as_json: bool, changes: list[str] | Non
     privacy, timing = settings.privacy, settings.timing
     fingerprint = compute_fingerprint(settings)
     schedule = "on request" if timing.manual_rounds else f"every {timing.round_seconds} s"
-    training = _DAILY_TRAINING if compute_training_interval(settings) else "every round"
+    training = "every round"
+    if round_count := math.ceil(compute_training_interval(settings) / timing.round_seconds):
+        hours = round_count * timing.round_seconds / 3600
+        training = f"once in {hours:.3g} hours, to hide unequal shifts or capacities"
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
