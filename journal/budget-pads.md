@@ -8,7 +8,8 @@ counts must fit in 4% of the cap, ρ = 0.042.
 
 ## Options
 
-`python -m experiments.selection_control.compare_pads` gives the smallest mean pad at nine sites.
+`python -m experiments.selection_control.compare_pads 100` gives the smallest mean pad at nine sites.
+The figures up to [Every day above 95%](#every-day-above-95) are those of the first version.
 
 | Times that a pick is counted | Negative binomial | Shifted Gaussian |
 |---|---|---|
@@ -54,3 +55,86 @@ within δ at a mean of about 35.
   units, and assigned 1,732. Scaling it and the assumed error with the search's noise gave 0.4
   refusals and 1,878.
 - The waste is about 70 whatever the budget, so small budgets suffer. `docs/privacy.md` has the table.
+
+## Every day above 95%
+
+The mean day lost 64 labels: 37 to the last pad and 27 to the margin beside it. The low days had
+another cause. The last picks came in the day's last round, so a refusal or an empty search there was
+final. Meanwhile 16% of the day's charge was never spent.
+
+Now the regular rounds end four rounds early. The remaining rounds assign what is left, with a more
+precise search, until the day's charge is spent. The last count takes all that remains of it.
+
+Variants were compared on a model that replaces the search by a Gaussian error, with 2% empty rounds
+and 2% overshoots. Each row changes one thing in the first, over 400 days at nine sites.
+
+| Variant | Mean | 2nd percentile | Lowest |
+|---|---|---|---|
+| Two correction rounds | 1,946 | 1,920 | 1,903 |
+| No correction round | 1,936 | 1,897 | 1,870 |
+| No precise search for the last picks | 1,945 | 1,914 | 1,893 |
+| No outlier handling in the Kalman filter | 1,946 | 1,916 | 1,884 |
+| The last count does not take the remaining charge | 1,946 | 1,917 | 1,903 |
+| A smaller final pad, and so one count fewer | 1,944 | 1,909 | 1,886 |
+| A margin of 2.5 standard deviations instead of 3.5 | 1,950 | 1,922 | 1,913 |
+| A margin of 2 | 1,950 | 1,928 | 1,558 |
+
+- A small margin saves charge, but consecutive refusals can then end a day early. The margin is now
+  2.5 where pads are expensive, and grows to 6 where they are nearly free or after refusals.
+- With the real search and three correction rounds, 1 of 500 days assigned 1,889. The estimate was 20
+  too low, each refusal was dismissed as an overshoot of the search, and the same target was refused
+  three times. Aiming lower after every refusal made the lowest days worse (1,880 against 1,898 of
+  1,500 model days). So the target falls only from the second refusal, and there is a fourth round.
+- A minimum shape of 12 instead of 20 makes middle pads up to 20% cheaper, but also wider. It changed
+  nothing at nine sites, and lost about 12 labels a day at four.
+- Manual rounds had reached 95% only because the old search overshot by 8%. They now make up a deficit.
+
+| Days at nine sites | Before | After |
+|---|---|---|
+| Real search on arrays | 100 days: mean 1,936, lowest 1,891 | 600 new days: mean 1,950, lowest 1,907 |
+| In-process engine, six scenarios | 18 days: mean 1,931, lowest 1,892 | 30 days: mean 1,951, lowest 1,929 |
+| Fixed scores that exhaust the top units, 30 days | 4 under 1,900 | Lowest 1,909 |
+
+"After" also has 7% instead of 10% of the cap for the search, and its arrays rotate among three score
+distributions instead of one. Refusals rose from 0.1 to 1.1 a day.
+
+**Four sites still miss.** Only two of them count as honest, so the pad is doubled. 5 of 100 days are
+under 1,900, against 13 of 30 before. With 6% of the cap instead of 4% it is 2 of 200, which did not
+justify taking two points from training. Three and five sites had no such day in 100.
+
+## Small budgets
+
+With a fixed shape of 20, the smallest affordable pad was 34, because a smaller one is 0 too often
+for δ. More variables of a smaller mean approach a Poisson pad, which is 0 with probability e^−mean.
+
+| Honest mean | Charge at shape 21, in days' charges | Best shape tried | Its charge |
+|---|---|---|---|
+| 18 | 40 | 140 | 0.81 |
+| 22 | 5.1 | 49 | 0.51 |
+| 26 | 0.79 | 28 | 0.33 |
+| 32 | 0.20 | 21 | 0.20 |
+
+So nine sites cannot pad with less than about 23, and a budget of 100 cannot assign more than 77 on
+average. A level now sets the mean, and the shape follows from it. Levels that set the mean of one
+variable failed: rounding the shape made the charge rise and fall with the level. That still happens
+at ε = 16 and above, where a review found that a larger pad could exceed the remaining charge. The
+planner now compares the two charges.
+
+| Daily budget | Before, mean and range of 30 days | After, 100 days |
+|---|---|---|
+| 500 | 437, 409 to 462 | 449, 421 to 476 |
+| 200 | 142, 122 to 169 | 153, 123 to 174 |
+| 100 | 46, 0 to 76 | 55, 36 to 74 |
+| 80 | | 36, 10 to 58 |
+
+- Three counts with larger pads beat two with smaller ones at a budget of 100: about the same mean,
+  but a 2nd percentile of 41 instead of 25.
+- The most precise search in every round assigned 61 a day on the engine, until it had exhausted 802
+  units of a static pool and day 29 assigned nothing. Budgets under about 180 now use a cheaper search:
+  214 exhausted units, and 45 to 71 assigned on each of 29 days.
+- Counts of an empty pool would spend a small budget's charge before the day's first upload. They now
+  stop once a fifth of it is spent.
+- The smallest accepted budget is the pad plus three standard deviations of the pad and the search: 77
+  at nine sites, 86 at three, 105 at four, and 143 at nine with ε = 4. It assigns about 45%, and nothing
+  on 0 to 4 of 200 days. With two standard deviations, over a fifth of the days assigned nothing.
+  `federation create`, `federation install`, local clusters and `simulate` refuse a smaller budget.
