@@ -18,7 +18,9 @@ from fedlabel.store.interface import MAX_TRANSACTION_OPERATIONS
 QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
 ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
 _PR_SET_PDEATHSIG = 1
-_GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": "2"}
+_GO_THREAD_COUNT = 4 if (os.cpu_count() or 1) >= 16 else 2
+"""More threads cost CPU time, but a large request then delays fewer small ones."""
+_GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": str(_GO_THREAD_COUNT)}
 
 
 def get_quota_bytes() -> int:

@@ -23,7 +23,7 @@ from fedlabel.worker.storage import FileName, SegmentStorage, parse_file_name
 from fedlabel.worker.witness import WITNESS_PATH, Watermark, Witness
 
 MAX_REQUEST_BYTES = 1 << 30
-WRITER_THREAD_COUNT = 12
+WRITER_THREAD_COUNT = 16
 RECONCILE_INTERVAL_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 600.0
 PEER_IDLE_TIMEOUT_SECONDS = 5.0

@@ -19,7 +19,7 @@ TRANSFER_TIMEOUT_SECONDS = 300.0
 KEEPALIVE_SECONDS = 3600.0
 """Longer than the round interval, so that a round pays for no TLS handshake."""
 CHUNK_BYTES = 1 << 20
-_THREADS_PER_WORKER = 8
+_THREADS_PER_WORKER = 16
 _SOCKET_TIMEOUT_SECONDS = 30.0
 _MAX_POOL_COUNT = 1024
 
