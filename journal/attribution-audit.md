@@ -53,6 +53,38 @@ time:
 
 We had expected a lasting loss. The cost is only that the first day has no trained model.
 
+### A window in proportion to the rate
+
+A day is far longer than a site of 12 experts needs, and most real alliances have unequal teams. With
+the [later strategy](discovery.md), and 400 trials of 52 rounds in each row:
+
+| Small site's experts | Rounds for one round's picks | Defect frames | Window in rounds | Correct |
+|---|---|---|---|---|
+| 17 | 2.9 | 40 | None | 47.8% (42.9 to 52.6) |
+| 12 | 4.1 | 40 | None | 57.2% (52.4 to 62.0) |
+| 12 | 4.1 | 40 | 16 | 52.5% (47.6 to 57.3) |
+| 12 | 4.1 | 200 | 16 | 50.0% (45.1 to 54.9) |
+| 12 | 4.1 | 200 | 48 | 52.8% (47.9 to 57.6) |
+| 8 | 6.2 | 40 | None | 67.5% (62.8 to 71.9) |
+| 8 | 6.2 | 200 | None | 96.2% (93.9 to 97.7) |
+| 8 | 6.2 | 40 | 24 | 53.5% (48.6 to 58.3) |
+| 8 | 6.2 | 400 | 25 | **99.5%** (98.2 to 99.9) |
+| 8 | 6.2 | 400 | 48 | **100%** (99.0 to 100) |
+
+The window is now four times the rounds that the slowest site needs. My first version compared each
+site's lowest rate of the day, and so gave no window to sites with equal night shifts and unequal
+day shifts. A review caught that. Rates are now compared at each minute.
+
+The last two rows are a leak that no window closes. A site of 8 experts cannot label 400 frames in a
+day, so seeing 400 labels of a class rules that site out. Two defences would work in principle:
+
+- All sites limit their picks to the smallest capacity. That is equal quotas, and with a site under 6
+  experts it cannot assign the budget.
+- The strategy asks for no more of one cluster than the smallest site can label. That needs diversity
+  within a round, which one threshold cannot express, and wastes labels if there are few classes.
+
+Neither was built. The second is the one to try next.
+
 ## Leak 2: reply times
 
 Replies were already delayed to 25 ms times a power of two. On real processes the guess was still
