@@ -10,6 +10,7 @@ import logging
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
 
@@ -55,6 +56,8 @@ class Uplink:
         self._get_federation = get_federation
         self._handle_request = handle_request
         self._outbound_log = OutboundLog(config.data_directory)
+        # One thread keeps the replies in order, and a busy disk off the event loop.
+        self._log_writer = ThreadPoolExecutor(1, "outbound")
         self._receive_times: dict[str, float] = {}
         self._call_tasks: set[asyncio.Task[None]] = set()
         self._confirmation_changed = asyncio.Condition()
@@ -152,5 +155,6 @@ class Uplink:
         self, socket: aiohttp.ClientWebSocketResponse, message: SiteMessage
     ) -> None:
         if isinstance(message, Answer):
-            self._outbound_log.append_reply(message.reply)
+            write = self._log_writer.submit(self._outbound_log.append_reply, message.reply)
+            await asyncio.wrap_future(write)
         await socket.send_bytes(codec.encode(message))
