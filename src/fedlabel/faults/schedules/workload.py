@@ -21,6 +21,7 @@ from fedlabel.faults.history import (
 from fedlabel.faults.schedules.injection import Incarnation
 from fedlabel.faults.schedules.nodes import SimulatedNodes
 from fedlabel.faults.schedules.variants import Variant
+from fedlabel.protocol.lineage import Lineage
 from fedlabel.protocol.models import ModelRegistry
 from fedlabel.simulation.in_process import COORDINATOR_NAME
 from fedlabel.site.labeling import LabelingQueue
@@ -98,7 +99,7 @@ class Workload:
             )
             self._nodes.history += [
                 ModelRead(*times, COORDINATOR_NAME, item.version, tuple(item.rounds), item.sites)
-                for item in lineages
+                for item in lineages or [Lineage()]
                 if "rebuild" not in self._variant.operations or await self._is_served(item.version)
             ]
 
