@@ -10,6 +10,7 @@ from fedlabel.faults.checker import check_promises
 from fedlabel.faults.history import (
     Claim,
     Fault,
+    LabelSave,
     ModelRead,
     PrivacyRead,
     RosterChange,
@@ -113,3 +114,15 @@ def test_an_alteration_is_reported(correct_run, expected_text):
     evidence, history = copy.deepcopy(correct_run)
     ALTERATIONS[expected_text](evidence.sites[SITE], history)
     assert any(expected_text in item.message for item in check_promises(evidence, history))
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+def test_only_the_last_unanswered_save_may_change_a_label(correct_run, is_last):
+    evidence, history = copy.deepcopy(correct_run)
+    stored = find_published(evidence.sites[SITE])
+    attempt_time = LATER + 1 if is_last else LATER - 1
+    history += [
+        LabelSave(LATER, LATER, SITE, stored.assignment_id, 7),
+        LabelSave(attempt_time, attempt_time, SITE, stored.assignment_id, stored.label, False),
+    ]
+    assert (check_promises(evidence, history) == []) == is_last

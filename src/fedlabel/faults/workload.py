@@ -123,9 +123,14 @@ class Workload:
         if choice > 0.95:
             save_label(label, replace=False)
         elif choice > 0.85:
-            # A round may have used the first label, and then that one must stay.
-            with contextlib.suppress(ConflictError):
-                save_label((label + 1) % len(CLASSES), replace=True)
+            # Recorded in advance, because a power loss leaves the outcome unknown.
+            correction, now = (label + 1) % len(CLASSES), time.time()
+            attempt = events.LabelSave(now, now, site, claim.assignment_id, correction, False)
+            self._record(attempt)
+            try:
+                save_label(correction, replace=True)
+            except ConflictError:  # A round has used the first label, so that one must stay.
+                save_label(label, replace=False)
 
     def _delay_answer(self, expert_index: int) -> None:
         """Expert 1 of each site answers only after several more versions have been published."""

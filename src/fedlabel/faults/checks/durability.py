@@ -98,11 +98,12 @@ def _has_received(
 
 
 def _group_acknowledged_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSave]]:
-    """Return each assignment's last acknowledged save, then its saves with an unknown outcome."""
-    acknowledged, unknown = {}, defaultdict(list)
+    """Return each assignment's last acknowledged save, then the later, unanswered ones."""
+    acknowledged, unknown = {}, defaultdict[tuple[str, str], list[LabelSave]](list)
     for save in sorted(select_events(history, LabelSave), key=lambda save: save.end_time):
         if save.is_acknowledged:
             acknowledged[save.site, save.assignment_id] = save
+            unknown[save.site, save.assignment_id] = []
         else:
             unknown[save.site, save.assignment_id].append(save)
     return {key: [save, *unknown[key]] for key, save in acknowledged.items()}
