@@ -64,6 +64,48 @@ Prefetching appears to matter, since the kernel reads a block with a stride. The
 told apart: the measured memory limit itself moved between 43M and 186M frames/s in these runs, and
 was lowest in the run without prefetch. The benchmark now takes the best of three trials.
 
+## From 13 times scikit-learn towards 20
+
+Twenty times `decision_function` is 195M frames/s, or 16.4 cycles a frame at 3.2 GHz. The whole scan
+took 25. I guessed that memory was the limit, and that was wrong: every design below runs equally fast
+from the L3 cache and from DRAM, and one core can read 25 GB/s with two streams.
+
+`experiments/scan/tile_shapes.py` times the inner loop alone. Zen 3 does 65 multiply-adds a cycle
+without the additions, but only 53 with them, even with no loads. None of about 40 combinations of tile shape,
+instruction order and kind of broadcast exceeded that (45 to 52). So 7 outputs cost at least 8.6 cycles,
+and the rest has to come from the work around the products.
+
+M frames/s on one Zen 3 core for scores and clip maxima, from DRAM, best of 7 to 20. "Margin" is the
+product's 8-class model, whose normal class has no weights. Repeats of one design differ by about 3%.
+
+| Design | Margin | 8 dense outputs | 32 outputs |
+|---|---|---|---|
+| Before: 16 frames by 4 outputs, then one pass for scaling and heads | 143 | 144 | 53 |
+| A: 32 frames by 2 outputs; outputs and the novelty column with zero weights are skipped | 176 | 161 | 48 |
+| A, with the float terms added in registers instead of in an earlier pass | 184 | 166 | 50 |
+| B: heads and margin folded in after each output, 16 by 4 | 163 | 149 | 42 |
+| B, 8 by 8 | 132 | 123 | 32 |
+| B, 32 by 2 (`experiments/scan/fused_heads.py`) | 171 | 154 | 44 |
+| B, 16 by 4, with the quad count as a constant | 185 | 165 | 44 |
+| C: A, with only the head maximum folded in, a constant quad count and a simpler loop over clips | 183, 189 | 171, 177 | 50, 51 |
+| C, with scaling in a pass of its own | 182 | 168 | 48 |
+| The same, storing the 16-bit sums | 184 | 170 | 49 |
+| The same, with the frames' factors in registers, and unrolled twice | 191 | 179 | 53 |
+| C, multiplying the two scales first, which shortens the dependency chain (kept) | 191 | 173 | 51 |
+
+Full fusion was the second wrong guess. Its totals spill, and narrow vectors pay the scalar
+instructions more often. Unrolling 2, 4 or 16 times, the prefetch distance and hint, and the chunk size
+gained nothing. Without the margin's comparisons the kept design reaches only 208, so little is left
+outside the products. Scorers with 32 outputs gained nothing. The constant applies to 61 to 64
+features; other counts lose about 10%.
+
+Hashing the encoder once for each scan instead of for each segment, and allocating inside the kernel,
+removed about 3% in a profile. At 32 cores none of this shows, because memory is the limit there.
+
+Not built: 4-bit or 6-bit codes, which cost ranking precision and no fewer multiplications; Winograd's
+inner product, whose sums do not fit in a byte; and compiling for each scorer's shape, which would
+stall a round for seconds whenever a component is added.
+
 ## What is kept between steps
 
 Only a 4-byte rank for each unit, and a maximum for each 64 units. The tie-breaking half of a key is
@@ -88,5 +130,6 @@ number of units inside the error band grows with the pool. Two changes were made
   units over 48 rounds, histograms fell from 6.1 to 5.3 a round, but the standard deviation of the
   number of picks rose from 15 to 20, and empty rounds from 1 to 3.
 - Other chunk sizes for encoding: 1.31, 0.96, 0.93 and 1.16 µs a frame at 256, 512, 1,024 and 2,048
-  rows. The profile is flat, with no function above 20%, so encoding stays in NumPy.
+  rows. The profile is flat, with no function above 20%. Encoding was compiled later for another
+  reason: `first-round.md`.
 - Bounds that skip blocks: `block-skipping.md`.
