@@ -35,8 +35,9 @@ def test_membership_audit_detects_only_reduced_noise(noise_scale, is_detected):
 
 
 def test_attribution_succeeds_only_without_masks():
-    result = audit_attribution(AttributionOptions("equal", round_count=8), range(12), 1)
-    assert result.accuracy.lower_bound < 0.5 < result.unmasked_accuracy.lower_bound
+    result = audit_attribution(AttributionOptions("equal", round_count=8), range(24), 1)
+    assert result.accuracy.lower_bound < 0.5
+    assert result.unmasked_accuracy.lower_bound > 0.65
 
 
 def test_retried_rounds_keep_the_cap_and_the_budget():
