@@ -49,7 +49,6 @@ class Setting(NamedTuple):
 SETTINGS = {
     "equal": Setting((30, 30, 30, 30)),
     "unequal": Setting((3, 57, 30, 30)),
-    # Its training window is half a day.
     "slow": Setting((8, 52, 30, 30)),
     # Two unequal alliances that just avoid the capacity defence.
     "borderline": Setting((17, 43, 30, 30)),

@@ -1,6 +1,5 @@
 """`fedlabel federation`."""
 
-import math
 from pathlib import Path
 
 import click
@@ -29,6 +28,8 @@ from fedlabel.node.files import read_toml
 from fedlabel.protocol.shifts import compute_training_interval
 from fedlabel.selection.pacing import validate_daily_budget
 
+_DAILY_TRAINING = "once in 24 hours, to hide unequal shifts or capacities (see docs/privacy.md)"
+
 _file_argument = click.argument("file", type=INPUT_FILE)
 
 
@@ -36,10 +37,7 @@ def _print_summary(settings: Federation, as_json: bool, changes: list[str] | Non
     privacy, timing = settings.privacy, settings.timing
     fingerprint = compute_fingerprint(settings)
     schedule = "on request" if timing.manual_rounds else f"every {timing.round_seconds} s"
-    training = "every round"
-    if round_count := math.ceil(compute_training_interval(settings) / timing.round_seconds):
-        hours = round_count * timing.round_seconds / 3600
-        training = f"once in {hours:.3g} hours, to hide unequal shifts or capacities"
+    training = _DAILY_TRAINING if compute_training_interval(settings) else "every round"
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",

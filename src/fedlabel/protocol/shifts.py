@@ -4,7 +4,8 @@ If one site labels alone at 03:00, the training sum of that round is its defect 
 sites' staffed hours differ, the alliance trains once in 24 hours, which covers every shift.
 
 A small site needs many rounds to label a burst of picks, so the rate at which a defect enters the
-training sums shows the size of its site. A window several times that long hides the rate.
+training sums shows the size of its site. The same window hides that rate. The first day has no
+model to select with, so its picks are sampled evenly, without bursts, and it needs no window.
 """
 
 import functools
@@ -15,16 +16,18 @@ import numpy as np
 from fedlabel.clock import SECONDS_PER_DAY
 from fedlabel.federation import Federation, Shift
 from fedlabel.selection.pacing import compute_round_share
+from fedlabel.selection.strategies import BUILT_IN_STRATEGIES
 
 _MINUTES_PER_DAY = 1440
 # By the rounds that the slowest site needs for one round's picks: up to 3, any rates are allowed;
-# up to 5, rates within a factor of 1.25; beyond that, only equal rates. Otherwise the window lasts
-# 4 times those rounds. See journal/attribution-audit.md.
+# up to 5, rates within a factor of 1.25; beyond that, only equal rates.
+# See journal/attribution-audit.md.
 _FAST_ROUND_COUNT = 3
 _SLOW_ROUND_COUNT = 5
 _MAX_RATE_RATIO = 1.25
-_WINDOW_FACTOR = 4
 _RATE_TOLERANCE = 1e-9
+MAX_SAMPLED_SHARE = 0.8
+"""The first day picks at most about this share of any one defect's frames."""
 
 
 @functools.lru_cache(maxsize=256)
@@ -37,8 +40,8 @@ def _compute_minute_shares(shifts: tuple[Shift, ...]) -> np.ndarray:
     return expert_counts / max(1.0, float(expert_counts.sum()))
 
 
-def _count_capacity_window_rounds(federation: Federation) -> int:
-    """Return 0 unless, at some time of day, rates differ and one is too low for a round's picks."""
+def _has_slow_site(federation: Federation) -> bool:
+    """Return whether at some time of day rates differ and one is too low for a round's picks."""
     members = [member for member in federation.members if member.daily_label_capacity != 0]
     slowest, fastest = np.full(_MINUTES_PER_DAY, np.inf), np.zeros(_MINUTES_PER_DAY)
     for member in members:
@@ -53,21 +56,26 @@ def _count_capacity_window_rounds(federation: Federation) -> int:
         [np.inf, _SLOW_ROUND_COUNT],
         _FAST_ROUND_COUNT,
     )
-    round_count: float = round_counts.max(where=round_counts > limits, initial=0)
-    return math.ceil(_WINDOW_FACTOR * round_count)
+    return bool((round_counts > limits).any())
+
+
+def _find_staffed_minutes(federation: Federation) -> np.ndarray:
+    return np.array([_compute_minute_shares(member.shifts) > 0 for member in federation.members])
 
 
 @functools.lru_cache(maxsize=4)
 def compute_training_interval(federation: Federation) -> int:
     """Return the minimum number of seconds between two training rounds."""
-    is_staffed = np.array([_compute_minute_shares(site.shifts) > 0 for site in federation.members])
-    round_seconds, seconds = federation.timing.round_seconds, SECONDS_PER_DAY
-    if not (federation.privacy.shift_defence and (is_staffed != is_staffed[0]).any()):
-        round_count = _count_capacity_window_rounds(federation)
-        if not (federation.privacy.capacity_defence and round_count):
-            return 0
-        # With unstaffed hours, a shorter window could hold only the first minutes of a shift.
-        if is_staffed.all():
-            seconds = min(seconds, round_count * round_seconds)
+    is_staffed = _find_staffed_minutes(federation)
+    hides_shifts = federation.privacy.shift_defence and (is_staffed != is_staffed[0]).any()
+    if not (hides_shifts or (federation.privacy.capacity_defence and _has_slow_site(federation))):
+        return 0
     # Half a round of tolerance keeps a tick that is a second early from postponing training.
-    return seconds - round_seconds // 2
+    return SECONDS_PER_DAY - federation.timing.round_seconds // 2
+
+
+def samples_first_day(federation: Federation) -> bool:
+    """Return whether even sampling replaces the first window. A plugin may not implement it."""
+    return federation.strategy in BUILT_IN_STRATEGIES and bool(
+        _find_staffed_minutes(federation).all()
+    )

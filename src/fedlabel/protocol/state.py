@@ -11,7 +11,7 @@ from fedlabel.privacy.accounting import Purpose, compute_budgets, rho_to_charge
 from fedlabel.protocol.cohorts import Cohorts
 from fedlabel.protocol.entries import Closing, Entry, Opening, Query, Step
 from fedlabel.protocol.lineage import Lineage
-from fedlabel.protocol.shifts import compute_training_interval
+from fedlabel.protocol.shifts import MAX_SAMPLED_SHARE, compute_training_interval, samples_first_day
 from fedlabel.selection.pacing import BudgetState
 from fedlabel.selection.threshold import HistogramQuery, SearchState, compute_round_allowances
 from fedlabel.training.interface import (
@@ -60,6 +60,9 @@ class PublicState(msgspec.Struct, frozen=True):
     """`lineage` as it was when its version was published."""
     published_arrays: dict[str, np.ndarray | None] = {}
     """The published value of each `learner` array that has changed since. `None` means absent."""
+    start_time: int = 0
+    is_sampling: bool = False
+    """Whether the latest round sampled evenly, as `fedlabel.protocol.shifts` describes."""
     last_training_time: int = 0
     last_training_round: int = -1
     last_label_step_index: int = -1
@@ -148,14 +151,21 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
     cohorts = state.cohorts.add_round(opening.round_index, state.time, lifetime_seconds)
     broad_allowance, _ = compute_round_allowances(federation)
     max_spent_charge = compute_budgets(federation.privacy)[Purpose.BROAD_SEARCH] - broad_allowance
-    next_training_time = state.last_training_time + compute_training_interval(federation)
+    interval, start_time = compute_training_interval(federation), state.start_time or state.time
+    # The round after the last sampled one trains too, so that the first window starts there.
+    was_sampling = state.lineage.version == 0 or state.is_sampling
+    is_sampling = (
+        was_sampling and state.time < start_time + interval and samples_first_day(federation)
+    )
+    state = replace(state, start_time=start_time, is_sampling=is_sampling)
     context = RoundContext(
         round_index=opening.round_index,
         query_index=0,
-        is_training_round=state.lineage.version == 0 or state.time >= next_training_time,
+        is_training_round=was_sampling or state.time >= state.last_training_time + interval,
         rounds_since_training=opening.round_index - state.last_training_round,
         assigned_estimate=state.earlier_days_estimate + state.budget.estimate,
         requires_all_labels=bool(opening.leaving_sites) or state.has_abandoned_labels,
+        min_sampled_unit_count=is_sampling * int(federation.daily_label_budget / MAX_SAMPLED_SHARE),
     )
     new_round = Round(
         context=context,

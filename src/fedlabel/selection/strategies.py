@@ -8,11 +8,12 @@ import numpy as np
 from fedlabel.model.encoder import Encoder
 from fedlabel.model.scorer import Scorer
 from fedlabel.selection import scorers
-from fedlabel.training.components import Components, compute_confidences
+from fedlabel.training.components import Components, compute_confidences, create_components
 from fedlabel.training.interface import LearnerSettings, LearnerState, RoundContext
 from fedlabel.training.plugins import Factory, find_factory
 from fedlabel.training.state import read_section
-from fedlabel.training.yields import Yields, estimate_yields
+from fedlabel.training.survey import Survey
+from fedlabel.training.yields import BAND_EDGES, Yields, estimate_yields
 
 # Frequencies of rounds, relative to a total of at most 1 for the rounds that seek examples.
 EXPLORATION_WEIGHT = 0.07
@@ -51,7 +52,7 @@ class MarginStrategy:
 
     def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
         encoder, components = read_section(state, Encoder), read_section(state, Components)
-        if not components.information.any():
+        if context.min_sampled_unit_count or not components.information.any():
             return scorers.assemble_scorer(encoder, [], [])
         return scorers.create_margin_scorer(encoder, components)
 
@@ -71,6 +72,11 @@ class DefaultStrategy:
         confidences = compute_confidences(components, self.settings.feature_count)
         yields = estimate_yields(read_section(state, Yields))
         purpose_position, band_position = (context.round_index + 1) * _SEQUENCE_STEPS % 1
+        if context.min_sampled_unit_count:
+            pool_share = read_section(state, Survey).unit_count / context.min_sampled_unit_count
+            band = _choose_index(_compute_even_weights(pool_share), band_position)
+            untrained = create_components(encoder.embedding, components.classes[:1])
+            return scorers.create_exploration_scorer(encoder, untrained, band)
         weights = _compute_weights(components, confidences, yields[0])
         index = _choose_index(weights, purpose_position)
         if index == len(weights) - 1 or not components.information.any():
@@ -82,6 +88,18 @@ class DefaultStrategy:
         if index == len(confidences):
             return scorers.create_margin_scorer(encoder, components)
         return scorers.assemble_scorer(encoder, [], [])
+
+
+def _compute_even_weights(pool_share: float) -> np.ndarray:
+    """Return each band's share of the rounds, if the whole pool may get at most `pool_share`."""
+    preferred = estimate_yields(Yields()) ** 2
+    limits = -np.diff(np.exp(-BAND_EDGES)) * pool_share
+    # A band that is too small for its share passes the excess to the next less novel one.
+    weights = preferred / preferred.sum()
+    for band in range(len(weights) - 1, 0, -1):
+        excess = max(0.0, weights[band] - limits[band])
+        weights[band - 1 : band + 1] += excess, -excess
+    return np.asarray(weights)
 
 
 def _compute_weights(
@@ -103,7 +121,7 @@ def _choose_index(weights: np.ndarray, position: float) -> int:
     return int(np.searchsorted(bounds[:-1], position * bounds[-1], side="right"))
 
 
-_STRATEGIES: dict[str, Factory[Strategy]] = {
+BUILT_IN_STRATEGIES: dict[str, Factory[Strategy]] = {
     "default": DefaultStrategy,
     "margin": MarginStrategy,
     "random": RandomStrategy,
@@ -112,4 +130,4 @@ _STRATEGIES: dict[str, Factory[Strategy]] = {
 
 def create_strategy(name: str, settings: LearnerSettings) -> Strategy:
     """Return a built-in strategy, or one from the entry point group `fedlabel.strategies`."""
-    return find_factory("fedlabel.strategies", _STRATEGIES, name)(settings)
+    return find_factory("fedlabel.strategies", BUILT_IN_STRATEGIES, name)(settings)

@@ -45,6 +45,8 @@ class RoundContext(NamedTuple):
     """A noisy count of all assignments since the first round."""
     requires_all_labels: bool = False
     """Some labels are offered for the last time, or were in a sum that was never opened."""
+    min_sampled_unit_count: int = 0
+    """If positive, the day's picks must be spread evenly over at least this many units."""
 
 
 class CountQuery(msgspec.Struct, frozen=True, tag="count"):
