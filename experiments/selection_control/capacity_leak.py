@@ -1,9 +1,10 @@
 """Compares defences against attribution from a small site's labeling rate.
 
-Run: python -m experiments.selection_control.capacity_leak TRIALS PROCESSES EXPERTS,WINDOW,DELAY ...
+Run: python -m experiments.selection_control.capacity_leak TRIALS PROCESSES VARIANT ...
 
-EXPERTS is the small site's share of 120. The alliance trains every WINDOW rounds. Every site
-withholds each assignment from its experts for a uniform number of rounds up to DELAY.
+A VARIANT is EXPERTS,WINDOW,DELAY,DEFECTS. EXPERTS is the small site's share of 120. The alliance
+trains every WINDOW rounds, also on its first day. Every site withholds each assignment from its
+experts for a uniform number of rounds up to DELAY. The rare defect has DEFECTS frames.
 """
 
 import functools
@@ -21,7 +22,9 @@ from fedlabel.protocol import state
 ROUND_SECONDS = 1800
 
 
-def run_trial(expert_count: int, window: int, max_delay: int, seed: int) -> attribution.Trial:
+def run_trial(
+    expert_count: int, window: int, max_delay: int, defect_count: int, seed: int
+) -> attribution.Trial:
     generator, withheld = np.random.default_rng([seed, 1]), defaultdict(list)
 
     async def label_next_frame(site) -> bool:
@@ -39,11 +42,14 @@ def run_trial(expert_count: int, window: int, max_delay: int, seed: int) -> attr
     with (
         mock.patch.dict(attribution.SETTINGS, variant=setting),
         mock.patch.object(alliance, "label_next_frame", label_next_frame),
+        mock.patch.object(state, "samples_first_day", lambda _: False),
         mock.patch.object(
             state, "compute_training_interval", lambda _: (window - 0.5) * ROUND_SECONDS
         ),
     ):
-        return attribution.run_trial(attribution.AttributionOptions("variant"), seed)
+        return attribution.run_trial(
+            attribution.AttributionOptions("variant", defect_count=defect_count), seed
+        )
 
 
 if __name__ == "__main__":

@@ -64,9 +64,14 @@ def test_rates_are_compared_at_each_time_of_day(expert_counts, has_window):
 
 @pytest.mark.parametrize(
     ("shifts", "strategy", "expected"),
-    [((), "default", True), ((Shift(8, 8, 4),), "default", False), ((), "plugin", False)],
+    [
+        ((), "default", True),
+        ((Shift(8, 8, 4),), "default", False),
+        (UNEVEN_SHIFTS, "default", False),
+        ((), "plugin", False),
+    ],
 )
-def test_sampling_needs_staff_at_all_hours_and_a_built_in_strategy(shifts, strategy, expected):
+def test_sampling_needs_constant_staffing_and_a_built_in_strategy(shifts, strategy, expected):
     members = tuple(Member(f"site_{index}", f"key_{index}", shifts=shifts) for index in range(3))
     federation = Federation(("normal", "defect"), 4, members, strategy=strategy)
     assert samples_first_day(federation) == expected

@@ -59,14 +59,10 @@ def _has_slow_site(federation: Federation) -> bool:
     return bool((round_counts > limits).any())
 
 
-def _find_staffed_minutes(federation: Federation) -> np.ndarray:
-    return np.array([_compute_minute_shares(member.shifts) > 0 for member in federation.members])
-
-
 @functools.lru_cache(maxsize=4)
 def compute_training_interval(federation: Federation) -> int:
     """Return the minimum number of seconds between two training rounds."""
-    is_staffed = _find_staffed_minutes(federation)
+    is_staffed = np.array([_compute_minute_shares(site.shifts) > 0 for site in federation.members])
     hides_shifts = federation.privacy.shift_defence and (is_staffed != is_staffed[0]).any()
     if not (hides_shifts or (federation.privacy.capacity_defence and _has_slow_site(federation))):
         return 0
@@ -75,7 +71,13 @@ def compute_training_interval(federation: Federation) -> int:
 
 
 def samples_first_day(federation: Federation) -> bool:
-    """Return whether even sampling replaces the first window. A plugin may not implement it."""
-    return federation.strategy in BUILT_IN_STRATEGIES and bool(
-        _find_staffed_minutes(federation).all()
+    """Return whether even sampling replaces the first window.
+
+    It needs nearly constant staffing at each site, and a strategy that is known to implement it.
+    """
+    profiles = [_compute_minute_shares(member.shifts) for member in federation.members]
+    is_constant = all(
+        shares.max() * (1 - _RATE_TOLERANCE) <= _MAX_RATE_RATIO * shares.min()
+        for shares in profiles
     )
+    return is_constant and federation.strategy in BUILT_IN_STRATEGIES
