@@ -8,7 +8,6 @@ import asyncio
 import io
 import math
 import multiprocessing
-import os
 import tempfile
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor, ProcessPoolExecutor

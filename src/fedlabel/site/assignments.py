@@ -37,6 +37,8 @@ RESTORE_TIME_KEY = "labeling/restore_time"
 _BATCH_SIZE = 40
 _CONCURRENT_BATCH_COUNT = 8
 _MAX_RANGE_KEY_COUNT = 10_000
+MAX_EXACT_COUNT = 200_000
+"""Counting visits every key. An extrapolation from this many has a standard error of 0.2%."""
 
 AssignmentState = Literal["queued", "claimed", "labeled", "unlabelable", "cancelled"]
 
@@ -145,7 +147,13 @@ async def _split_key_range(store: Store) -> list[str]:
 
 
 async def count_assignments(store: Store) -> int:
-    return sum([await store.count_keys(prefix) for prefix in await _split_key_range(store)])
+    """Above `MAX_EXACT_COUNT`, extrapolate from the first ranges of ids, which are uniform."""
+    prefixes, count = await _split_key_range(store), 0
+    for range_count, prefix in enumerate(prefixes, start=1):
+        count += await store.count_keys(prefix)
+        if count > MAX_EXACT_COUNT:
+            return count * len(prefixes) // range_count
+    return count
 
 
 async def iterate_assignments(store: Store, after_id: str) -> AsyncIterator[Assignment]:

@@ -38,6 +38,7 @@ AssignmentPage = tuple[list[Assignment], str | None]
 
 class LabelingCounts(msgspec.Struct, frozen=True):
     assignment_count: int
+    """Above 200,000, this and `labeled_count` are estimates with a standard error of 0.2%."""
     queued_count: int
     claimed_count: int
     labeled_count: int
