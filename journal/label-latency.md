@@ -1,6 +1,6 @@
 # Label latency under load
 
-**Goal:** 25 ms at p99 with 120 experts, during a round and an upload. **Result:** 132 ms, a miss.
+**Goal:** 25 ms at p99 with 120 experts, during a round and an upload. **First result:** 132 ms.
 The script is `benchmarks/latency/label_save.py`. It puts all experts at the uploading site, at
 about 100 labels a second in total.
 
@@ -32,7 +32,7 @@ interval hit a time limit of 90 s that was set too low. The client now sends upl
 replica, because that needs no tuning. The switch interval stays at its default, because its gain
 was not isolated.
 
-## What is left
+## What was left
 
 - p99 halved on tmpfs with the shorter switch interval. The likely cause is that etcd's fsync waits
   behind 4 GB of segment writes on the shared disk. A site can put its store on its own disk.
@@ -44,3 +44,49 @@ was not isolated.
   gateway. Caching the revision from the claim would remove the read. This was not tried.
 - Two later runs with the short queue, on an idle VM, did not finish in 90 and 110 s. The second logged
   no error, but some steps of its rounds took 8 s while the upload ran. That cause is unknown too.
+
+## Second attempt: one cause at a time
+
+The script now runs phases (idle, rounds, upload, both), and times four probes beside the saves: the
+load generator's own lag, a static page, a store read and an `fsync`. It refills the queue by 42
+frames instead of 1,000. [docs/latency.md](../docs/latency.md#saving-a-label) has the final runs.
+
+| Cause | How it showed | Change | Gain alone |
+|---|---|---|---|
+| Two store round trips, and a third each second for the account table | Idle p50 was 14 to 45 ms. | A save compares the revision cached from its claim. Accounts are refreshed before they expire. | Idle, three alternating runs: p50 7.9 to 8.8 ms; p99 from 45, 68 and 532 to 21, 28 and 31 |
+| TLS handshakes with etcd | 21% of a member's profile. It chose P-384, and each stall opened more connections. | Offer only P-256. | 13 to 3 ms of etcd CPU for a handshake |
+| Reads for claims | The member that serves a site server used 0.8 core. | Read 32 assignments at once, and skip the read of the expert's claim. | 2 reads fewer for each claim; not timed alone |
+| Large syncs | With four writes of 128 MiB, another `fdatasync` took up to 88 and 453 ms. | Sync after each MiB. | At most 3.5 and 7 ms (15 and 25 ms with 4 MiB), at a similar throughput |
+| Deleting merged segments | Unlinking 512 MiB stalled a sync for 45 to 54 ms. | Delete at 1 GB/s. | Not timed |
+| etcd with 2 threads | | 4 on hosts with 16 cores or more | p50 12.0 to 9.5 and p95 27 to 22, but p99 55 to 142. One run each. |
+| GIL and file writes on the event loop | The static page's p99 was once 47 ms. | Uploads in a child process, a 0.5 ms switch interval, the outbound log in a thread | Not timed alone |
+
+Not causes, or rejected:
+
+- **Garbage collection:** no pause above 5 ms in one instrumented run.
+- **The load generator:** 2 to 7 ms of lag at p99, which is included in the figures.
+- **My own probe:** the static page first showed 20 ms at p99 even when idle. Two probes shared one
+  pooled connection and kept opening new ones. The true figure is 3 to 5 ms.
+- **1 ms of timer slack for etcd:** 30 to 50% less CPU for each request, but p99 was 17 and 24 ms (idle,
+  rounds) against 14 and 21.
+- **`GOGC=300`:** equal p50 and p95.
+- **gRPC instead of the JSON gateway** (`experiments/etcd_grpc.py`): p99 41 and 29 ms against 58 and 35
+  on a busy machine. etcd's CPU fell by a third, and the site server's rose by 15%. It is the best
+  remaining option. It was left because failover and certificate renewal would need new fault tests.
+
+The VM's host matters as much as any of these. When the virtual CPUs waited 116 s for it, the
+same code had a p99 of 60 ms without any upload.
+
+Single saves of 120 to 300 ms remain during uploads. Their cause is not isolated.
+
+## Rounds during an upload
+
+There were two causes.
+
+1. A scan had to encode every segment that had just been uploaded or merged. Workers now encode a
+   segment before they acknowledge it. The slowest round fell from 10 to 18 s to under 3 s, together
+   with the compiled encoder.
+2. An upload that multiplies a young pool makes the learner run a new survey. Such rounds took 65 to
+   98 s at commit `5407f3f`, and the uploading site computes nearly the whole sample. I attribute the
+   8 s steps to this from the code, not from a trace. It also happens after the upload has ended.
+   `--clip-length 16` triggers it, and it has not been timed since.
