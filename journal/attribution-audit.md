@@ -53,7 +53,7 @@ time:
 
 We had expected a lasting loss. The cost is only that the first day has no trained model.
 
-### A window in proportion to the rate
+### A shorter window, which I adopted and then withdrew
 
 A day is far longer than a site of 12 experts needs, and most real alliances have unequal teams. With
 the [later strategy](discovery.md), and 400 trials of 52 rounds in each row:
@@ -68,14 +68,37 @@ the [later strategy](discovery.md), and 400 trials of 52 rounds in each row:
 | 8 | 6.2 | 40 | None | 67.5% (62.8 to 71.9) |
 | 8 | 6.2 | 200 | None | 96.2% (93.9 to 97.7) |
 | 8 | 6.2 | 40 | 24 | 53.5% (48.6 to 58.3) |
+| 8 | 6.2 | 200 | 25 | **96.0%** (93.6 to 97.5) |
+| 8 | 6.2 | 200 | 48 | 56.0% (51.1 to 60.8) |
 | 8 | 6.2 | 400 | 25 | **99.5%** (98.2 to 99.9) |
 | 8 | 6.2 | 400 | 48 | **100%** (99.0 to 100) |
 
-The window is now four times the rounds that the slowest site needs. My first version compared each
-site's lowest rate of the day, and so gave no window to sites with equal night shifts and unequal
-day shifts. A review caught that. Rates are now compared at each minute.
+On the strength of the first rows, I made the window four times the rounds that the slowest site
+needs. That took the quality benchmark's median from 1,750 labels to 1,150, which met its target. Only
+then did I run 200 defects at 8 experts: 96% against 56% with the daily window. A shorter window
+lowers the number of defects that overloads a site. So the window is a day again.
 
-The last two rows are a leak that no window closes. A site of 8 experts cannot label 400 frames in a
+That version also compared each site's lowest rate of the day, and gave no window to sites with equal
+night shifts and unequal day shifts. Rates are now compared at each minute.
+
+### A first day without bursts
+
+The leak needs a burst, and bursts come from following a model or from exhausting a narrow novelty
+band. The first day has no model to follow. If it samples every band at an even rate, a defect
+arrives no faster than its whole count divided over the day, and a site that could label it in a day
+never has a queue. So that day needs no window at all:
+
+| Small site's experts | Defect frames | Correct, training in every round of day 1 |
+|---|---|---|
+| 8 | 200 | 49.5% (44.6 to 54.4) |
+| 3 | 40 | 52.5% (47.6 to 57.3) |
+| 3 | 80 | 49.5% (44.6 to 54.4) |
+
+It does not hide when a site labels, so it requires nearly constant staffing.
+
+### Overload
+
+The rows with 400 defects are a leak that no window closes. A site of 8 experts cannot label 400 frames in a
 day, so seeing 400 labels of a class rules that site out. Two defences would work in principle:
 
 - All sites limit their picks to the smallest capacity. That is equal quotas, and with a site under 6
