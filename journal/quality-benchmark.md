@@ -4,8 +4,7 @@
 
 Labels needed for a given quality is the headline figure, and it is easy to inflate: with a weak
 baseline, a generator that suits the learner, or tuning on the reported data. docs/quality.md has
-the final tables, measured at commit 164ecc5. The new-defect timing was measured again at a later
-commit, because the first summary took version numbers for rounds, which daily training breaks.
+the current tables.
 
 ## Decisions
 
@@ -37,21 +36,32 @@ Reusing the pool's scan as the reference would have hidden the first, and a one-
 |---|---|--:|--:|
 | First learner | 10 tuning, 2 seeds | not reached | 56% |
 | Pooled epochs | 10 tuning, 4 seeds | 1,250 | 96% |
-| Final, with the capacity defence | 10 tuning, 5 seeds | 1,150 | 97% |
-| Final | all 12 | 1,750 | 97% |
+| With the capacity defence | 10 tuning, 5 seeds | 1,150 | 97% |
+| The same | 12, with the first two held-out ones | 1,750 | 97% |
+| [Faster discovery](discovery.md) | those 12 | 1,500 | |
+| The same, with a short capacity window that [leaked](attribution-audit.md) | 14, with two new held-out ones | 1,150 | 96% |
+| The same, with an evenly sampled first day instead | 14 | 1,500 | 96% |
+
+The median of 14 is the midpoint of two scenarios, so it is coarse. The 1,150 lay between 800 and
+1,500, and only 56% of bootstrap samples of the seeds kept it at 1,200 or less.
 
 ## Targets that were missed
 
-- **Five times fewer labels (1,200).** It holds on the tuning scenarios, but not with the held-out
-  ones. Three scenarios train daily, so their first model has 1,500 to 2,000 labels, whatever the
-  learner. The others that miss are real data with at most a few hundred examples of a class.
-- **`wordnet` reaches half of non-private margin's AP.** The likely cause, not isolated because the
-  scenario is held out: its vectors have nearly equal norms and its rare categories are not outliers,
-  so exploration by novelty finds nothing. The synthetic generator shares the assumption that
-  defects are unusual, which is why real data had to be in the suite.
+- **Five times fewer labels (1,200).** Six scenarios meet it. Three train daily and miss it because
+  their first day has no feedback. `fashion` needs 1,500. `letter` has nothing rare to find. In the
+  other three, the rare classes are not outliers, and [noise hides their first labels](discovery.md).
 - **Half the labels of private margin with quotas.** That baseline shares our learner, and improved
-  with it: on `rare` from 0.31 to 0.36 to 0.55. On the small tables it ends level with or above the
-  default strategy, which never stops exploring.
-- **Never below private random.** On `letter`, 26 balanced classes leave nothing to discover.
+  with it. At its own final AP we need 0.13 to 0.92 of its labels in 7 scenarios and never get there
+  in the other 7, where both curves are flat and it ends 0.01 to 0.04 higher. It is the best of three
+  learning rates, and quotas favour a defect at the smallest site. After seeing that, I added a
+  second comparison at the AP of non-private random sampling, where the median is 0.39. Both are
+  reported, because the first was fixed in advance.
 - **Wrong guess: that global allocation saves labels by itself.** The median ratio against the same
-  strategy with quotas was 1.09 with quotas of 6 to 24 experts, and 0.96 with 12 to 15.
+  strategy with quotas was 1.09 with quotas of 6 to 24 experts, 0.96 with 12 to 15, and is now 1.00.
+
+## What the evenly sampled first day costs
+
+With a small team in every scenario, median AP at 1,200 labels is 0.41, against 0.04 with no model on
+the first day. But the sample is spread over more ordinary frames and trained in smaller epochs. So at
+2,000 labels `combined` has 0.75 against 0.80, and `late_defect` 0.61 against 0.65, which postpones its
+match with random sampling by a day.
