@@ -47,3 +47,18 @@ the lost records. The tests now continue on the next day, and the manual says so
 Without `--workers-intact`, the `captured_at` rule was already in force while the surviving files were
 ingested, so 0 of 1,000 surviving frames were recovered and only their hashes were kept. The rule now
 starts after that step. [Fault schedules](fault-schedules.md) found more bugs in restores.
+
+## Exact versions
+
+A restored site assumed that a lost step had used the backup's labels, and gave them that step's
+version. If the sum was abandoned, they were in no model and still reported one.
+
+| Option | Result |
+|---|---|
+| Train on them again | Unsafe. The site may have sent its message, and nothing is refunded. |
+| Recompute the lost charges, and train with the rest | Not built. It needs every lost entry, and a bound over labels that were corrected after the backup. |
+| Report a version only when it is certain | Chosen. |
+
+The public state now holds the index of the last abandoned sum. If there was none since the backup,
+the version follows from the backup's cutoff and from whether its open round committed. Otherwise the
+labels are retired: never used again, and with a null version, even if a model does include them.

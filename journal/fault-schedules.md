@@ -67,7 +67,8 @@ lower the site's noise. The runbook has the operator's step, and the simulated o
 The checker had to learn rosters and restores. It keeps the records that a restore discards, so charges
 and claims are checked across both histories. It excuses only what the manual lists: a label saved after
 the backup, a label whose lost sum was abandoned, and a version that is one too high. None of this
-applies to a history without a restore.
+applies to a history without a restore. [A second reading](fault-testing.md#a-second-reading-of-the-checker)
+later removed the exemptions for wrong versions.
 
 At `100b101`, a new seed gave no violation in 800 schedules with 4,800 faults. Each of the three earlier
 seeds had found something, so rarer cases probably remain.

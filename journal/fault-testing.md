@@ -90,3 +90,56 @@ After the last change to the protocol, three runs shared the VM at load averages
 found a violation: every fault kind once (seed 901; 35 faults, 146 rounds, 8,812 labels), 10,000
 schedules, and three worker kills at 1,004 nodes. The last needs about 10 minutes under that load; an
 earlier attempt had a limit of 200 s.
+
+## A second reading of the checker
+
+Restores, evictions and rebuilds had each added exemptions to the checks, so I reread every change
+since `5407f3f` against the promises and the manual.
+
+| Change | Finding | Outcome |
+|---|---|---|
+| A restored label could report a version that was one too high, or one that lacked it | It hid a wrong answer. | Removed, after [a fix](backup-and-restore.md#exact-versions). A reported version must be exact. |
+| Labels saved between a backup and its restore are not checked | The documented loss. | Kept. |
+| A site may lack entries that it skipped by a restore or an eviction | Every opened sum still needs its stored message. | Kept. |
+| Weights were compared only at the sites of a version's roster | A joining site now stores the latest version too. | Compared at every site that has them. |
+| With rebuilds, the reader ignores a version that no site has | Sound for clients of sites. But it also ignored an answer without any version, which would hide a rebuild that lost all of them. | That answer is recorded as version 0. |
+| No client ever recorded a save with an unknown outcome | A correction in flight at a power loss would have been a false violation. | It is recorded before it is sent, and counts only until the next acknowledgement. |
+| The attribution control got an extra feature, and still passed only about 90% of 12-trial seed sets | The attack on masked sums is unchanged, but 12 trials detect little. | 24 trials, and the control's lower bound must exceed 0.65 instead of 0.5. It scored 24 of 24 on two seed sets. |
+| Four refused reservations end a day, instead of three | A product constant and no test limit. The replay still charges every refusal. | Kept. |
+
+Reading also found three product bugs that no workload could reach, because schedules bypass the HTTP
+layer and the watermarks, and runs on real processes have no restores or roster changes:
+
+- A claim or a label that was repeated on the other replica wrote nothing, so no watermark covered
+  it, and after a rollback a second expert got the frame. Rewriting the record was the first fix, but
+  for a label that would move it past the round's cutoff and make it replaceable again. A repeat now
+  commits only a comparison, which writes the watermark's key.
+- A joining or restored site answered 503 for the latest model until the next version, which can be
+  a day later. Exporting the adopted learner would be wrong after an aborted round, so the public
+  state now keeps the published lineage, and the published value of each array that changed since.
+- Training in every round of the first day was allowed whenever each site had somebody on duty. With
+  1 and 30 experts in opposite shifts, one site then has 94% of the capacity for 12 hours. It now
+  needs nearly constant staffing.
+
+## The second campaign
+
+No run stalled or found a violation. All had 120 simulated experts.
+
+| Commit | Machine | Faults on real processes | Schedules |
+|---|---|---|---|
+| `6e26cd0` to `4c5a5af`, during the fixes above | 8 cores | 47, and 25 with plain HTTPS clients | 1,275 |
+| `48d288b` | 32-core VM, 30 minutes, seeds from 1799393807 | 1,020 | 10,000 |
+| `3f223ea`, which changed the first day's training | 8 cores | 35 (every kind) | 290 |
+| `60000ab`, the last change to the source | 8 cores | 37 (every kind), and 25 with plain HTTPS clients | 400 |
+
+Two of the VM's six clusters ran only overlaps, which count as three faults each. Without them, 1,000
+faults would not have fit in the time.
+
+A random `kill-store` hits a site's leader only once in six. So `experiments/black_box/` kills every
+node of one site in turn, twice. Its longest claim or save was 0.82 s for a store member and 0.27 s for
+any other role. It shares no code with the product, and reads no store. Six alterations of its record,
+at least one against each promise, were all reported.
+
+One kill of a site server missed the 2 s target: a claim or save took 2.9 s (seed 70805). The 8 cores had
+a load average near 30, and a round took 17 s. I had not kept that history, so the cause is not proven.
+The same seed at a load average of 13 gave 0.26 s, and 19 such kills on the VM at most 1.1 s.
