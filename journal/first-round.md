@@ -34,6 +34,7 @@ the new scan kernel, a first start compiles for about 15 s of CPU time instead o
 | First round, no reply delays | Before | After |
 |---|---|---|
 | 36M frames | 48 to 49 s | 6.0 to 8.0 s |
+| 360M frames | 44 s | 15 s |
 
 ## Left
 

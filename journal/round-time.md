@@ -7,21 +7,58 @@ Current figures are in `docs/performance.md`. This is how they moved, on 32 core
 | SIMD kernel, first learner (at most 8 outputs) | 0.47 to 0.54 s |
 | Final learner | about 0.69 s, with 6 to 14 histograms |
 | Threshold search adapted to plateaus | 0.60 s |
+| Three histograms, and the changes below | 0.48 s |
 
-## The miss with default delays
+## Below 1 s with the default delays
 
-The target was 1 s at p50, and the result is 1.15 s. Fixed reply intervals account for about 1 s of
-it. Shortening the 25 ms interval to 17.5 ms would save about 0.13 s by arithmetic, but steps would
-cross their interval more often, and each crossing reveals something about a site's load. The
-intervals were kept. Only the unit count moved from the 500 ms interval to the 100 ms one, since it
-takes 23 ms.
+The median was 1.15 s. Four reply intervals are fixed: labels, scan, reservation and commit take
+0.84 s together. Timing each function on the critical path gave the rest: 35 ms for each later
+histogram, 4.5 ms to append and 4.2 ms to plan each entry, and 3 to 4 ms for each other store request.
+A read costs etcd nearly as much as a write, so fsync is not what matters. No interval was changed.
+
+| Change | Gain alone | p50 afterwards |
+|---|---|---|
+| 3 histograms instead of 6 (`threshold-search.md`) | About 130 ms, from the step times | |
+| A cheaper search: 1.3 ms to plan an entry | 17 ms | 1.02 s (43 rounds) |
+| The coordinator that starts a round skips three reads, and answers its client before it records the delivery | About 15 ms, from the request times | 1.05 s (30 rounds at 36M frames, new strategy) |
+| The search stops at three histograms more often | It moves the median from a round of 6 sums (1.03 s) to one of 5 (0.98 s) | 0.99 s (214 rounds) |
+| A site applies and hashes an entry once | Not measured: the delays hide it | |
+
+Short runs overstate the median, because epochs and unit counts are frequent in the first two days.
+The margin is only 14 ms, and one more sum in the median round would lose it.
+
+Tried or considered, and not adopted:
+
+- Sending store requests to etcd's leader. I expected 25%. A commit took 5.2 to 5.3 ms there, and 5.3
+  to 6.4 ms through a follower.
+- Shorter intervals, or starting a site's timer before the coordinator's append. Both make steps cross
+  their interval more often, and each crossing reveals something about a site's load.
+- Sending an entry before it is durable, and confirming it afterwards. It would save about 30 ms, at
+  the cost of a second kind of message and of tentative state at the sites.
+- Reading the picked frames at the commit, so that the reservation could use the short interval
+  (75 ms). A worker failure would then lose picks that the budget has already counted.
+
+## Round trips of 100 ms
+
+A round of 5 sums has 7 exchanges and takes 1.81 s. An epoch adds 9 sequential sums of about 0.18 s, so
+such rounds exceed the 3 s target. Only fewer gradient steps, or an epoch spread over two rounds,
+would change that. Both change the learner, and were not tried.
+
+## 1,004 nodes
+
+The coordinator's times and the steps that reach no worker are the same as at 68 nodes. A site's scan
+takes 33, 50 and 148 ms with 2, 22 and 106 workers, and its first histogram 5, 15 and 78 ms, although
+the frames are the same. That is 0.7 ms for each histogram request of one site server. The shards also
+get small: the central check scans 93M frames a core-second with 16 shards a site, and 9M with 256,
+where Python's share dominates. One machine cannot tell the site server's event loop from 954 workers
+competing for 32 cores. Both fit in the 500 ms reply interval, so more machines were not used.
 
 ## Mistakes in measuring
 
 - Pacing skips selection in about one round in eight. Those rounds take 0.13 s and lowered the
   median, so the percentiles now omit them. That left 177 and 180 of 205 rounds.
 - The 5,000-round run stopped picking after round 1,440, because its frames expired after 30 days.
-  It was stopped at round 1,610. The benchmark now extends the lifetime; the run was not repeated.
+  It was stopped at round 1,610. The benchmark now extends the lifetime. See `long-runs.md`.
 - With `--round-trip-ms 100`, the 360M run failed while loading (a store had no quorum for 5 s), and
   a 36M run hit its 80 s timeout before the first round ended. The only figure is 2.8 to 3.9 s, for
   three sites on an overloaded 8-core machine.
@@ -31,10 +68,9 @@ takes 23 ms.
 
 ## Open questions
 
-- The first round takes 48 s at 36M frames with 2 workers a site, as long as at 360M frames, but took
-  12 s with 22 workers a site. The cause is unknown.
-- At 360M frames, the largest difference between a top unit's quantized and float32 score was 0.2 in
-  one run and 1.04 in another. Recall against float32 scores was measured only on small pools.
+- At 360M frames, the largest difference between a top unit's quantized and float32 score was between
+  0.09 and 2.25 in different runs. Exploration multiplies a logit's error by 20, which may explain it.
+  Recall against float32 scores was measured only on small pools.
 
 ## Quantization and model quality
 

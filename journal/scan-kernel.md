@@ -102,6 +102,9 @@ features; other counts lose about 10%.
 Hashing the encoder once for each scan instead of for each segment, and allocating inside the kernel,
 removed about 3% in a profile. At 32 cores none of this shows, because memory is the limit there.
 
+The whole scan went from 129M to 182M frames/s. That is 17 times `decision_function`, which ran at 10.9
+in that run and at 9.7 in the one before, so the target is missed. Even the memory limit is 23 times.
+
 Not built: 4-bit or 6-bit codes, which cost ranking precision and no fewer multiplications; Winograd's
 inner product, whose sums do not fit in a byte; and compiling for each scorer's shape, which would
 stall a round for seconds whenever a component is added.
