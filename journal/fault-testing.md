@@ -132,6 +132,9 @@ No run stalled or found a violation. All had 120 simulated experts.
 | `3f223ea`, which changed the first day's training | 8 cores | 35 (every kind) | 290 |
 | `60000ab`, the last change to the source | 8 cores | 37 (every kind), and 25 with plain HTTPS clients | 400 |
 
+Three power losses on the VM at `60000ab` lost none of 1,181 labels and 106 uploads. The first campaign
+had six on each of two clusters, with 8,531 labels and 781 uploads.
+
 Two of the VM's six clusters ran only overlaps, which count as three faults each. Without them, 1,000
 faults would not have fit in the time.
 
