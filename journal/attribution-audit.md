@@ -94,7 +94,12 @@ never has a queue. So that day needs no window at all:
 | 3 | 40 | 52.5% (47.6 to 57.3) |
 | 3 | 80 | 49.5% (44.6 to 54.4) |
 
-It does not hide when a site labels, so it requires nearly constant staffing.
+It does not hide when a site labels, so it requires nearly constant staffing. With 400 and 800 defects at
+8 experts, 128 trials gave 56% and 84%. These runs end after day 1, before selection follows the model.
+
+Sites in different time zones gave 99.2% without a window. With it, three runs of 400, 400 and 800
+trials gave 58.2%, 51.5% and 52.1%. The likely cause, not isolated: a defect that is picked after one
+site's shift misses the window only there.
 
 ### Overload
 
