@@ -159,6 +159,16 @@ async def restore_store(alliance, site, backup):
     await mark_restored(site.store, await site.pool.get_sequence(), alliance.time)
 
 
+async def restore_during_round(alliance, site, query_type):
+    """Restore the site while a round waits for its step of `query_type`. The round must abort."""
+    backup = copy.deepcopy(site.store)
+    alliance.cut_off(site.name, query_type)
+    blocked_round = await alliance.start_blocked_round()
+    await restore_store(alliance, site, backup)
+    alliance.intercept = None
+    assert (await blocked_round).state == "aborted"
+
+
 async def import_label(alliance, site):
     frame = Frame(1, "imported", np.ones(4, np.float32), captured_at=alliance.time + 1)
     assert await site.queue.import_labels([(frame, 1)]) == 1
@@ -238,12 +248,7 @@ async def test_restored_label_reports_no_version_before_it_is_published():
     alliance = create_alliance()
     site = alliance.sites["a"]
     await import_label(alliance, site)
-    backup = copy.deepcopy(site.store)
-    alliance.cut_off("a", HistogramQuery)
-    blocked_round = await alliance.start_blocked_round()
-    await restore_store(alliance, site, backup)
-    alliance.intercept = None
-    assert (await blocked_round).state == "aborted"
+    await restore_during_round(alliance, site, HistogramQuery)
     labels, _ = await site.queue.list_labels()
     assert await get_label_versions(site, labels) == {None}
     await alliance.run_next_round()
@@ -255,12 +260,7 @@ async def test_restored_label_of_an_abandoned_sum_reports_no_version():
     alliance = create_alliance()
     site = alliance.sites["a"]
     await import_label(alliance, site)
-    backup = copy.deepcopy(site.store)
-    alliance.cut_off("a", LabelQuery)
-    blocked_round = await alliance.start_blocked_round()
-    await restore_store(alliance, site, backup)
-    alliance.intercept = None
-    assert (await blocked_round).state == "aborted"
+    await restore_during_round(alliance, site, LabelQuery)
     assert (await alliance.run_next_round()).model_version == 1
     (label,), _ = await site.queue.list_labels()
     assert (label.first_model_version, label.is_retired) == (None, True)
