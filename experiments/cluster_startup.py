@@ -13,17 +13,17 @@ from pathlib import Path
 
 import psutil
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import ClusterSpec, create_site_specs
-from fedlabel.deployment.processes import get_log_file
-from fedlabel.federation import TimingSettings
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.operations.deployment.processes import get_log_file
 
 IDLE_SECONDS = 5
 NODE_SCRIPT = """
 import pathlib, sys
-from fedlabel.deployment.runner import run_node
-from fedlabel.node.config import read_node_config
-from fedlabel.node.pid_file import lock_pid_file
+from fedlabel.operations.deployment.runner import run_node
+from fedlabel.storage.node.config import read_node_config
+from fedlabel.storage.node.pid_file import lock_pid_file
 lock_pid_file(pathlib.Path(sys.argv[1]))
 run_node(read_node_config(pathlib.Path(sys.argv[1])))
 """

@@ -6,9 +6,9 @@ It needs `grpcio`. Yield a `GrpcStore` from `open_store` to use it. See journal/
 import grpc
 from google.protobuf import descriptor_pb2, message_factory
 
-from fedlabel.node.config import NodeConfig
-from fedlabel.store.etcd import EtcdStore, _KeyValue
-from fedlabel.store.gateway import Gateway
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.etcd import EtcdStore, _KeyValue
+from fedlabel.storage.store.gateway import Gateway
 
 # The used fields of etcd's rpc.proto, as NAME:NUMBER:TYPE. An asterisk marks a repeated field.
 MESSAGES = {

@@ -13,11 +13,11 @@ from pathlib import Path
 
 import psutil
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import ClusterSpec, create_site_specs
-from fedlabel.federation import TimingSettings
-from fedlabel.node.config import Role
-from fedlabel.store.install import find_etcd
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store_server.install import find_etcd
 
 MEASUREMENT_SECONDS = 15
 

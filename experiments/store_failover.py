@@ -14,12 +14,12 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import ClusterSpec, create_site_specs
 from fedlabel.errors import UnavailableError
-from fedlabel.node.config import Role
-from fedlabel.store import gateway
-from fedlabel.store.etcd import EtcdStore
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store import gateway
+from fedlabel.storage.store.etcd import EtcdStore
 
 WRITER_COUNT = 100
 TRIAL_COUNT = 5

@@ -12,12 +12,12 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import ClusterSpec, create_site_specs
 from fedlabel.errors import UnavailableError
-from fedlabel.node.config import Role
-from fedlabel.store.etcd import open_store
-from fedlabel.store.process import start_etcd
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store_server.process import start_etcd
 
 TRIAL_COUNT = 3
 

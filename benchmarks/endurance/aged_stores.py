@@ -16,20 +16,20 @@ from collections.abc import Callable
 
 import click
 
-from fedlabel.benchmark.resources import format_usage, measure_usage
-from fedlabel.benchmark.rounds import RoundRunner
-from fedlabel.benchmark.setup import BenchmarkSettings, open_cluster, open_stores
-from fedlabel.benchmark.workload import Workload
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.protocol import models
-from fedlabel.site.assignments import ASSIGNMENT_PREFIX
-from fedlabel.store import log
-from fedlabel.store.interface import (
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.protocol import models
+from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX
+from fedlabel.storage.store import log
+from fedlabel.storage.store.interface import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
     Store,
     format_descending_key,
 )
+from fedlabel.tools.benchmark.resources import format_usage, measure_usage
+from fedlabel.tools.benchmark.rounds import RoundRunner
+from fedlabel.tools.benchmark.setup import BenchmarkSettings, open_cluster, open_stores
+from fedlabel.tools.benchmark.workload import Workload
 
 ROUNDS_PER_YEAR = 17_520
 LABELS_PER_YEAR = 365 * 2000

@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from fedlabel.benchmark.workload import CLASSES, Workload, generate_batch
-from fedlabel.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.tools.benchmark.workload import CLASSES, Workload, generate_batch
 
 FEATURE_COUNT = 64
 SITE_FRAME_COUNT = 50_000

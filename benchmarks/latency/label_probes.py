@@ -11,7 +11,7 @@ from pathlib import Path
 import urllib3
 
 from fedlabel import Client
-from fedlabel.cluster.local import LocalCluster
+from fedlabel.operations.cluster.local import LocalCluster
 
 SITE_NAME = "site_0"
 MEAN_THINK_SECONDS = 1.0

@@ -27,8 +27,8 @@ from benchmarks.latency.common import (
 )
 from benchmarks.latency.label_probes import SITE_NAME, Samples, run_experts, run_probes
 from fedlabel import Client
-from fedlabel.cluster.local import LocalCluster, SiteSpec
-from fedlabel.federation import TimingSettings
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster, SiteSpec
 from tests.support.api import queue_frames, send_request
 
 FILE_ROW_COUNT = 1_000_000

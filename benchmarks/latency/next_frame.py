@@ -4,8 +4,8 @@ python -m benchmarks.latency.next_frame
 """
 
 from benchmarks.latency.common import open_cluster, print_latency
-from fedlabel.cluster.spec import create_site_specs
-from fedlabel.federation import TimingSettings
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.spec import create_site_specs
 from tests.support.api import queue_frames
 from tests.support.browser import launch_browser, open_page, wait_for_frame
 

@@ -17,11 +17,11 @@ import msgspec
 
 from benchmarks.latency.common import open_cluster, print_latency
 from benchmarks.latency.probe_learner import PROBE_QUERY
-from fedlabel.benchmark.workload import get_true_class
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import create_site_specs
-from fedlabel.federation import TimingSettings
-from fedlabel.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import create_site_specs
+from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.tools.benchmark.workload import get_true_class
 
 _MAX_REPLY_OVERHEAD_BYTES = 64
 TIMINGS = {

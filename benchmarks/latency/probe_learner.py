@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from fedlabel.privacy.contribution import OuterProduct
-from fedlabel.training.interface import LabelQuery
-from fedlabel.training.learner import DefaultLearner
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.training.interface import LabelQuery
+from fedlabel.learning.training.learner import DefaultLearner
 
 PROBE_QUERY = LabelQuery("probe", length=600, max_age=10**6)
 QUERIES_PER_ROUND = 30

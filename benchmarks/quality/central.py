@@ -16,11 +16,11 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.preprocessing import StandardScaler
 
 from benchmarks.quality.measurement import LABEL_COUNTS, Measurement
-from fedlabel.clock import SECONDS_PER_DAY
-from fedlabel.model.metrics import compute_class_average_precision
-from fedlabel.simulation.experts import LabelOracle
-from fedlabel.simulation.scenario import Truth, load_scenario, load_test_set
-from fedlabel.tables.frames import read_frame_batches
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.learning.model.metrics import compute_class_average_precision
+from fedlabel.storage.tables.frames import read_frame_batches
+from fedlabel.tools.simulation.experts import LabelOracle
+from fedlabel.tools.simulation.scenario import Truth, load_scenario, load_test_set
 
 _BATCH_SIZE = 50
 _KERNEL_COMPONENT_COUNT = 256

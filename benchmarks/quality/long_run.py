@@ -13,12 +13,12 @@ from benchmarks.quality.private import (
     run_recorded_simulation,
 )
 from benchmarks.quality.recall import CentralPool, compute_round_recalls
-from fedlabel.simulation.curve import evaluate_version
-from fedlabel.simulation.engine import SimulationOptions
-from fedlabel.simulation.result import SimulationResult
-from fedlabel.simulation.scenario import LabeledSet, load_test_set
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+from fedlabel.tools.simulation.curve import evaluate_version
+from fedlabel.tools.simulation.engine import SimulationOptions
+from fedlabel.tools.simulation.result import SimulationResult
+from fedlabel.tools.simulation.scenario import LabeledSet, load_test_set
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 ROUNDS_PER_DAY = 48
 PERIOD_DAY_COUNT = 10

@@ -9,16 +9,15 @@ import numpy as np
 
 from benchmarks.quality.measurement import LABEL_COUNTS, Measurement, Operations
 from benchmarks.quality.recall import CentralPool, ScanRecorder, compute_round_recalls
-from fedlabel.clock import SECONDS_PER_DAY
-from fedlabel.federation import Allocation, PrivacySettings
-from fedlabel.simulation.cluster_engine import open_cluster_engine
-from fedlabel.simulation.curve import evaluate_version
-from fedlabel.simulation.driver import Simulation
-from fedlabel.simulation.engine import DEFAULT_PRIVACY, SimulationOptions
-from fedlabel.simulation.in_process_engine import InProcessEngine
-from fedlabel.simulation.result import SimulationResult
-from fedlabel.simulation.scenario import load_test_set
-from fedlabel.training import epoch
+from fedlabel.core.federation import SECONDS_PER_DAY, Allocation, PrivacySettings
+from fedlabel.learning.training import epoch
+from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
+from fedlabel.tools.simulation.curve import evaluate_version
+from fedlabel.tools.simulation.driver import Simulation
+from fedlabel.tools.simulation.engine import DEFAULT_PRIVACY, SimulationOptions
+from fedlabel.tools.simulation.in_process_engine import InProcessEngine
+from fedlabel.tools.simulation.result import SimulationResult
+from fedlabel.tools.simulation.scenario import load_test_set
 
 RECALL_ROUND_INTERVAL = 7
 

@@ -10,18 +10,18 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlabel import codec
-from fedlabel.clock import SECONDS_PER_DAY
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.scorer import score_encoded
-from fedlabel.pool.hashing import Domain, hash_text, hash_units, hash_with_salt
-from fedlabel.pool.interface import Pool, Scan, ScanRequest
-from fedlabel.pool.text import TextColumn
-from fedlabel.simulation.in_process import Wrappers
-from fedlabel.simulation.result import SimulationResult
-from fedlabel.simulation.scenario import Scenario
-from fedlabel.site.contributions import compute_salt
-from fedlabel.tables.frames import FrameBatch, read_frame_batches
+from fedlabel.core import codec
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import score_encoded
+from fedlabel.services.site.contributions import compute_salt
+from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units, hash_with_salt
+from fedlabel.storage.pool.interface import Pool, Scan, ScanRequest
+from fedlabel.storage.pool.text import TextColumn
+from fedlabel.storage.tables.frames import FrameBatch, read_frame_batches
+from fedlabel.tools.simulation.in_process import Wrappers
+from fedlabel.tools.simulation.result import SimulationResult
+from fedlabel.tools.simulation.scenario import Scenario
 
 
 class ScanRecorder:

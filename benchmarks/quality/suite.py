@@ -6,9 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlabel.simulation.from_table import LabeledTable, load_labeled_table, split_table
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+from fedlabel.tools.simulation.from_table import LabeledTable, load_labeled_table, split_table
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 ROUND_COUNT = 152
 """Enough for 6,000 labels if 95% of the daily budget is used."""

@@ -12,7 +12,7 @@ import numpy as np
 
 from benchmarks.quality.measurement import LABEL_COUNTS, Measurement
 from benchmarks.quality.suite import LATE_DEFECT_ROUND, SCENARIOS
-from fedlabel.simulation.charts import Series, render_chart
+from fedlabel.tools.simulation.charts import Series, render_chart
 
 METHOD_TITLES = {
     "default": "fedlabel",

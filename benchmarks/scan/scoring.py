@@ -20,15 +20,15 @@ import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
-from fedlabel.benchmark.workload import Workload, generate_batch
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.scorer import Scorer
-from fedlabel.pool import simd
-from fedlabel.pool.cache import EncodedCache
-from fedlabel.pool.container import allocate_aligned
-from fedlabel.pool.memory import MemoryPool
-from fedlabel.pool.scan import scan_shard
-from fedlabel.pool.segment import Segment
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.storage.pool import simd
+from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.container import allocate_aligned
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.storage.pool.scan import scan_shard
+from fedlabel.storage.pool.segment import Segment
+from fedlabel.tools.benchmark.workload import Workload, generate_batch
 from tests.support.pools import create_request, create_scorer
 
 FEATURE_COUNT = 64

@@ -18,7 +18,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from fedlabel.worker import reads, remote_scan
+from fedlabel.services.worker.client import reads, remote_scan
 from tests.support.cluster import create_test_cluster
 from tests.support.worker_site import WorkerSite, create_batch
 

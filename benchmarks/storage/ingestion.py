@@ -26,10 +26,10 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from benchmarks.latency.common import FEATURE_COUNT, open_cluster
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import create_site_specs
-from fedlabel.federation import TimingSettings
-from fedlabel.node.config import Role
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import create_site_specs
+from fedlabel.storage.node.config import Role
 
 SITE = "site_0"
 ROW_GROUP_SIZE = 1 << 20

@@ -6,12 +6,12 @@ Install this package beside fedlabel on every site server and coordinator, then 
 
 from dataclasses import dataclass
 
-from fedlabel.model.encoder import Encoder
-from fedlabel.model.scorer import Scorer
-from fedlabel.selection import scorers
-from fedlabel.training.components import Components
-from fedlabel.training.interface import LearnerSettings, LearnerState, RoundContext
-from fedlabel.training.state import read_section
+from fedlabel.learning.model.encoder import Encoder
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.learning.selection import scorers
+from fedlabel.learning.training.components import Components
+from fedlabel.learning.training.interface import LearnerSettings, LearnerState, RoundContext
+from fedlabel.learning.training.state import read_section
 
 
 @dataclass(frozen=True)

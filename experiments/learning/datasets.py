@@ -17,8 +17,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlabel.simulation import scenario_writer, synthetic
-from fedlabel.simulation.from_table import load_labeled_table
+from fedlabel.tools.simulation import scenario_writer, synthetic
+from fedlabel.tools.simulation.from_table import load_labeled_table
 
 
 class Dataset(NamedTuple):

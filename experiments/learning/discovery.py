@@ -15,8 +15,8 @@ from datasets import load_dataset
 from harness import LABELS_PER_ROUND, compute_average_precisions
 from sklearn.preprocessing import normalize
 
-from fedlabel.model.encoder import NOVELTY_OFFSET, NOVELTY_SCALE, Encoder, encode_features
-from fedlabel.training.state import read_section
+from fedlabel.learning.model.encoder import NOVELTY_OFFSET, NOVELTY_SCALE, Encoder, encode_features
+from fedlabel.learning.training.state import read_section
 from tests.support.central_run import CentralRun
 
 CHECKPOINT_ROUNDS = (12, 29, 48)

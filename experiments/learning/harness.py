@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 from datasets import BUILDERS, LABEL_ERROR_RATES, load_dataset
 
-from fedlabel.model.classifier import predict_probabilities
+from fedlabel.learning.model.classifier import predict_probabilities
 from tests.support.central_run import CentralRun
 
 LABELS_PER_ROUND = 42
@@ -80,7 +80,7 @@ def main():
     options = parser.parse_args()
     for assignment in options.set:
         target, value = assignment.split("=")
-        module_name, constant = f"fedlabel.{target}".rsplit(".", 1)
+        module_name, constant = f"fedlabel.learning.{target}".rsplit(".", 1)
         module = importlib.import_module(module_name)
         if not hasattr(module, constant):
             parser.error(f"{module_name} has no constant {constant}")

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fedlabel.model.classifier import predict_probabilities
-from fedlabel.model.metrics import compute_class_average_precision
+from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.model.metrics import compute_class_average_precision
 from tests.support.central_run import CentralRun
 from tests.support.defect_data import draw_defects
 

@@ -13,8 +13,8 @@ import numpy as np
 from datasets import load_dataset
 from harness import compute_average_precisions
 
-from fedlabel.model.classifier import compute_softmax, predict_probabilities
-from fedlabel.model.embedding import embed_features
+from fedlabel.learning.model.classifier import compute_softmax, predict_probabilities
+from fedlabel.learning.model.embedding import embed_features
 from tests.support.central_run import CentralRun
 from tests.support.defect_data import run_rounds
 

@@ -13,13 +13,13 @@ import numpy as np
 from sklearn.cluster import MiniBatchKMeans
 
 from benchmarks.quality.private import run_recorded_simulation
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.scorer import Scorer, score_encoded
-from fedlabel.pool.simd import BLOCK_ROWS
-from fedlabel.simulation.engine import SimulationOptions
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
-from fedlabel.tables.frames import read_frame_batches
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import Scorer, score_encoded
+from fedlabel.storage.pool.simd import BLOCK_ROWS
+from fedlabel.storage.tables.frames import read_frame_batches
+from fedlabel.tools.simulation.engine import SimulationOptions
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 TAIL_FRACTION = 0.002
 SCORER_COUNT = 16

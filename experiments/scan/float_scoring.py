@@ -20,10 +20,10 @@ import numpy as np
 from benchmarks.quality.measurement import LABEL_COUNTS
 from benchmarks.quality.private import PrivateMethod
 from benchmarks.quality.suite import write_benchmark_scenario
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.scorer import score_encoded
-from fedlabel.pool import cache, scan
-from fedlabel.pool.quantization import QuantizedFrames
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import score_encoded
+from fedlabel.storage.pool import cache, scan
+from fedlabel.storage.pool.quantization import QuantizedFrames
 
 REPORTED_LABEL_COUNTS = (1200, 6000)
 

@@ -12,13 +12,13 @@ import numpy as np
 from numba import float32, int32, int64, types
 
 from benchmarks.scan.scoring import create_scorers, create_segment
-from fedlabel.model.scorer import Scorer
-from fedlabel.pool import scoring, simd
-from fedlabel.pool.compiler import compile_kernel, declare_input, inline_function
-from fedlabel.pool.container import allocate_aligned
-from fedlabel.pool.encoding import quantize_frames
-from fedlabel.pool.quantization import EXACT_COLUMNS, quantize_weights
-from fedlabel.pool.simd import (
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.storage.pool import scoring, simd
+from fedlabel.storage.pool.compiler import compile_kernel, declare_input, inline_function
+from fedlabel.storage.pool.container import allocate_aligned
+from fedlabel.storage.pool.encoding import quantize_frames
+from fedlabel.storage.pool.quantization import EXACT_COLUMNS, quantize_weights
+from fedlabel.storage.pool.simd import (
     BLOCK_ROWS,
     LANE_COUNT,
     TILE_OUTPUTS,

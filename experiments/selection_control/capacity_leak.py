@@ -15,9 +15,9 @@ from unittest import mock
 
 import numpy as np
 
-from fedlabel.audit import alliance, attribution
-from fedlabel.audit.statistics import cross_validate, run_trials
-from fedlabel.protocol import state
+from fedlabel.services.protocol import state
+from fedlabel.tools.audit import alliance, attribution
+from fedlabel.tools.audit.statistics import cross_validate, run_trials
 
 ROUND_SECONDS = 1800
 

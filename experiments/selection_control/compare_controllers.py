@@ -8,9 +8,13 @@ from unittest import mock
 
 import numpy as np
 
-from fedlabel.federation import Federation
-from fedlabel.privacy.accounting import NOISE_STD
-from fedlabel.selection.capacity import CapacityState, compute_backlog_weight, update_capacity
+from fedlabel.core.accounting import NOISE_STD
+from fedlabel.core.federation import Federation
+from fedlabel.learning.selection.capacity import (
+    CapacityState,
+    compute_backlog_weight,
+    update_capacity,
+)
 from tests.selection import test_capacity
 
 

@@ -10,7 +10,8 @@ from statistics import NormalDist
 
 import numpy as np
 
-from fedlabel.privacy import accounting, pads
+from fedlabel.core import accounting
+from fedlabel.core import one_sided_noise as pads
 from tests.support.selection_model import create_federation, run_day
 
 FEDERATION = create_federation()

@@ -9,9 +9,9 @@ from types import ModuleType
 import numpy as np
 
 from experiments.selection_control import interpolating_search, particle_search
-from fedlabel.privacy.accounting import Purpose, compute_budgets
-from fedlabel.privacy.noise import SeededNoise
-from fedlabel.selection import threshold
+from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.noise import SeededNoise
+from fedlabel.learning.selection import threshold
 from tests.support import selection_model as model
 
 TARGET_COUNT = 42

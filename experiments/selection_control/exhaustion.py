@@ -6,9 +6,9 @@ Run: python -m experiments.selection_control.exhaustion
 
 import numpy as np
 
-from fedlabel.privacy.accounting import Purpose, compute_budgets
-from fedlabel.privacy.noise import SeededNoise
-from fedlabel.selection import threshold
+from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.noise import SeededNoise
+from fedlabel.learning.selection import threshold
 from tests.support.selection_model import (
     create_federation,
     create_keys,

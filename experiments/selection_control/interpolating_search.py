@@ -14,11 +14,14 @@ from experiments.selection_control.tail_curve import (
     interpolate_coordinates,
     update_curve,
 )
-from fedlabel.clock import SECONDS_PER_DAY
-from fedlabel.federation import Federation
-from fedlabel.privacy.accounting import NOISE_STD, Purpose, compute_budgets
-from fedlabel.selection.coordinates import MAX_COORDINATE, convert_to_coordinates, convert_to_keys
-from fedlabel.selection.threshold import HistogramQuery
+from fedlabel.core.accounting import NOISE_STD, Purpose, compute_budgets
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
+from fedlabel.learning.selection.coordinates import (
+    MAX_COORDINATE,
+    convert_to_coordinates,
+    convert_to_keys,
+)
+from fedlabel.learning.selection.threshold import HistogramQuery
 
 MAX_HISTOGRAM_COUNT = 14
 

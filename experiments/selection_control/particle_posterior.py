@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlabel.selection.coordinates import MAX_COORDINATE
+from fedlabel.learning.selection.coordinates import MAX_COORDINATE
 
 PARTICLE_COUNT = 512
 _WINDOW_LENGTHS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 64, 128)

@@ -15,9 +15,13 @@ from experiments.selection_control.particle_posterior import (
     restart_posterior,
     update_posterior,
 )
-from fedlabel.federation import Federation
-from fedlabel.selection.coordinates import MAX_COORDINATE, convert_to_coordinates, convert_to_keys
-from fedlabel.selection.threshold import (
+from fedlabel.core.federation import Federation
+from fedlabel.learning.selection.coordinates import (
+    MAX_COORDINATE,
+    convert_to_coordinates,
+    convert_to_keys,
+)
+from fedlabel.learning.selection.threshold import (
     HistogramQuery,
     Observation,
     _compute_max_weight,

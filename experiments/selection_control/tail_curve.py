@@ -9,7 +9,7 @@ import math
 import msgspec
 import numpy as np
 
-from fedlabel.selection.coordinates import MAX_COORDINATE
+from fedlabel.learning.selection.coordinates import MAX_COORDINATE
 
 MAX_DENSE_BIN_COUNT = 16
 """Longer histograms are mostly empty bins, whose noise must be removed before summation."""

@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from fedlabel.errors import UnavailableError
-from fedlabel.web.transport import Body, ReplicaTransport, create_file_body
+from fedlabel.services.web.transport import Body, ReplicaTransport, create_file_body
 
 JsonObject = dict[str, Any]
 Source = str | Path | bytes

@@ -3,19 +3,19 @@ import json
 import numpy as np
 from click.testing import CliRunner
 
-from fedlabel.audit.alliance import StaffedAlliance, create_member, draw_ordinary_frames
-from fedlabel.audit.membership import ScaledNoise
-from fedlabel.audit.replay import LogAuditor
-from fedlabel.audit.site import audit_site
 from fedlabel.cli.audit import audit
-from fedlabel.federation import PrivacySettings
-from fedlabel.privacy.accounting import Purpose
-from fedlabel.protocol.entries import ReservationQuery
-from fedlabel.simulation.in_process import Wrappers, derive_masking_key
-from fedlabel.site import contributions
-from fedlabel.site.ledger import LabelLedger, UnitCharges
-from fedlabel.site.outbound_log import OutboundRecord
-from fedlabel.site.state import SiteState
+from fedlabel.core.accounting import Purpose
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.services.protocol.entries import ReservationQuery
+from fedlabel.services.site import contributions
+from fedlabel.services.site.ledger import LabelLedger, UnitCharges
+from fedlabel.services.site.outbound_log import OutboundRecord
+from fedlabel.services.site.state import SiteState
+from fedlabel.tools.audit.alliance import StaffedAlliance, create_member, draw_ordinary_frames
+from fedlabel.tools.audit.membership import ScaledNoise
+from fedlabel.tools.audit.replay import LogAuditor
+from fedlabel.tools.audit.site import audit_site
+from fedlabel.tools.simulation.in_process import Wrappers, derive_masking_key
 from tests.support.protocol import read_site_records
 
 MASKING_KEY = derive_masking_key("site_0")

@@ -2,10 +2,14 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from fedlabel.audit.attribution import AttributionOptions, audit_attribution
-from fedlabel.audit.endurance import audit_endurance
-from fedlabel.audit.membership import MembershipOptions, audit_membership, compute_gaussian_epsilon
-from fedlabel.audit.statistics import cross_validate, estimate_accuracy
+from fedlabel.tools.audit.attribution import AttributionOptions, audit_attribution
+from fedlabel.tools.audit.endurance import audit_endurance
+from fedlabel.tools.audit.membership import (
+    MembershipOptions,
+    audit_membership,
+    compute_gaussian_epsilon,
+)
+from fedlabel.tools.audit.statistics import cross_validate, estimate_accuracy
 
 
 def test_interval_matches_scipy():

@@ -6,12 +6,12 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from fedlabel import codec
-from fedlabel.backup.alliance import read_checkpoint, rebuild_alliance_store
-from fedlabel.backup.bulk_writes import delete_prefix
+from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError
-from fedlabel.protocol.models import ModelRegistry
-from fedlabel.store.memory import MemoryStore
+from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.storage.store.memory import MemoryStore
 from tests.support.protocol import create_alliance, create_member, label_queue, read_site_records
 
 

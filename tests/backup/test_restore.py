@@ -8,9 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from fedlabel.clock import SECONDS_PER_DAY, ClockSetting
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.node.config import Role
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.config import Role
 from tests.support.cluster import wait_until
 from tests.support.commands import create_labeled_table, run_command, run_json_command
 

@@ -4,8 +4,8 @@ import sys
 
 import pytest
 
-from fedlabel.benchmark.workload import Workload, generate_batch, get_true_class
-from fedlabel.pool.memory import MemoryPool
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.tools.benchmark.workload import Workload, generate_batch, get_true_class
 
 
 @pytest.mark.parametrize("feature_count", [4, 32])

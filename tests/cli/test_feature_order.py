@@ -8,8 +8,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.tables.feature_order import FeatureOrder
-from fedlabel.tables.frames import read_frame_batches
+from fedlabel.storage.tables.feature_order import FeatureOrder
+from fedlabel.storage.tables.frames import read_frame_batches
 from tests.support.cluster import wait_until
 from tests.support.commands import create_labeled_table, run_command, run_json_command
 

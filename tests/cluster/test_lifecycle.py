@@ -10,9 +10,9 @@ from itertools import islice
 import psutil
 import pytest
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.ports import allocate_ports
-from fedlabel.node.config import Role
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.ports import allocate_ports
+from fedlabel.storage.node.config import Role
 from tests.support.cluster import wait_until
 from tests.support.commands import run_command, run_json_command, start_command, write_frames
 

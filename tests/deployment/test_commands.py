@@ -8,11 +8,11 @@ import pytest
 from click.testing import CliRunner
 
 from fedlabel.cli.main import root_command
-from fedlabel.deployment.organization import Organization
+from fedlabel.core.federation import Shift
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import Shift
-from fedlabel.node.config import Role
-from fedlabel.node.federation_file import read_federation
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.federation_file import read_federation
 
 FEDERATION_FILE = Path("federation.toml")
 

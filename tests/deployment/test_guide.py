@@ -17,9 +17,9 @@ import warnings
 import pyarrow.parquet
 import pytest
 
-from fedlabel.cluster.ports import allocate_ports
-from fedlabel.deployment.organization import Organization
-from fedlabel.store.install import find_etcd
+from fedlabel.operations.cluster.ports import allocate_ports
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.store_server.install import find_etcd
 from tests.support.cluster import wait_until
 from tests.support.commands import (
     FEDLABEL,

@@ -9,7 +9,7 @@ import os
 import pyarrow.csv
 import pytest
 
-from fedlabel.cluster.local import LocalCluster
+from fedlabel.operations.cluster.local import LocalCluster
 from tests.support.cluster import create_test_cluster, wait_until
 from tests.support.commands import (
     FEDLABEL,

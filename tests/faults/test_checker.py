@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.faults.checker import check_promises
-from fedlabel.faults.history import (
+from fedlabel.tools.faults.checker import check_promises
+from fedlabel.tools.faults.history import (
     Claim,
     Fault,
     LabelSave,
@@ -17,8 +17,8 @@ from fedlabel.faults.history import (
     Upload,
     select_events,
 )
-from fedlabel.faults.schedules import runner
-from fedlabel.faults.schedules.injection import Schedule
+from fedlabel.tools.faults.schedules import runner
+from fedlabel.tools.faults.schedules.injection import Schedule
 
 SITE = "large"
 LATER = 1e12

@@ -6,12 +6,12 @@ import random
 import pytest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.faults.clocks import ClusterClocks
-from fedlabel.faults.injection import Target
-from fedlabel.faults.network import Network, move_listeners
-from fedlabel.faults.proxy import Rule
-from fedlabel.node.config import Role
-from fedlabel.store.etcd import open_store
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.tools.faults.clocks import ClusterClocks
+from fedlabel.tools.faults.injection import Target
+from fedlabel.tools.faults.network import Network, move_listeners
+from fedlabel.tools.faults.proxy import Rule
 from tests.support.store import retry_call
 
 pytestmark = pytest.mark.skipif(os.uname().sysname != "Linux", reason="fault runs need Linux")

@@ -5,11 +5,11 @@ import random
 
 import pytest
 
-from fedlabel.faults.schedules.injection import Schedule
-from fedlabel.faults.schedules.runner import draw_schedule, generate_schedules, run_schedule
-from fedlabel.faults.schedules.variants import VARIANTS
-from fedlabel.site import restore
-from fedlabel.store.memory import MemoryStore
+from fedlabel.services.site import restore
+from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.tools.faults.schedules.injection import Schedule
+from fedlabel.tools.faults.schedules.runner import draw_schedule, generate_schedules, run_schedule
+from fedlabel.tools.faults.schedules.variants import VARIANTS
 
 
 def draw_schedules(count):

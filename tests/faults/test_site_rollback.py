@@ -9,10 +9,10 @@ import pytest
 
 from fedlabel import Client
 from fedlabel.errors import ConflictError
-from fedlabel.faults.frames import create_upload
-from fedlabel.node.config import Role
-from fedlabel.site.assignments import REGRESSION_KEY
-from fedlabel.store.etcd import open_store
+from fedlabel.services.site.assignments import REGRESSION_KEY
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.tools.faults.frames import create_upload
 from tests.support.api import queue_frames
 from tests.support.cluster import wait_until
 from tests.support.commands import run_command, run_json_command

@@ -4,8 +4,8 @@ import pytest
 
 from fedlabel.client import Client
 from fedlabel.errors import FedlabelError, UnavailableError
-from fedlabel.faults.frames import create_upload
-from fedlabel.node.config import Role
+from fedlabel.storage.node.config import Role
+from fedlabel.tools.faults.frames import create_upload
 from tests.support.cluster import wait_until
 from tests.support.commands import run_command, run_json_command
 from tests.support.store import copy_disks

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from sklearn.metrics import average_precision_score
 
-from fedlabel.model.metrics import (
+from fedlabel.learning.model.metrics import (
     compute_average_precision,
     compute_class_average_precision,
     summarize_quality,

@@ -3,8 +3,8 @@ import onnx
 import onnxruntime
 import pytest
 
-from fedlabel.model.classifier import predict_probabilities
-from fedlabel.model.onnx_export import INPUT_NAME, export_onnx
+from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.model.onnx_export import INPUT_NAME, export_onnx
 from tests.support.central_run import CentralRun
 from tests.support.defect_data import draw_defects, run_rounds
 

@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.model.ranking import key_to_score, score_to_key
+from fedlabel.learning.model.ranking import key_to_score, score_to_key
 
 SCORES = st.floats(width=32, allow_nan=False)
 

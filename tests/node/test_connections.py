@@ -3,7 +3,7 @@ import asyncio
 import aiohttp
 from aiohttp import test_utils, web
 
-from fedlabel.node import connections
+from fedlabel.storage.node import connections
 
 BURST_SIZE = 40
 

@@ -1,9 +1,13 @@
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.federation import Shift
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import Shift
-from fedlabel.node.federation_file import read_federation, watch_federation, write_federation
+from fedlabel.storage.node.federation_file import (
+    read_federation,
+    watch_federation,
+    write_federation,
+)
 
 
 def test_round_trip_survives_a_windows_editor(stopped_cluster):

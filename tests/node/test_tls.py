@@ -6,11 +6,11 @@ import ssl
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.deployment.certificates import CertificateAuthority
-from fedlabel.deployment.organization import Organization
 from fedlabel.errors import ForbiddenError
-from fedlabel.node import tls
-from fedlabel.node.config import Role
+from fedlabel.operations.deployment.certificates import CertificateAuthority
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.node import tls
+from fedlabel.storage.node.config import Role
 from tests.support.cluster import create_test_cluster
 
 

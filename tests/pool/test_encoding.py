@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.model.codebook import Codebook
-from fedlabel.model.encoder import Encoder, create_initial_encoder, encode_features
-from fedlabel.pool.encoding import quantize_frames
-from fedlabel.pool.quantization import EXACT_COLUMNS
+from fedlabel.learning.model.codebook import Codebook
+from fedlabel.learning.model.encoder import Encoder, create_initial_encoder, encode_features
+from fedlabel.storage.pool.encoding import quantize_frames
+from fedlabel.storage.pool.quantization import EXACT_COLUMNS
 
 
 def create_encoder(feature_count, outlier_thresholds=()):

@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.pool.hashing import (
+from fedlabel.storage.pool.hashing import (
     Domain,
     get_shards,
     hash_text,
@@ -11,8 +11,8 @@ from fedlabel.pool.hashing import (
     match_sorted,
     sample_units,
 )
-from fedlabel.pool.probe import find_positions, match_hashes
-from fedlabel.pool.text import TextColumn
+from fedlabel.storage.pool.probe import find_positions, match_hashes
+from fedlabel.storage.pool.text import TextColumn
 
 
 def hash_ids(values):

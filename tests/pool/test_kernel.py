@@ -11,20 +11,20 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.scorer import score_encoded
-from fedlabel.pool import simd
-from fedlabel.pool.cache import EncodedCache
-from fedlabel.pool.encoding import quantize_encoded, quantize_frames
-from fedlabel.pool.memory import MemoryPool
-from fedlabel.pool.quantization import (
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import score_encoded
+from fedlabel.storage.pool import simd
+from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.encoding import quantize_encoded, quantize_frames
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.storage.pool.quantization import (
     EXACT_COLUMNS,
     SPAN_QUADS,
     QuantizedFrames,
     count_quads,
 )
-from fedlabel.pool.scan import scan_shard
-from fedlabel.pool.scoring import compile_scorer, score_rows, score_runs
+from fedlabel.storage.pool.scan import scan_shard
+from fedlabel.storage.pool.scoring import compile_scorer, score_rows, score_runs
 from tests.support.pools import create_batch, create_request, create_scorer, draw_features
 
 TARGET_FEATURES = {"avx2": "+avx2,+fma", "portable": ""}

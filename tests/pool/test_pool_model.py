@@ -4,16 +4,16 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.model.ranking import key_to_score
-from fedlabel.pool.cache import EncodedCache
-from fedlabel.pool.candidates import merge_candidates
-from fedlabel.pool.hashing import hash_unit
-from fedlabel.pool.interface import PoolView
-from fedlabel.pool.lookup import count_units, sample_features
-from fedlabel.pool.merge import merge_segments
-from fedlabel.pool.probe import probe_segments
-from fedlabel.pool.scan import scan_shard
-from fedlabel.pool.upload import Upload
+from fedlabel.learning.model.ranking import key_to_score
+from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.candidates import merge_candidates
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import PoolView
+from fedlabel.storage.pool.lookup import count_units, sample_features
+from fedlabel.storage.pool.merge import merge_segments
+from fedlabel.storage.pool.probe import probe_segments
+from fedlabel.storage.pool.scan import scan_shard
+from fedlabel.storage.pool.upload import Upload
 from tests.support.pools import create_batch, create_request, create_scorer, draw_features
 
 FEATURE_COUNT = 5

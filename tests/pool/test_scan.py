@@ -2,13 +2,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.ranking import MAX_KEY, key_to_score
-from fedlabel.model.scorer import score_encoded
-from fedlabel.pool.cache import EncodedCache
-from fedlabel.pool.interface import PoolView
-from fedlabel.pool.memory import MemoryPool
-from fedlabel.pool.scan import scan_shard
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.ranking import MAX_KEY, key_to_score
+from fedlabel.learning.model.scorer import score_encoded
+from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.interface import PoolView
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.storage.pool.scan import scan_shard
 from tests.support.pools import (
     FULL_VIEW,
     create_batch,

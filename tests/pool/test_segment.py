@@ -5,11 +5,11 @@ import pyarrow as pa
 import pytest
 
 from fedlabel.errors import FormatError
-from fedlabel.pool.hashing import hash_unit
-from fedlabel.pool.lookup import find_frames
-from fedlabel.pool.memory import MemoryPool
-from fedlabel.pool.merge import MAX_MERGED_BYTES, merge_segments, select_merge
-from fedlabel.pool.segment import Segment, open_segment
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.lookup import find_frames
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.storage.pool.merge import MAX_MERGED_BYTES, merge_segments, select_merge
+from fedlabel.storage.pool.segment import Segment, open_segment
 from tests.support.pools import create_batch, draw_features
 
 

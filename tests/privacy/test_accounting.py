@@ -3,10 +3,10 @@ import math
 import opendp.prelude as dp
 import pytest
 
+from fedlabel.core import accounting
+from fedlabel.core.accounting import NOISE_STD, compute_budgets, compute_epsilon
+from fedlabel.core.federation import MAX_SITE_COUNT, PrivacySettings
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import MAX_SITE_COUNT, PrivacySettings
-from fedlabel.privacy import accounting
-from fedlabel.privacy.accounting import NOISE_STD, compute_budgets, compute_epsilon
 
 
 @pytest.mark.parametrize("epsilon", [0.1, 2, 8, 50])

@@ -3,9 +3,9 @@ import asyncio
 import numpy as np
 import pytest
 
-from fedlabel.audit import alliance as audit
-from fedlabel.federation import Federation, Member, PrivacySettings, Shift
-from fedlabel.protocol.shifts import compute_training_interval, samples_first_day
+from fedlabel.core.federation import Federation, Member, PrivacySettings, Shift
+from fedlabel.services.protocol.shifts import compute_training_interval, samples_first_day
+from fedlabel.tools.audit import alliance as audit
 
 UNEVEN_SHIFTS = (Shift(0, 12, 3), Shift(12, 12, 9))
 

@@ -4,8 +4,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from fedlabel.privacy.accounting import MAX_STEP_CHARGE, NOISE_STD
-from fedlabel.privacy.contribution import OuterProduct, sum_contributions
+from fedlabel.core.accounting import MAX_STEP_CHARGE, NOISE_STD
+from fedlabel.core.contribution import OuterProduct, sum_contributions
 
 ROW_COUNT = 4
 factors = arrays(np.float64, st.tuples(st.just(ROW_COUNT), st.integers(1, 4)))

@@ -6,9 +6,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedlabel import codec
-from fedlabel.protocol.entries import get_vector_length
-from fedlabel.protocol.messages import StepRequest
+from fedlabel.core import codec
+from fedlabel.services.protocol.entries import get_vector_length
+from fedlabel.services.protocol.messages import StepRequest
 from tests.support.pools import create_batch, draw_features
 from tests.support.protocol import FEATURE_COUNT, create_alliance, label_queue, list_assignments
 

@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 from scipy import special, stats
 
-from fedlabel.federation import PrivacySettings
-from fedlabel.privacy import accounting, pads
-from fedlabel.privacy.noise import ExactNoise, SeededNoise
+from fedlabel.core import accounting
+from fedlabel.core import one_sided_noise as pads
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.noise import ExactNoise, SeededNoise
 
 MIN_P_VALUE = 1e-8
 each_source = pytest.mark.parametrize(

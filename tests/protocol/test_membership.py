@@ -7,16 +7,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel import codec
-from fedlabel.pool.interface import Frame
-from fedlabel.protocol.entries import ReservationQuery
-from fedlabel.protocol.messages import StepRequest
-from fedlabel.selection.threshold import HistogramQuery
-from fedlabel.simulation.in_process import InProcessSite
-from fedlabel.site.restore import mark_restored
-from fedlabel.store.memory import MemoryStore
-from fedlabel.training import epoch
-from fedlabel.training.interface import LabelQuery
+from fedlabel.core import codec
+from fedlabel.learning.selection.threshold import HistogramQuery
+from fedlabel.learning.training import epoch
+from fedlabel.learning.training.interface import LabelQuery
+from fedlabel.services.protocol.entries import ReservationQuery
+from fedlabel.services.protocol.messages import StepRequest
+from fedlabel.services.site.restore import mark_restored
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.tools.simulation.in_process import InProcessSite
 from tests.support.protocol import (
     create_alliance,
     create_member,

@@ -4,15 +4,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedlabel import codec
-from fedlabel.coordinator.rounds import RoundRegistry, VersionReader
+from fedlabel.core import codec
 from fedlabel.errors import NotFoundError
-from fedlabel.protocol import models
-from fedlabel.protocol.lineage import Lineage
-from fedlabel.protocol.models import ModelRegistry, create_lineage_writes
-from fedlabel.store.memory import MemoryStore
-from fedlabel.training.interface import LearnerSettings
-from fedlabel.training.learner import DefaultLearner
+from fedlabel.learning.training.interface import LearnerSettings
+from fedlabel.learning.training.learner import DefaultLearner
+from fedlabel.services.coordinator.rounds import RoundRegistry, VersionReader
+from fedlabel.services.protocol import models
+from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
+from fedlabel.storage.store.memory import MemoryStore
 
 LEARNER = DefaultLearner(LearnerSettings(16, 8, 0.1, 0.5, 1.0))
 

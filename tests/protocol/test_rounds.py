@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from fedlabel.coordinator.planner import compute_majority_time
-from fedlabel.federation import PrivacySettings, Shift
-from fedlabel.protocol.entries import ReservationQuery
-from fedlabel.selection.threshold import HistogramQuery
-from fedlabel.training.interface import LabelQuery
+from fedlabel.core.federation import PrivacySettings, Shift
+from fedlabel.learning.selection.threshold import HistogramQuery
+from fedlabel.learning.training.interface import LabelQuery
+from fedlabel.services.coordinator.planner import compute_majority_time
+from fedlabel.services.protocol.entries import ReservationQuery
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,

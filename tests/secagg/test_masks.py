@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
+from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.errors import FormatError, InvalidInputError
-from fedlabel.secagg.masks import MaskingKey, open_sum
 
 KEYS = [MaskingKey.from_bytes(bytes([index + 1]) * 32) for index in range(32)]
 ROSTER = [key.public_key for key in KEYS]

@@ -3,8 +3,12 @@ from collections import deque
 import numpy as np
 import pytest
 
-from fedlabel.privacy.accounting import NOISE_STD
-from fedlabel.selection.capacity import CapacityState, compute_backlog_weight, update_capacity
+from fedlabel.core.accounting import NOISE_STD
+from fedlabel.learning.selection.capacity import (
+    CapacityState,
+    compute_backlog_weight,
+    update_capacity,
+)
 from tests.support.selection_model import create_federation
 
 FEDERATION = create_federation()

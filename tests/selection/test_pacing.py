@@ -2,10 +2,10 @@ import itertools
 
 import pytest
 
+from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.one_sided_noise import compute_pad_charge
 from fedlabel.errors import InvalidInputError
-from fedlabel.privacy.accounting import Purpose, compute_budgets
-from fedlabel.privacy.pads import compute_pad_charge
-from fedlabel.selection import pacing
+from fedlabel.learning.selection import pacing
 from tests.support.selection_model import create_federation, run_day
 
 FEDERATION = create_federation()

@@ -3,9 +3,9 @@ import math
 import numpy as np
 import pytest
 
-from fedlabel.model.ranking import key_to_score
-from fedlabel.pool.memory import MemoryPool
-from fedlabel.selection.score_bound import compute_score_bound
+from fedlabel.learning.model.ranking import key_to_score
+from fedlabel.learning.selection.score_bound import compute_score_bound
+from fedlabel.storage.pool.memory import MemoryPool
 from tests.support.pools import create_batch, create_request, create_scorer, draw_features
 
 

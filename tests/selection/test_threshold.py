@@ -3,12 +3,12 @@ import pytest
 from hypothesis import given, settings, strategies
 from scipy import stats
 
-from fedlabel import codec
-from fedlabel.model.ranking import key_to_score
-from fedlabel.privacy.accounting import NOISE_STD
-from fedlabel.privacy.noise import SeededNoise
-from fedlabel.selection import threshold
-from fedlabel.selection.coordinates import convert_to_coordinates, convert_to_keys
+from fedlabel.core import codec
+from fedlabel.core.accounting import NOISE_STD
+from fedlabel.core.noise import SeededNoise
+from fedlabel.learning.model.ranking import key_to_score
+from fedlabel.learning.selection import threshold
+from fedlabel.learning.selection.coordinates import convert_to_coordinates, convert_to_keys
 from tests.support.selection_model import (
     SCORE_DISTRIBUTIONS,
     create_federation,

@@ -6,17 +6,17 @@ import pandas as pd
 import pytest
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.simulation.experts import ExpertTeam, LabelOracle
-from fedlabel.simulation.from_table import load_labeled_table, split_table
-from fedlabel.simulation.scenario import (
+from fedlabel.tools.simulation.experts import ExpertTeam, LabelOracle
+from fedlabel.tools.simulation.from_table import load_labeled_table, split_table
+from fedlabel.tools.simulation.scenario import (
     ScenarioShift,
     ScenarioSite,
     Truth,
     load_scenario,
     load_test_set,
 )
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 
 def read_all_frames(directory):

@@ -5,11 +5,11 @@ import pytest
 
 from benchmarks.quality.private import run_recorded_simulation
 from benchmarks.quality.recall import CentralPool, compute_round_recalls
-from fedlabel.simulation.curve import evaluate_version
-from fedlabel.simulation.engine import SimulationOptions
-from fedlabel.simulation.scenario import load_scenario, load_test_set
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+from fedlabel.tools.simulation.curve import evaluate_version
+from fedlabel.tools.simulation.engine import SimulationOptions
+from fedlabel.tools.simulation.scenario import load_scenario, load_test_set
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 
 @pytest.fixture(scope="module")

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.federation import Shift
 from fedlabel.errors import ConflictError
-from fedlabel.federation import Shift
-from fedlabel.pool.interface import Frame
-from fedlabel.protocol.messages import Reply
-from fedlabel.selection.threshold import HistogramQuery
-from fedlabel.site.outbound_log import OutboundLog
-from fedlabel.site.restore import mark_restored
+from fedlabel.learning.selection.threshold import HistogramQuery
+from fedlabel.services.protocol.messages import Reply
+from fedlabel.services.site.outbound_log import OutboundLog
+from fedlabel.services.site.restore import mark_restored
+from fedlabel.storage.pool.interface import Frame
 from tests.support.protocol import (
     create_alliance,
     create_member,

@@ -3,8 +3,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from fedlabel.site import assignments
-from fedlabel.store.memory import MemoryStore
+from fedlabel.services.site import assignments
+from fedlabel.storage.store.memory import MemoryStore
 
 
 async def test_long_history_is_estimated_from_a_bounded_number_of_ranges(monkeypatch):

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
-from fedlabel.pool.hashing import hash_unit
-from fedlabel.pool.interface import Frame
-from fedlabel.site import assignments
-from fedlabel.site.labeling import LabelingQueue
-from fedlabel.store.memory import MemoryStore
+from fedlabel.services.site import assignments
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.memory import MemoryStore
 from tests.support.protocol import create_alliance, get_label_versions, label_queue
 
 

@@ -4,7 +4,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.site.ledger import SearchLedger, UnitCharges
+from fedlabel.services.site.ledger import SearchLedger, UnitCharges
 
 unit_sets = st.sets(st.integers(0, 8) | st.integers(2**64 - 4, 2**64 - 1))
 rounds = st.tuples(st.lists(st.tuples(unit_sets, st.integers(1, 9)), max_size=3), unit_sets)

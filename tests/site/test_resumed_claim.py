@@ -4,11 +4,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedlabel.pool.interface import Frame
-from fedlabel.site.assignments import Assignment, create_assignments, format_assignment_id
-from fedlabel.site.labeling import LabelingQueue
-from fedlabel.site.rollback import GuardedStore, RollbackError
-from fedlabel.store.memory import MemoryStore
+from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.rollback import GuardedStore, RollbackError
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.memory import MemoryStore
 
 
 async def claim_frame(store):

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.protocol.entries import Closing, ReservationQuery
-from fedlabel.protocol.messages import StepRequest, SyncRequest
-from fedlabel.selection.threshold import HistogramQuery
-from fedlabel.training.interface import LabelQuery, PoolQuery
+from fedlabel.learning.selection.threshold import HistogramQuery
+from fedlabel.learning.training.interface import LabelQuery, PoolQuery
+from fedlabel.services.protocol.entries import Closing, ReservationQuery
+from fedlabel.services.protocol.messages import StepRequest, SyncRequest
 from tests.support.protocol import create_alliance, create_member, has_query
 
 

@@ -4,8 +4,12 @@ import itertools
 
 from msgspec.structs import replace
 
-from fedlabel.store.admission import Action, MemberStatus, choose_action_without_quorum
-from fedlabel.store.wal import LogPosition
+from fedlabel.storage.store_server.admission import (
+    Action,
+    MemberStatus,
+    choose_action_without_quorum,
+)
+from fedlabel.storage.store_server.wal import LogPosition
 
 POSITIONS = [None, LogPosition(1, 3), LogPosition(2, 5), LogPosition(2, 9), LogPosition(3, 6)]
 

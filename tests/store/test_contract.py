@@ -5,15 +5,15 @@ import asyncio
 import pytest
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.store.etcd import open_store
-from fedlabel.store.interface import (
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.interface import (
     ABSENT,
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
     Item,
     iterate_items,
 )
-from fedlabel.store.memory import MemoryStore
+from fedlabel.storage.store.memory import MemoryStore
 from tests.support.store import run_store_members
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.store.install import ETCD_VARIABLE, find_etcd
+from fedlabel.storage.store_server.install import ETCD_VARIABLE, find_etcd
 
 
 def test_the_setting_takes_precedence_over_path(tmp_path, monkeypatch):

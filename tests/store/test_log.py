@@ -1,8 +1,8 @@
 import pytest
 
 from fedlabel.errors import FormatError
-from fedlabel.store.log import RETAINED_SNAPSHOT_COUNT, ReplicatedLog
-from fedlabel.store.memory import MemoryStore
+from fedlabel.storage.store.log import RETAINED_SNAPSHOT_COUNT, ReplicatedLog
+from fedlabel.storage.store.memory import MemoryStore
 
 
 def open_log(store):

@@ -7,13 +7,13 @@ import signal
 
 import pytest
 
-from fedlabel.deployment.processes import get_log_file
 from fedlabel.errors import UnavailableError
-from fedlabel.store.admission import OVERRIDE_FILE_NAME
-from fedlabel.store.etcd import EtcdStore
-from fedlabel.store.gateway import open_gateway
-from fedlabel.store.process import QUOTA_VARIABLE, get_etcd_directory
-from fedlabel.store.wal import LogPosition, read_log_position
+from fedlabel.operations.deployment.processes import get_log_file
+from fedlabel.storage.store.etcd import EtcdStore
+from fedlabel.storage.store.gateway import open_gateway
+from fedlabel.storage.store_server.admission import OVERRIDE_FILE_NAME
+from fedlabel.storage.store_server.process import QUOTA_VARIABLE, get_etcd_directory
+from fedlabel.storage.store_server.wal import LogPosition, read_log_position
 from tests.support.cluster import wait_until
 from tests.support.store import retry_call, run_store_members
 

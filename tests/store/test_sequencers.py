@@ -6,8 +6,8 @@ import json
 import pytest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.store import etcd
-from fedlabel.store.gateway import open_gateway
+from fedlabel.storage.store import etcd
+from fedlabel.storage.store.gateway import open_gateway
 from tests.support.store import retry_call, run_store_members
 
 

@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import urllib3
 
-from fedlabel.node.config import Role
-from fedlabel.pool.hashing import hash_unit
-from fedlabel.pool.interface import Frame
-from fedlabel.site.assignments import Assignment, create_assignments, format_assignment_id
-from fedlabel.store.etcd import open_store
+from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.etcd import open_store
 from tests.support.commands import write_frames
 
 

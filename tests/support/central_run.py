@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from fedlabel.model.classifier import Classifier
-from fedlabel.model.encoder import encode_features
-from fedlabel.model.scorer import score_encoded
-from fedlabel.privacy.contribution import OuterProduct
-from fedlabel.selection.strategies import create_strategy
-from fedlabel.training.interface import (
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import score_encoded
+from fedlabel.learning.selection.strategies import create_strategy
+from fedlabel.learning.training.interface import (
     CountQuery,
     LabelBatch,
     LabelQuery,
@@ -16,7 +16,7 @@ from fedlabel.training.interface import (
     PoolQuery,
     RoundContext,
 )
-from fedlabel.training.registry import create_learner
+from fedlabel.learning.training.registry import create_learner
 
 
 def sum_blocks(blocks: list[OuterProduct]) -> tuple[np.ndarray, np.ndarray]:

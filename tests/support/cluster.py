@@ -5,9 +5,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import ClusterSpec, create_site_specs
-from fedlabel.federation import TimingSettings
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
 
 CLASSES = ("normal", "hot_spot", "cold_cell")
 FEATURE_COUNT = 8

@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from fedlabel.model.encoder import create_initial_encoder
-from fedlabel.model.scorer import Scorer
-from fedlabel.pool.interface import PoolView, ScanRequest
-from fedlabel.tables.frames import FrameBatch
+from fedlabel.learning.model.encoder import create_initial_encoder
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.storage.pool.interface import PoolView, ScanRequest
+from fedlabel.storage.tables.frames import FrameBatch
 
 FULL_VIEW = PoolView(0, 2**31)
 

@@ -2,11 +2,11 @@
 
 import asyncio
 
+from fedlabel.core.federation import Federation, Member, TimingSettings
 from fedlabel.errors import UnavailableError
-from fedlabel.federation import Federation, Member, TimingSettings
-from fedlabel.protocol.messages import StepRequest
-from fedlabel.simulation.in_process import InProcessAlliance, derive_masking_key
-from fedlabel.site.state import open_site_log
+from fedlabel.services.protocol.messages import StepRequest
+from fedlabel.services.site.state import open_site_log
+from fedlabel.tools.simulation.in_process import InProcessAlliance, derive_masking_key
 from tests.support.pools import create_batch, draw_features
 
 MIDNIGHT = 1_803_859_200

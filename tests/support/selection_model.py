@@ -7,11 +7,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlabel.clock import SECONDS_PER_DAY
-from fedlabel.federation import Federation, Member, PrivacySettings
-from fedlabel.model.ranking import score_to_key
-from fedlabel.privacy.noise import SeededNoise
-from fedlabel.selection import pacing, threshold
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation, Member, PrivacySettings
+from fedlabel.core.noise import SeededNoise
+from fedlabel.learning.model.ranking import score_to_key
+from fedlabel.learning.selection import pacing, threshold
 
 SCORE_DISTRIBUTIONS: dict[str, Callable[[np.random.Generator, int], np.ndarray]] = {
     "normal": lambda generator, count: generator.normal(-6, 3, count),

@@ -5,7 +5,7 @@ import contextlib
 import shutil
 
 from fedlabel.errors import UnavailableError
-from fedlabel.node.config import Role
+from fedlabel.storage.node.config import Role
 from tests.support.cluster import create_test_cluster
 
 

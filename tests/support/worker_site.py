@@ -12,15 +12,15 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from fedlabel import codec
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.node.config import Peer, Role
-from fedlabel.pool.interface import PoolView, Scan, ScanRequest
-from fedlabel.pool.memory import MemoryPool
-from fedlabel.store.memory import MemoryStore
-from fedlabel.tables.frames import FrameBatch
-from fedlabel.worker.manifest import Manifest, ManifestStore
-from fedlabel.worker.pool_client import WorkerPool, open_worker_pool
+from fedlabel.core import codec
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.worker.client.pool_client import WorkerPool, open_worker_pool
+from fedlabel.services.worker.manifest import Manifest, ManifestStore
+from fedlabel.storage.node.config import Peer, Role
+from fedlabel.storage.pool.interface import PoolView, Scan, ScanRequest
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.cluster import FEATURE_COUNT
 from tests.support.pools import create_scorer
 

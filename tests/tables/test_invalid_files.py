@@ -11,9 +11,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.tables import csv_reader, labeled
-from fedlabel.tables.frames import MAX_REPORTED_REJECTIONS, IngestResult, read_frame_batches
-from fedlabel.tables.labeled import read_labeled_frames
+from fedlabel.storage.tables import csv_reader, labeled
+from fedlabel.storage.tables.frames import MAX_REPORTED_REJECTIONS, IngestResult, read_frame_batches
+from fedlabel.storage.tables.labeled import read_labeled_frames
 
 
 def read_result(data):

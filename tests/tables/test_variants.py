@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from fedlabel.tables.frames import read_frame_batches
-from fedlabel.tables.labeled import read_labeled_frames
+from fedlabel.storage.tables.frames import read_frame_batches
+from fedlabel.storage.tables.labeled import read_labeled_frames
 from tests.support.cluster import CLASSES, FEATURE_COUNT
 from tests.support.commands import run_json_command
 from tests.support.file_variants import FEATURE_NAMES, TIMES, VARIANTS, create_reference_table

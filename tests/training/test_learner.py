@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from fedlabel import codec
-from fedlabel.model.classifier import predict_probabilities
-from fedlabel.model.metrics import compute_class_average_precision
-from fedlabel.training import survey
-from fedlabel.training.components import Components, compute_confidences
-from fedlabel.training.epoch import LARGE_STEP_COUNT
-from fedlabel.training.interface import LabelBatch, LearnerState
-from fedlabel.training.state import read_section
+from fedlabel.core import codec
+from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.model.metrics import compute_class_average_precision
+from fedlabel.learning.training import survey
+from fedlabel.learning.training.components import Components, compute_confidences
+from fedlabel.learning.training.epoch import LARGE_STEP_COUNT
+from fedlabel.learning.training.interface import LabelBatch, LearnerState
+from fedlabel.learning.training.state import read_section
 from tests.support.central_run import CentralRun, sum_blocks
 from tests.support.defect_data import draw_defects, measure_precisions, run_rounds
 

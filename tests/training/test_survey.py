@@ -2,10 +2,10 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.model.codebook import compute_novelty
-from fedlabel.model.embedding import compress_features, whiten_compressed
-from fedlabel.model.encoder import Encoder
-from fedlabel.training.state import read_section
+from fedlabel.learning.model.codebook import compute_novelty
+from fedlabel.learning.model.embedding import compress_features, whiten_compressed
+from fedlabel.learning.model.encoder import Encoder
+from fedlabel.learning.training.state import read_section
 from tests.support.central_run import CentralRun
 
 

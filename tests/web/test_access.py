@@ -13,9 +13,9 @@ import pytest
 
 from fedlabel import Client
 from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
-from fedlabel.node.config import Role, hash_token
-from fedlabel.web.bodies import MAX_JSON_BYTES
-from fedlabel.web.link_messages import LINK_PATH
+from fedlabel.services.web.bodies import MAX_JSON_BYTES
+from fedlabel.services.web.link_messages import LINK_PATH
+from fedlabel.storage.node.config import Role, hash_token
 from tests.support.api import queue_frames, send_request, upload_sample_frames
 
 PUBLIC = None

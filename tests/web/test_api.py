@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedlabel import Client
-from fedlabel.clock import ClockSetting
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
-from fedlabel.node.config import Role
-from fedlabel.node.federation_file import write_federation
-from fedlabel.site.outbound_log import OUTBOUND_LOG_NAME
+from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME
+from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.federation_file import write_federation
 from tests.support.api import queue_frames, send_request, upload_sample_frames
 from tests.support.cluster import CLASSES, FEATURE_COUNT, wait_until
 from tests.support.commands import REPOSITORY, run_command, run_json_command, write_frames

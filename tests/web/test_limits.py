@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import pytest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.node.config import hash_token
-from fedlabel.site.api.images import find_image
-from fedlabel.store.memory import MemoryStore
-from fedlabel.web import accounts, concurrency
-from fedlabel.web.problems import RateLimitError, UnauthorizedError
+from fedlabel.services.site.api.images import find_image
+from fedlabel.services.web import accounts, concurrency
+from fedlabel.services.web.problems import RateLimitError, UnauthorizedError
+from fedlabel.storage.node.config import hash_token
+from fedlabel.storage.store.memory import MemoryStore
 
 
 @pytest.fixture

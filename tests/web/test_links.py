@@ -6,14 +6,14 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.coordinator.links import WebSocketSiteLink
 from fedlabel.errors import UnavailableError
-from fedlabel.node.config import Role
-from fedlabel.node.tls import create_uplink_server_context
-from fedlabel.protocol.messages import Reply, SyncRequest
-from fedlabel.site.uplink import Uplink
-from fedlabel.web.application import serve_application
-from fedlabel.web.link_messages import Pong
+from fedlabel.services.coordinator.links import WebSocketSiteLink
+from fedlabel.services.protocol.messages import Reply, SyncRequest
+from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.web.application import serve_application
+from fedlabel.services.web.link_messages import Pong
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.tls import create_uplink_server_context
 
 REQUEST = SyncRequest(b"")
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from fedlabel.node.config import Role
+from fedlabel.storage.node.config import Role
 from tests.support.api import queue_frames, upload_sample_frames
 from tests.support.browser import launch_browser, open_page, wait_for_frame
 from tests.support.cluster import create_test_cluster

@@ -2,8 +2,8 @@ from collections.abc import AsyncIterator, Iterator
 
 import pytest
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.worker import maintenance
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.worker.client import maintenance
 from tests.support.cluster import create_test_cluster
 from tests.support.worker_site import WorkerSite
 

@@ -8,9 +8,9 @@ import pyarrow as pa
 import pytest
 
 from fedlabel.errors import UnavailableError
-from fedlabel.pool.interface import PoolView
-from fedlabel.tables.frames import IngestResult
-from fedlabel.worker.transport import CHUNK_BYTES
+from fedlabel.services.worker.transport import CHUNK_BYTES
+from fedlabel.storage.pool.interface import PoolView
+from fedlabel.storage.tables.frames import IngestResult
 from tests.support.worker_site import WorkerSite, create_batch, wait_until_true
 
 

@@ -3,9 +3,9 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.worker.manifest import Shard, create_manifest
-from fedlabel.worker.placement import plan_replicas
-from fedlabel.worker.reads import balance_shards
+from fedlabel.services.worker.client.placement import plan_replicas
+from fedlabel.services.worker.client.reads import balance_shards
+from fedlabel.services.worker.manifest import Shard, create_manifest
 
 WORKER_LISTS = st.lists(st.sampled_from("abcdefghijkl"), min_size=2, unique=True)
 

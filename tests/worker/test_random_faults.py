@@ -8,7 +8,7 @@ import random
 import signal
 
 from fedlabel.errors import UnavailableError
-from fedlabel.pool.interface import PoolView
+from fedlabel.storage.pool.interface import PoolView
 from tests.support.worker_site import (
     WorkerSite,
     assert_equal_scans,

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.pool.hashing import get_shards
-from fedlabel.pool.interface import PoolView
+from fedlabel.storage.pool.hashing import get_shards
+from fedlabel.storage.pool.interface import PoolView
 from tests.support.cluster import FEATURE_COUNT
 from tests.support.worker_site import WorkerSite, assert_equal_scans, create_batch
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from fedlabel.worker.manifest import KEY_PREFIX
-from fedlabel.worker.messages import HEARTBEAT_PATH, Assignment, Heartbeat, WorkerReport
-from fedlabel.worker.pool_client import open_worker_links
+from fedlabel.services.worker.client.pool_client import open_worker_links
+from fedlabel.services.worker.manifest import KEY_PREFIX
+from fedlabel.services.worker.messages import HEARTBEAT_PATH, Assignment, Heartbeat, WorkerReport
 from tests.support.worker_site import WorkerSite, assert_equal_scans, create_batch, wait_until_true
 
 

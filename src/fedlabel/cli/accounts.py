@@ -6,7 +6,7 @@ from fedlabel.cli.connection import client_options
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.client import Client
 from fedlabel.errors import NotFoundError
-from fedlabel.node.config import TokenRole
+from fedlabel.storage.node.config import TokenRole
 
 
 def _list_names(client: Client, role: TokenRole) -> list[str]:

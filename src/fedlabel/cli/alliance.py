@@ -5,15 +5,15 @@ from pathlib import Path
 
 import click
 
-from fedlabel.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
-from fedlabel.backup.archive import read_checked_file, write_checked_file
-from fedlabel.backup.server_check import check_servers_stopped
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.cli.site_servers import find_coordinator, find_site_servers, site_option
-from fedlabel.node.federation_file import watch_federation
-from fedlabel.protocol.state import PublicState
-from fedlabel.store.etcd import open_store
+from fedlabel.operations.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
+from fedlabel.operations.backup.archive import read_checked_file, write_checked_file
+from fedlabel.operations.backup.server_check import check_servers_stopped
+from fedlabel.services.protocol.state import PublicState
+from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.store.etcd import open_store
 
 
 def _print_position(state: PublicState, next_step: str, as_json: bool) -> None:

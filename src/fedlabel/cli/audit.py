@@ -5,19 +5,19 @@ from pathlib import Path
 
 import click
 
-from fedlabel.audit.attribution import SETTINGS, AttributionOptions, audit_attribution
-from fedlabel.audit.endurance import audit_endurance
-from fedlabel.audit.membership import MembershipOptions, audit_membership
-from fedlabel.audit.site import SiteAudit, audit_site, read_outbound_records
-from fedlabel.audit.timing import audit_timing
 from fedlabel.cli.options import DIRECTORY, FiniteFloatRange
 from fedlabel.cli.output import format_table, json_option, print_result
 from fedlabel.cli.site_servers import find_site_servers, site_option
+from fedlabel.core.federation import TimingSettings
+from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import InvalidInputError
-from fedlabel.federation import TimingSettings
-from fedlabel.node.config import NodeConfig
-from fedlabel.secagg.masks import MaskingKey
-from fedlabel.store.etcd import open_store
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.tools.audit.attribution import SETTINGS, AttributionOptions, audit_attribution
+from fedlabel.tools.audit.endurance import audit_endurance
+from fedlabel.tools.audit.membership import MembershipOptions, audit_membership
+from fedlabel.tools.audit.site import SiteAudit, audit_site, read_outbound_records
+from fedlabel.tools.audit.timing import audit_timing
 
 _trials_option = click.option(
     "--trials", "trial_count", type=click.IntRange(10), default=400, show_default=True

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import click
 
-from fedlabel.backup.create import create_backup
-from fedlabel.backup.restore import restore_site
 from fedlabel.cli.options import DIRECTORY, organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.site_servers import find_site_servers, site_option
+from fedlabel.operations.backup.create import create_backup
+from fedlabel.operations.backup.restore import restore_site
 
 
 def _format_time(unix_time: float) -> str:

@@ -6,13 +6,13 @@ from typing import Any
 
 import click
 
-from fedlabel.benchmark.rounds import run_benchmark
-from fedlabel.benchmark.setup import BenchmarkSettings
-from fedlabel.benchmark.workload import Workload
 from fedlabel.cli.options import FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.federation import MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
-from fedlabel.node.config import Role
+from fedlabel.core.federation import MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
+from fedlabel.storage.node.config import Role
+from fedlabel.tools.benchmark.rounds import run_benchmark
+from fedlabel.tools.benchmark.setup import BenchmarkSettings
+from fedlabel.tools.benchmark.workload import Workload
 
 _DIRECTORY = click.Path(exists=True, file_okay=False, writable=True, path_type=Path)
 

@@ -12,18 +12,18 @@ from fedlabel.cli.options import (
     parse_names,
 )
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import (
+from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT, TimingSettings
+from fedlabel.errors import InvalidInputError
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import (
     DEFAULT_SITE_COUNT,
     DEFAULT_WORKER_COUNT,
     ClusterSpec,
     create_site_specs,
     get_description_file,
 )
-from fedlabel.deployment.topology import MAX_WORKER_COUNT
-from fedlabel.errors import InvalidInputError
-from fedlabel.federation import MAX_SITE_COUNT, MIN_SITE_COUNT, TimingSettings
-from fedlabel.node.config import Role
+from fedlabel.operations.deployment.topology import MAX_WORKER_COUNT
+from fedlabel.storage.node.config import Role
 
 _directory_option = click.option(
     "--directory", type=DIRECTORY, required=True, help="Holds the cluster's keys, data and logs."

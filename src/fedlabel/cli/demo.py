@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from fedlabel.cli.output import json_option, print_progress
 from fedlabel.cli.simulate import print_summary, run_simulation
-from fedlabel.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
-from fedlabel.simulation.engine import SimulationOptions
-from fedlabel.simulation.report import REPORT_FILE_NAME
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
+from fedlabel.tools.simulation.engine import SimulationOptions
+from fedlabel.tools.simulation.report import REPORT_FILE_NAME
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 
 @click.command()

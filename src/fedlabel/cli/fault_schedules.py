@@ -7,8 +7,8 @@ import click
 from tqdm import tqdm
 
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.faults.schedules.runner import generate_schedules, run_schedule
-from fedlabel.faults.schedules.variants import VARIANTS
+from fedlabel.tools.faults.schedules.runner import generate_schedules, run_schedule
+from fedlabel.tools.faults.schedules.variants import VARIANTS
 
 
 @click.command("simulate")

@@ -13,20 +13,20 @@ from fedlabel.cli.options import (
     parse_names,
 )
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.deployment.membership import (
+from fedlabel.core.federation import CoordinatorSettings, Federation, Member, PrivacySettings
+from fedlabel.errors import InvalidInputError
+from fedlabel.learning.selection.pacing import validate_daily_budget
+from fedlabel.operations.deployment.membership import (
     DEPLOYMENT_TIMING,
     add_member,
     compute_fingerprint,
     install_federation,
     remove_member,
 )
-from fedlabel.deployment.organization import Organization
-from fedlabel.errors import InvalidInputError
-from fedlabel.federation import CoordinatorSettings, Federation, Member, PrivacySettings
-from fedlabel.node.federation_file import read_federation, write_federation
-from fedlabel.node.files import read_toml
-from fedlabel.protocol.shifts import compute_training_interval
-from fedlabel.selection.pacing import validate_daily_budget
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.services.protocol.shifts import compute_training_interval
+from fedlabel.storage.node.federation_file import read_federation, write_federation
+from fedlabel.storage.node.files import read_toml
 
 _DAILY_TRAINING = "once in 24 hours, to hide unequal shifts or capacities (see docs/privacy.md)"
 

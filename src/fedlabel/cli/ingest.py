@@ -16,8 +16,8 @@ from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError, UnavailableError
-from fedlabel.node.files import get_file_version, write_file
-from fedlabel.tables.frames import IngestResult
+from fedlabel.storage.node.files import get_file_version, write_file
+from fedlabel.storage.tables.frames import IngestResult
 
 FileVersions = dict[str, tuple[int, int, int]]
 

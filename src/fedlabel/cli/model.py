@@ -13,13 +13,13 @@ from fedlabel.cli.output import json_option, print_result
 from fedlabel.cli.rows import print_rejections, write_rows
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError
-from fedlabel.model.metrics import compute_class_average_precision, summarize_quality
-from fedlabel.model.onnx_inference import CLASSES_KEY, OnnxModel, add_metadata
-from fedlabel.node.files import write_file
-from fedlabel.tables.chunk import format_names
-from fedlabel.tables.feature_order import FeatureOrder, list_unnumbered_names
-from fedlabel.tables.frames import FrameBatch, IngestResult, read_frame_batches
-from fedlabel.tables.labeled import read_labeled_frames
+from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
+from fedlabel.learning.model.onnx_inference import CLASSES_KEY, OnnxModel, add_metadata
+from fedlabel.storage.node.files import write_file
+from fedlabel.storage.tables.chunk import format_names
+from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
+from fedlabel.storage.tables.frames import FrameBatch, IngestResult, read_frame_batches
+from fedlabel.storage.tables.labeled import read_labeled_frames
 
 _model_option = click.option(
     "--model",

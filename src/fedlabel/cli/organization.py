@@ -8,15 +8,15 @@ import click
 
 from fedlabel.cli.options import image_directory_option, organization_option
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.deployment.membership import compute_fingerprint
-from fedlabel.deployment.organization import Organization
-from fedlabel.deployment.setup import create_coordinator, create_site
-from fedlabel.deployment.supervision import supervise_nodes
-from fedlabel.deployment.topology import COORDINATOR_PREFIX, Topology
-from fedlabel.federation import CoordinatorSettings, Member, Shift
-from fedlabel.node.files import read_toml
-from fedlabel.node.logs import configure_logging
-from fedlabel.node.tls import read_expiry_time
+from fedlabel.core.federation import CoordinatorSettings, Member, Shift
+from fedlabel.operations.deployment.membership import compute_fingerprint
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.operations.deployment.setup import create_coordinator, create_site
+from fedlabel.operations.deployment.supervision import supervise_nodes
+from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, Topology
+from fedlabel.storage.node.files import read_toml
+from fedlabel.storage.node.logs import configure_logging
+from fedlabel.storage.node.tls import read_expiry_time
 
 _hosts_option = click.option(
     "--host",

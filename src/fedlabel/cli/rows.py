@@ -10,7 +10,7 @@ import pyarrow.parquet
 
 from fedlabel.cli.output import print_progress
 from fedlabel.errors import InvalidInputError
-from fedlabel.tables.frames import IngestResult
+from fedlabel.storage.tables.frames import IngestResult
 
 _PRINTED_REJECTION_COUNT = 10
 _WRITERS = {".csv": pyarrow.csv.CSVWriter, ".parquet": pyarrow.parquet.ParquetWriter}

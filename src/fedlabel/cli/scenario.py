@@ -8,11 +8,20 @@ import click
 
 from fedlabel.cli.options import FiniteFloatRange
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
-from fedlabel.simulation.from_table import DEFAULT_TEST_FRACTION, load_labeled_table, split_table
-from fedlabel.simulation.scenario import Scenario
-from fedlabel.simulation.scenario_writer import AllianceSettings
-from fedlabel.simulation.synthetic import SyntheticSettings, generate_scenario
+from fedlabel.core.federation import (
+    MAX_CLASS_COUNT,
+    MAX_FEATURE_COUNT,
+    MAX_SITE_COUNT,
+    MIN_SITE_COUNT,
+)
+from fedlabel.tools.simulation.from_table import (
+    DEFAULT_TEST_FRACTION,
+    load_labeled_table,
+    split_table,
+)
+from fedlabel.tools.simulation.scenario import Scenario
+from fedlabel.tools.simulation.scenario_writer import AllianceSettings
+from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
 Command = TypeVar("Command", bound=Callable[..., None])
 

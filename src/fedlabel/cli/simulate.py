@@ -11,17 +11,17 @@ import click
 from tqdm import tqdm
 
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.federation import Allocation, PrivacySettings
-from fedlabel.protocol.plugins import compute_learner_settings
-from fedlabel.protocol.shifts import compute_training_interval
-from fedlabel.selection.pacing import validate_daily_budget
-from fedlabel.selection.strategies import create_strategy
-from fedlabel.simulation.cluster_engine import open_cluster_engine
-from fedlabel.simulation.driver import Simulation
-from fedlabel.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
-from fedlabel.simulation.in_process_engine import create_federation, open_in_process_engine
-from fedlabel.simulation.report import Summary, write_report
-from fedlabel.simulation.scenario import Scenario, load_test_set
+from fedlabel.core.federation import Allocation, PrivacySettings
+from fedlabel.learning.selection.pacing import validate_daily_budget
+from fedlabel.learning.selection.strategies import create_strategy
+from fedlabel.services.protocol.plugins import compute_learner_settings
+from fedlabel.services.protocol.shifts import compute_training_interval
+from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
+from fedlabel.tools.simulation.driver import Simulation
+from fedlabel.tools.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
+from fedlabel.tools.simulation.in_process_engine import create_federation, open_in_process_engine
+from fedlabel.tools.simulation.report import Summary, write_report
+from fedlabel.tools.simulation.scenario import Scenario, load_test_set
 
 _EngineOpener = Callable[[Scenario, SimulationOptions, Path], AbstractContextManager[Engine]]
 _ENGINES: dict[str, _EngineOpener] = {

@@ -4,11 +4,11 @@ from pathlib import Path
 
 import click
 
-from fedlabel.cluster.local import LocalCluster
-from fedlabel.cluster.spec import get_description_file
-from fedlabel.deployment.organization import Organization
 from fedlabel.errors import InvalidInputError
-from fedlabel.node.config import NodeConfig, Role
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import get_description_file
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.node.config import NodeConfig, Role
 
 site_option = click.option(
     "--site", metavar="NAME", help="The site, if --directory is a local cluster."

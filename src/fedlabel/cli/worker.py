@@ -9,8 +9,8 @@ from fedlabel.cli.connection import create_organization_client
 from fedlabel.cli.options import organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.client import Client
-from fedlabel.deployment import workers
-from fedlabel.deployment.organization import Organization
+from fedlabel.operations.deployment import workers
+from fedlabel.operations.deployment.organization import Organization
 
 _POLL_INTERVAL_SECONDS = 1.0
 

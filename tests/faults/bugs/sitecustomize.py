@@ -11,7 +11,7 @@ import time
 
 def omit_a_label_from_training():
     """P1: a label is recorded, charged and marked as published, but is not in the sum."""
-    from fedlabel.site import contributions
+    from fedlabel.services.site import contributions
 
     sum_contributions = contributions.sum_contributions
 
@@ -25,7 +25,7 @@ def omit_a_label_from_training():
 
 def share_claims_between_experts():
     """P2: every twentieth claim is answered from a cache that is not keyed by expert."""
-    from fedlabel.site.labeling import LabelingQueue
+    from fedlabel.services.site.labeling import LabelingQueue
 
     claim, results = LabelingQueue.claim, []
 
@@ -40,7 +40,7 @@ def add_fresh_noise_to_retries():
     """P3: a repeated step is answered with other bytes."""
     from msgspec.structs import replace
 
-    from fedlabel.site.participant import Participant
+    from fedlabel.services.site.participant import Participant
 
     handle_step = Participant._handle_step
 
@@ -53,7 +53,7 @@ def add_fresh_noise_to_retries():
 
 def cache_the_latest_version():
     """P4: each site server reuses its last model response for some seconds."""
-    from fedlabel.site.api import models
+    from fedlabel.services.site.api import models
 
     describe_model, responses = models.describe_model, {}
 
@@ -66,7 +66,7 @@ def cache_the_latest_version():
 
 def require_the_coordinator_for_claims():
     """P5: a site that is cut off refuses claims."""
-    from fedlabel.site.api.labels import LabelApi
+    from fedlabel.services.site.api.labels import LabelApi
 
     initialize = LabelApi.__init__
 
@@ -91,6 +91,6 @@ BUGS = {
     "P5": require_the_coordinator_for_claims,
 }
 
-if "fedlabel.deployment.fork_server" in sys.orig_argv:
+if "fedlabel.operations.deployment.fork_server" in sys.orig_argv:
     for promise in os.environ["FEDLABEL_TEST_BUGS"].split(","):
         BUGS[promise]()

@@ -1,0 +1,123 @@
+"""One site's share of the noise of a private sum."""
+
+import functools
+import math
+import threading
+from collections.abc import Callable
+from typing import Protocol
+
+import numpy as np
+
+from fedlabel.core.accounting import NOISE_STD
+from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
+
+_REFILL_BATCH_SIZE = 512
+_MIN_RESERVOIR_SIZE = 4096
+_MAX_RESERVOIR_SIZE = 2**20
+_RESERVOIR_REQUEST_COUNT = 8
+"""The reservoir holds this many requests of the largest size so far: about one round."""
+
+
+class NoiseSource(Protocol):
+    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
+        """Return `count` int64 values of variance at least NOISE_STD^2 / `honest_site_count`."""
+
+    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
+        """Return a non-negative share of a pad; see `fedlabel.core.one_sided_noise`."""
+
+
+def compute_share_std(honest_site_count: int) -> int:
+    """Return the standard deviation of one site's Gaussian noise, rounded up."""
+    return math.ceil(NOISE_STD / math.sqrt(honest_site_count))
+
+
+@functools.cache
+def _create_sampler(scale: float, *, is_gaussian: bool) -> Callable[[int], np.ndarray]:
+    """Return OpenDP's exact discrete Gaussian or discrete Laplace sampler."""
+    # Imported here because only site servers need it, and the import takes 0.3 s.
+    from opendp import domains, measurements, metrics, mod
+
+    mod.enable_features("contrib")
+    domain = domains.vector_domain(domains.atom_domain(T="i64"))
+    if is_gaussian:
+        add_noise = measurements.make_gaussian(domain, metrics.l2_distance(T="i64"), float(scale))
+    else:
+        add_noise = measurements.make_laplace(domain, metrics.l1_distance(T="i64"), scale)
+    return lambda count: np.array(add_noise(np.zeros(count, np.int64)), np.int64)
+
+
+class _Reservoir:
+    """Samples drawn ahead by a background thread. Each is returned once and never stored."""
+
+    def __init__(self, draw_samples: Callable[[int], np.ndarray]) -> None:
+        self._draw_samples = draw_samples
+        self._lock = threading.Lock()
+        self._samples = np.empty(_MAX_RESERVOIR_SIZE + _REFILL_BATCH_SIZE, np.int64)
+        self._size = 0
+        self._target_size = _MIN_RESERVOIR_SIZE
+        self._is_refilling = False
+
+    def take_samples(self, count: int) -> np.ndarray:
+        with self._lock:
+            start = max(0, self._size - count)
+            samples = self._samples[start : self._size].copy()
+            self._size = start
+            requested_size = min(_RESERVOIR_REQUEST_COUNT * count, _MAX_RESERVOIR_SIZE)
+            self._target_size = max(self._target_size, requested_size)
+            if not self._is_refilling and self._size < self._target_size:
+                self._is_refilling = True
+                threading.Thread(target=self._refill_samples, name="noise", daemon=True).start()
+        if len(samples) == count:
+            return samples
+        return np.concatenate([samples, self._draw_samples(count - len(samples))])
+
+    def _refill_samples(self) -> None:
+        while True:
+            batch = self._draw_samples(_REFILL_BATCH_SIZE)
+            with self._lock:
+                self._samples[self._size : self._size + len(batch)] = batch
+                self._size += len(batch)
+                if self._size >= self._target_size:
+                    self._is_refilling = False
+                    return
+
+
+class ExactNoise:
+    """Exact samples from a cryptographic generator that cannot be seeded. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._reservoirs: dict[int, _Reservoir] = {}
+
+    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
+        with self._lock:
+            if honest_site_count not in self._reservoirs:
+                sampler = _create_sampler(compute_share_std(honest_site_count), is_gaussian=True)
+                self._reservoirs[honest_site_count] = _Reservoir(sampler)
+        return self._reservoirs[honest_site_count].take_samples(count)
+
+    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
+        # A discrete Laplace variable conditioned on being non-negative is geometric.
+        scale = 1 / math.log1p(1 / compute_geometric_mean(pad_level, honest_site_count))
+        draw_laplace = _create_sampler(scale, is_gaussian=False)
+        draw_count = count_geometric_draws(pad_level, honest_site_count)
+        draws: list[int] = []
+        while len(draws) < draw_count:
+            draws.extend(int(value) for value in draw_laplace(3 * draw_count) if value >= 0)
+        return sum(draws[:draw_count])
+
+
+class SeededNoise:
+    """Fast, reproducible floating-point noise. It gives no privacy: for simulations only."""
+
+    def __init__(self, seed: int) -> None:
+        self._generator = np.random.default_rng(seed)
+
+    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
+        samples = self._generator.normal(0, compute_share_std(honest_site_count), count)
+        return samples.round().astype(np.int64)
+
+    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
+        success_probability = 1 / (1 + compute_geometric_mean(pad_level, honest_site_count))
+        draw_count = count_geometric_draws(pad_level, honest_site_count)
+        return int(self._generator.negative_binomial(draw_count, success_probability))

@@ -1,0 +1,1 @@
+"""The model, the learner, strategies and pacing, as pure functions."""

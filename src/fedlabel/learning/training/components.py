@@ -1,0 +1,122 @@
+"""The trainable part of the classifier, with the evidence behind each component."""
+
+import math
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.learning.model.embedding import Embedding, embed_features
+
+MAX_COMPONENTS_PER_CLASS = 4
+GROWTH_CONFIDENCE = 0.65
+"""A class gets another component once its last one has this confidence."""
+UNCONFIRMED_PENALTY = 3.0
+"""In logits. An additional component may have learned only noise and wrong labels."""
+UNTRAINED_LOGIT = -5.3
+PRIOR_NORM_WEIGHT = 1.0
+"""An untrained component ranks frames by their distance from the pool's mean."""
+BOUNDARY_DISTANCE = 3.7
+"""The prior distance of a class boundary from the pool's mean, in standard deviations."""
+BOUNDARY_DIMENSIONS = 48
+"""Added to the feature count, so that with few features the boundary stays inside the ball."""
+PRIOR_INFORMATION_PER_FEATURE = 4.0
+PRIOR_INFORMATION_OFFSET = 75.0
+
+
+class Components(msgspec.Struct, frozen=True):
+    """One column or element for each component. The first `class_count - 1` are one per class."""
+
+    classes: np.ndarray
+    weights: np.ndarray
+    biases: np.ndarray
+    information: np.ndarray
+    """The precision of `weights`: n^2 after one sum in which n labels spend their whole budget."""
+    idle_epochs: np.ndarray
+    """The number of epochs since the component last received a significant number of labels."""
+
+    @property
+    def is_additional(self) -> np.ndarray:
+        """Whether each component follows another of its class."""
+        return np.arange(len(self.classes)) >= int(self.classes.max())
+
+
+def create_components(embedding: Embedding, classes: np.ndarray) -> Components:
+    """Return an untrained component for each element of `classes`."""
+    weights = np.zeros((embedding.output_count, len(classes)), np.float32)
+    weights[-1] = PRIOR_NORM_WEIGHT
+    return Components(
+        classes=classes,
+        weights=weights,
+        biases=np.full(len(classes), UNTRAINED_LOGIT, np.float32),
+        information=np.zeros(len(classes)),
+        idle_epochs=np.zeros(len(classes), np.int64),
+    )
+
+
+def get_prior_information(feature_count: int) -> float:
+    """Return the information at which signal and privacy noise in the weights are about equal."""
+    return PRIOR_INFORMATION_PER_FEATURE * feature_count + PRIOR_INFORMATION_OFFSET
+
+
+def compute_confidences(components: Components, feature_count: int) -> np.ndarray:
+    """Return, in [0, 1), the estimated share of signal in each component's squared weights."""
+    prior = get_prior_information(feature_count)
+    return np.asarray(components.information / (components.information + prior))
+
+
+def compute_published_biases(components: Components, feature_count: int) -> np.ndarray:
+    """Lower the bias of each additional component until labels have confirmed it."""
+    penalties = UNCONFIRMED_PENALTY * (1 - compute_confidences(components, feature_count))
+    return np.asarray(components.biases - components.is_additional * penalties, np.float32)
+
+
+def compute_weight_scales(embedding: Embedding) -> np.ndarray:
+    """Return a column with the effect of each weight on a logit, relative to a direction's."""
+    scales, size = np.ones((embedding.output_count, 1)), embedding.feature_count
+    scales[size : size + embedding.product_count] = math.sqrt(2 / (size + 1))
+    return scales
+
+
+def compute_prior_biases(
+    weights: np.ndarray, embedding: Embedding
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the biases that put boundaries at `BOUNDARY_DISTANCE`, and their derivatives.
+
+    A rare class has too few labels to learn its bias through the noise, so only the difference
+    from this prior is learned.
+    """
+    squared_cosine = BOUNDARY_DISTANCE**2 / (BOUNDARY_DIMENSIONS + embedding.feature_count)
+    scaled = squared_cosine * compute_weight_scales(embedding) ** 2 * weights
+    biases = -np.sqrt(np.sum(scaled * weights, axis=0) + UNTRAINED_LOGIT**2)
+    return biases, scaled / biases
+
+
+def grow_components(components: Components, embedding: Embedding) -> Components:
+    """Give each well-known class an untrained component, for the labels that the others miss."""
+    is_confident = compute_confidences(components, embedding.feature_count) > GROWTH_CONFIDENCE
+    counts = np.bincount(components.classes)
+    is_known = np.bincount(components.classes, is_confident) == counts
+    classes = np.flatnonzero(is_known & (counts > 0) & (counts < MAX_COMPONENTS_PER_CLASS))
+    parts = map(msgspec.structs.astuple, (components, create_components(embedding, classes)))
+    return Components(*map(np.hstack, zip(*parts, strict=True)))
+
+
+def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:
+    """Fit the same logits in the embedding `new`, by least squares on synthetic frames."""
+    if not components.information.any():
+        return create_components(new, components.classes)
+    # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
+    rng, size = np.random.RandomState(0), new.feature_count
+    row_count = 4000 + 8 * size
+    whitened = rng.normal(size=(row_count, size)) * rng.lognormal(0.3, 0.4, (row_count, 1))
+    inverse = np.linalg.inv(new.projection.astype(np.float64))
+    compressed = (whitened / math.sqrt(size) - new.offsets) @ inverse
+    if new.outlier_thresholds:
+        compressed += rng.normal(0, 3, compressed.shape) * (rng.rand(row_count, size) < 0.2 / size)
+    raw = np.sinh(np.clip(compressed, -20, 20)) * new.scales + new.centers
+    inputs = np.column_stack([embed_features(new, raw), np.ones(row_count)])
+    covariance = inputs.T @ inputs + np.eye(new.output_count + 1)
+    mapping = np.linalg.solve(covariance, inputs.T @ embed_features(old, raw))
+    solution = (mapping @ components.weights).astype(np.float32)
+    return replace(components, weights=solution[:-1], biases=components.biases + solution[-1])

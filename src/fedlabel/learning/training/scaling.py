@@ -1,0 +1,96 @@
+"""Finds the location and spread of features of unknown magnitude with private histograms.
+
+The first histogram has logarithmic bins. Each later one divides the range in which the previous
+one found the central mass, until every feature's mass covers several bins.
+"""
+
+import math
+
+import numpy as np
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.model.embedding import Embedding
+
+LINEAR_BIN_COUNT = 14
+MIN_RESOLVED_BINS = 3
+TAIL_FRACTION = 0.05
+MIN_MASS_SHARE = 0.7
+SIGNIFICANCE = 5.0
+"""Bins whose count is below this many noise standard deviations are treated as empty."""
+
+MAX_OUTLIER_COLUMNS = 48
+OUTLIER_THRESHOLDS = (4.0, -4.0, 2.0, -2.0)
+"""As many pairs are used as fit in `MAX_OUTLIER_COLUMNS`, so wide embeddings get none."""
+MAX_PRODUCT_FEATURES = 20
+"""Wider embeddings get no product columns, whose number grows with the square of the width."""
+
+_MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
+
+
+def create_logarithmic_edges(feature_count: int) -> np.ndarray:
+    """Return `[feature_count, edge_count]` bin edges for magnitudes from 4e-15 to 1e17."""
+    # The last edge makes 72 bins, which `compute_histogram_vectors` can factor; 71 is prime.
+    edges = np.concatenate([-_MAGNITUDES[::-1], _MAGNITUDES, 8 * _MAGNITUDES[-1:]])
+    return np.tile(edges, (feature_count, 1))
+
+
+def create_linear_edges(ranges: np.ndarray) -> np.ndarray:
+    """Return equally spaced bin edges for each `[lower, upper]` row of `ranges`."""
+    edges: np.ndarray = np.linspace(ranges[:, 0], ranges[:, 1], LINEAR_BIN_COUNT + 1, axis=1)
+    return edges
+
+
+def compute_histogram_vectors(edges: np.ndarray, values: np.ndarray) -> list[OuterProduct]:
+    """Return unit-norm bin indicators. The outer bins also hold the values beyond them."""
+    # An indicator is the outer product of two shorter ones, which take less memory.
+    bin_count = edges.shape[1] - 1
+    width = max(size for size in range(1, math.isqrt(bin_count) + 1) if bin_count % size == 0)
+    coarse = np.eye(width, dtype=np.float32) * len(edges) ** -0.5
+    fine = np.eye(bin_count // width, dtype=np.float32)
+    bins = map(np.searchsorted, edges[:, 1:-1], values.T)
+    return [OuterProduct(coarse[row // len(fine)], fine[row % len(fine)]) for row in bins]
+
+
+def pool_sparse_counts(counts: np.ndarray) -> np.ndarray:
+    """Replace each histogram that has no significant bin by the sum of all histograms."""
+    is_significant = counts.max(axis=1, keepdims=True) > SIGNIFICANCE
+    return np.where(is_significant, counts, counts.sum(axis=0) / math.sqrt(len(counts)))
+
+
+def narrow_ranges(
+    ranges: np.ndarray, edges: np.ndarray, counts: np.ndarray, min_mass_share: float
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the range of each feature's central mass, and whether that range is final.
+
+    `counts` is in noise standard deviations. A feature keeps its range if much of its mass is
+    spread over insignificant bins.
+    """
+    cumulative = np.cumsum(np.where(counts > SIGNIFICANCE, counts, 0), axis=1)
+    totals = cumulative[:, -1:]
+    first = np.argmax(cumulative >= TAIL_FRACTION * totals, axis=1)
+    end = np.argmax(cumulative >= (1 - TAIL_FRACTION) * totals, axis=1) + 1
+    narrowed = np.take_along_axis(edges, np.column_stack([first, end]), axis=1)
+    is_located = totals > max(min_mass_share * counts.sum(axis=1).mean(), 0)
+    is_resolved = (end - first >= MIN_RESOLVED_BINS) | ~is_located[:, 0]
+    return np.where(is_located, narrowed, ranges), is_resolved
+
+
+def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
+    """Return an embedding whose compression is nearly linear within `ranges`.
+
+    A feature that is constant in most frames gets the median width of the other features.
+    """
+    size = len(ranges)
+    centers, widths = ranges.mean(axis=1), np.ptp(ranges, axis=1)
+    is_varying = is_resolved & (
+        widths > np.abs(centers) * np.finfo(np.float32).eps + _MAGNITUDES[1]
+    )
+    default_width = np.median(widths[is_varying]) if is_varying.any() else 1.0
+    return Embedding(
+        centers=centers.astype(np.float32),
+        scales=np.where(is_varying, widths, np.maximum(widths, default_width)).astype(np.float32),
+        projection=4 * np.eye(size, dtype=np.float32),
+        offsets=np.zeros(size, np.float32),
+        outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],
+        has_products=size <= MAX_PRODUCT_FEATURES,
+    )

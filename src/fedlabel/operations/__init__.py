@@ -1,0 +1,1 @@
+"""Deployment, local clusters, backup and migration."""

@@ -1,0 +1,136 @@
+"""Rebuilds the alliance store from the sites' copies of the public log.
+
+The log resumes after the last entry that any site holds. The sites' stores are not changed, so a
+repeated step gets its stored message, and a site refuses a wrong rebuild by its hash chain.
+See journal/alliance-rebuild.md.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from fedlabel.core.federation import Federation
+from fedlabel.errors import ConflictError, InvalidInputError
+from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
+from fedlabel.services.coordinator.driver import open_alliance_log
+from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
+from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
+from fedlabel.services.protocol.entries import Entry
+from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
+from fedlabel.services.protocol.state import PublicState
+from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.store.interface import Item, Store
+from fedlabel.storage.store.log import LOG_PREFIX
+
+# A restore adds two records that hold no entry.
+_TAIL_RECORD_COUNT = MAX_MISSING_ENTRY_COUNT + 2
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """The end of one site's log. It holds only values that the coordinator has sent."""
+
+    site: str
+    state: PublicState
+    last_entries: list[Entry]
+    lineages: list[Lineage]
+
+
+async def read_checkpoint(store: Store, site: str) -> Checkpoint:
+    log = open_site_log(store)
+    state = (await log.refresh()).public
+    records = log.read_records(max(0, log.record_count - _TAIL_RECORD_COUNT), log.record_count)
+    entries = [record.entry async for record in records if isinstance(record, EntryRecord)]
+    # A site can serve a version before it has stored the entry that publishes it.
+    lineages = await ModelRegistry(store).list_lineages(state.lineage.version + 1)
+    return Checkpoint(site, state, entries, lineages)
+
+
+async def rebuild_alliance_store(
+    store: Store, federation: Federation, checkpoints: Sequence[Checkpoint]
+) -> PublicState:
+    """Replace the log and the rounds. No coordinator may run. Repeat it after an interruption."""
+    state = max((item.state for item in checkpoints), key=lambda state: state.next_index)
+    _check_roster(federation, state, checkpoints)
+    entries = _find_last_entries(state, checkpoints)
+    _check_single_chain(entries, checkpoints)
+    log = open_alliance_log(store)
+    if (stored_count := await log.fetch_record_count()) > state.next_index:
+        raise ConflictError(
+            f"the alliance store has {stored_count} log entries and the checkpoints only "
+            f"{state.next_index}; it needs no rebuild, or the checkpoints are out of date"
+        )
+    lineages = {lineage.version: lineage for item in checkpoints for lineage in item.lineages}
+    writes = _create_round_writes(state, list(lineages.values()))
+    for lineage in lineages.values():
+        writes |= create_lineage_writes(lineage)
+    await delete_prefix(store, LOG_PREFIX)
+    await delete_prefix(store, HISTORY_PREFIX)
+    await write_in_order(store, [Item(key, value, 0) for key, value in writes.items()])
+    await log.initialize(state, state.next_index, entries)
+    return state
+
+
+def _check_roster(
+    federation: Federation, state: PublicState, checkpoints: Sequence[Checkpoint]
+) -> None:
+    if state.federation is None:
+        raise ConflictError("no site has a log entry, so there is nothing to rebuild")
+    keys = {member.masking_key for member in federation.members}
+    if keys.isdisjoint(member.masking_key for member in state.federation.members):
+        raise InvalidInputError("the checkpoints belong to another federation")
+    required = {*federation.site_names, *state.federation.site_names}
+    if missing := required - {*federation.evicted_sites, *(item.site for item in checkpoints)}:
+        raise InvalidInputError(
+            f"the checkpoints of {', '.join(sorted(missing))} are missing; "
+            "add them, or evict a site that will never return"
+        )
+
+
+def _find_last_entries(state: PublicState, checkpoints: Sequence[Checkpoint]) -> list[Entry]:
+    """Return the entries before `state` that a site may lack, oldest first."""
+    known = {entry.digest: entry for item in checkpoints for entry in item.last_entries}
+    entries: list[Entry] = []
+    digest = state.head_digest
+    while digest and len(entries) < MAX_MISSING_ENTRY_COUNT:
+        if digest not in known:
+            raise ConflictError(f"no checkpoint holds entry {state.next_index - len(entries) - 1}")
+        entries.insert(0, known[digest])
+        digest = known[digest].previous_digest
+    return entries
+
+
+def _check_single_chain(entries: Sequence[Entry], checkpoints: Sequence[Checkpoint]) -> None:
+    """A site that is further behind is joining or has regressed, which the roll call handles."""
+    digests = {entry.index + 1: entry.digest for entry in entries}
+    digests[entries[0].index] = entries[0].previous_digest
+    for item in checkpoints:
+        if digests.get(item.state.next_index) not in (None, item.state.head_digest):
+            raise ConflictError(
+                f"entry {item.state.next_index - 1} of {item.site} differs from that of another "
+                "site; evict the sites of one side, and omit their checkpoints"
+            )
+
+
+def _create_round_writes(state: PublicState, lineages: Sequence[Lineage]) -> dict[str, bytes]:
+    """The last round is undelivered, so a coordinator resumes it or repeats its end."""
+    last_index = int(state.cohorts.round_indexes[-1])
+    tick = int(state.cohorts.times[-1]) // state.get_federation().timing.round_seconds
+    committed = set(state.lineage.rounds)
+    published = {lineage.round_ranges[-1][1] - 1: lineage for lineage in lineages}
+    writes: dict[str, bytes] = {}
+    for index in range(last_index + 1):
+        lineage = published.get(index)
+        summary = RoundSummary(
+            index,
+            "committed" if index in committed else "aborted",
+            is_scheduled=False,
+            is_delivered=index < last_index,
+            finished_at=lineage.published_at if lineage else None,
+            model_version=lineage.version if lineage else None,
+        )
+        if index == last_index and state.round:
+            summary = RoundSummary(index, "running", state.round.is_scheduled)
+        writes |= CurrentRound(summary, (tick,)).create_writes(summary)
+    return writes

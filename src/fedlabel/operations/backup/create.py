@@ -1,0 +1,99 @@
+"""Writes or incrementally updates the backup of a running site."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
+from fedlabel.operations.backup.archive import (
+    SNAPSHOT_FILE_NAME,
+    Snapshot,
+    read_snapshot,
+    write_snapshot,
+)
+from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.client.pool_client import open_worker_links
+from fedlabel.services.worker.manifest import KEY_PREFIX, Manifest, ManifestStore
+from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.storage.node.clock import create_clock
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.etcd import open_store
+
+
+async def create_backup(
+    config: NodeConfig, directory: Path, *, skips_lost_shards: bool = False
+) -> Snapshot:
+    """Back up the site of the server `config`. An interruption keeps the previous backup valid.
+
+    `skips_lost_shards` gives a restorable backup of a site that has lost both replicas of a shard.
+    It is off because it also drops the frames of workers that are merely down. See
+    journal/backup-and-restore.md.
+    """
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    storage = SegmentStorage(directory)
+    async with open_store(config) as store, open_worker_links(config) as links:
+        manifests = ManifestStore(store, links.list_worker_names)
+        if (directory / SNAPSHOT_FILE_NAME).exists():
+            _check_succession(read_snapshot(directory, config.site), await manifests.read())
+        created_at = create_clock(config.clock_file)()
+        items = [
+            item for item in await store.read_snapshot() if not item.key.startswith(KEY_PREFIX)
+        ]
+        manifest, lost_indexes = await _copy_pool(manifests, links, storage)
+    if lost_indexes and not skips_lost_shards:
+        raise UnavailableError(
+            f"{len(lost_indexes)} shards have no reachable, complete replica; start the site's "
+            "workers, or pass --skip-lost-shards if their disks are lost"
+        )
+    for index in lost_indexes:
+        manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
+        manifest = replace(manifest, min_captured_at=created_at)
+    snapshot = Snapshot(config.site, created_at, items, manifest)
+    write_snapshot(directory, snapshot)
+    for name in set(storage.list_names()) - manifest.locate_files().keys():
+        storage.delete(name)
+    return snapshot
+
+
+def _check_succession(previous: Snapshot, current: Manifest) -> None:
+    """Prevent a scheduled backup of an emptied or regressed store from replacing a good one."""
+    old = previous.manifest
+    if old.pool_id != current.pool_id or old.epoch > current.epoch:
+        raise ConflictError(
+            "the site's store was erased, rolled back or restored since the backup in this "
+            "directory; keep that backup and choose a new directory"
+        )
+
+
+async def _copy_pool(
+    manifests: ManifestStore, links: WorkerLinks, storage: SegmentStorage
+) -> tuple[Manifest, list[int]]:
+    """Copy the files of one manifest. Return it, and the indexes of its incomplete shards."""
+    manifest = await manifests.read()
+    while True:
+        failed_indexes = set()
+        for index, shard in enumerate(manifest.shards):
+            for name in manifest.list_file_names(shard.segments):
+                if not await _copy_file(links, storage, name, shard.replicas):
+                    failed_indexes.add(index)
+        # A merge or a move may have deleted the files meanwhile.
+        copied, manifest = manifest, await manifests.read()
+        if all(copied.shards[index] == manifest.shards[index] for index in failed_indexes):
+            return copied, sorted(failed_indexes)
+
+
+async def _copy_file(
+    links: WorkerLinks, storage: SegmentStorage, name: str, replicas: Sequence[str]
+) -> bool:
+    with contextlib.suppress(NotFoundError):
+        await asyncio.to_thread(storage.open, name)
+        return True
+    try:
+        data = await links.get_segment(replicas, name)
+    except UnavailableError:
+        return False
+    await asyncio.to_thread(storage.write, name, [data])
+    return True

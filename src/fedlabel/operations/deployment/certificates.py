@@ -1,0 +1,121 @@
+"""The certificate authority of one organization."""
+
+import ipaddress
+import re
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.node.config import Role
+
+AUTHORITY_LIFETIME = timedelta(days=20 * 365)
+NODE_LIFETIME = timedelta(days=397)
+"""Browsers reject server certificates with a longer lifetime."""
+CLOCK_SKEW_MARGIN = timedelta(days=2)
+
+
+def parse_host(host: str) -> x509.IPAddress | x509.DNSName:
+    """Return the certificate entry for a host that other machines can connect to."""
+    try:
+        address = ipaddress.ip_address(host)
+        if not address.is_unspecified:
+            return x509.IPAddress(address)
+    except ValueError:
+        if re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9.-]{0,252}", host):
+            return x509.DNSName(host)
+    raise InvalidInputError(
+        f"host {host!r} must be a reachable DNS name or IP address, without a scheme or port"
+    )
+
+
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def _create_builder(
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
+) -> x509.CertificateBuilder:
+    start_time = datetime.now(UTC) - CLOCK_SKEW_MARGIN
+    key_usage = x509.KeyUsage(
+        digital_signature=not is_authority,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    constraints = x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(start_time)
+        .not_valid_after(start_time + (AUTHORITY_LIFETIME if is_authority else NODE_LIFETIME))
+        .add_extension(constraints, critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+@dataclass(frozen=True)
+class CertificateAuthority:
+    certificate: x509.Certificate
+    key: ec.EllipticCurvePrivateKey
+
+    @classmethod
+    def generate(cls, organization_name: str) -> Self:
+        key = ec.generate_private_key(ec.SECP256R1())
+        # TLS libraries look up an issuer by subject, so no two authorities may share one.
+        common_name = f"fedlabel {organization_name} {secrets.token_hex(6)}"
+        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        builder = _create_builder(subject, key, is_authority=True).issuer_name(subject)
+        return cls(builder.sign(key, hashes.SHA256()), key)
+
+    @classmethod
+    def load(cls, certificate_file: Path, key_file: Path) -> Self:
+        key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
+        if not isinstance(key, ec.EllipticCurvePrivateKey):
+            raise InvalidInputError(f"{key_file} must hold an elliptic curve key")
+        return cls(x509.load_pem_x509_certificate(certificate_file.read_bytes()), key)
+
+    def encode_certificate(self) -> bytes:
+        return self.certificate.public_bytes(serialization.Encoding.PEM)
+
+    def encode_key(self) -> bytes:
+        return _encode_key(self.key)
+
+    def issue_identity(self, node_name: str, role: Role, hosts: Iterable[str]) -> bytes:
+        """Return a new private key and its server and client certificate, as one PEM file."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        subject = x509.Name(
+            [
+                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role.value),
+                x509.NameAttribute(NameOID.COMMON_NAME, node_name),
+            ]
+        )
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        certificate = (
+            _create_builder(subject, key, is_authority=False)
+            .issuer_name(self.certificate.subject)
+            .add_extension(x509.SubjectAlternativeName(map(parse_host, hosts)), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(authority_id, critical=False)
+            .sign(self.key, hashes.SHA256())
+        )
+        return _encode_key(key) + certificate.public_bytes(serialization.Encoding.PEM)

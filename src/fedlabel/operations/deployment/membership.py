@@ -1,0 +1,102 @@
+"""Edits of the federation file, and the checks with which an organization accepts one."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel.core.codec import compute_digest
+from fedlabel.core.federation import FIXED_SETTINGS, Federation, Member, TimingSettings
+from fedlabel.core.masks import MaskingKey
+from fedlabel.errors import InvalidInputError
+from fedlabel.learning.selection.pacing import validate_daily_budget
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.storage.node.federation_file import read_federation
+from fedlabel.storage.node.files import write_file
+
+DEPLOYMENT_TIMING = TimingSettings(pool_reply_seconds=10.0, step_reply_seconds=0.5)
+"""Longer reply delays than a local cluster's, because real sites differ in hardware and load."""
+_FINGERPRINT_BYTES = 16
+
+
+def compute_fingerprint(value: msgspec.Struct) -> str:
+    """Return a digest for people to compare. Comments and layout of the file do not affect it."""
+    return compute_digest(value)[:_FINGERPRINT_BYTES].hex("-", 2)
+
+
+def add_member(federation: Federation, member: Member) -> Federation:
+    if member.name in federation.site_names + federation.evicted_sites:
+        raise InvalidInputError(f"the federation already has or had a site named {member.name!r}")
+    return replace(federation, members=(*federation.members, member))
+
+
+def remove_member(federation: Federation, name: str, *, is_evicted: bool) -> Federation:
+    """Eviction also accepts a site that was removed earlier and missed its last round."""
+    if is_evicted:
+        evicted_sites = tuple(dict.fromkeys([*federation.evicted_sites, name]))
+    else:
+        federation.get_member(name)
+        evicted_sites = federation.evicted_sites
+    members = tuple(member for member in federation.members if member.name != name)
+    return replace(federation, members=members, evicted_sites=evicted_sites)
+
+
+def describe_changes(previous: Federation, current: Federation) -> list[str]:
+    previous_members = {member.name: member for member in previous.members}
+    changes = [f"site {name} leaves" for name in previous_members if name not in current.site_names]
+    for member in current.members:
+        if member.name not in previous_members:
+            changes.append(f"site {member.name} joins")
+        else:
+            changes += _compare_fields(
+                f"site {member.name}: ", previous_members[member.name], member
+            )
+    return changes + _compare_fields("", replace(previous, members=current.members), current)
+
+
+def _compare_fields(prefix: str, previous: msgspec.Struct, current: msgspec.Struct) -> list[str]:
+    changes = []
+    for name in current.__struct_fields__:
+        old_value, new_value = getattr(previous, name), getattr(current, name)
+        if isinstance(new_value, msgspec.Struct):
+            changes += _compare_fields(f"{prefix}{name}.", old_value, new_value)
+        elif old_value != new_value:
+            values = "" if name == "ca_certificate" else f" from {old_value} to {new_value}"
+            changes.append(f"{prefix}{name} changes{values}")
+    return changes
+
+
+def _check_own_keys(organization: Organization, federation: Federation) -> None:
+    configs = organization.read_configs()
+    site = configs[0].site
+    if site not in (None, *federation.site_names) and organization.federation_file.exists():
+        return  # The site is leaving.
+    entry = federation.coordinator if site is None else federation.get_member(site)
+    is_own = entry.ca_certificate.split() == organization.ca_file.read_text().split()
+    if isinstance(entry, Member):
+        key_file = next(config.masking_key_file for config in configs if config.masking_key_file)
+        is_own &= entry.masking_key == MaskingKey.from_bytes(key_file.read_bytes()).public_key
+    if not is_own:
+        raise InvalidInputError(
+            f"the file pins other keys for {site or 'the coordinator'} than those in "
+            f"{organization.directory}"
+        )
+
+
+def install_federation(organization: Organization, path: Path) -> list[str]:
+    """Make `path` the organization's federation file, and return its changes to the previous."""
+    federation = read_federation(path)
+    validate_daily_budget(federation)
+    _check_own_keys(organization, federation)
+    changes = []
+    if organization.federation_file.exists():
+        previous = read_federation(organization.federation_file)
+        changes = describe_changes(previous, federation)
+        has_started = any(config.data_directory.exists() for config in organization.read_configs())
+        if has_started and not federation.can_replace(previous):
+            raise InvalidInputError(
+                f"{', '.join(FIXED_SETTINGS)} and any feature_names are fixed once the nodes have "
+                f"started, but in {path}: {'; '.join(changes)}"
+            )
+    write_file(organization.federation_file, path.read_bytes())
+    return changes

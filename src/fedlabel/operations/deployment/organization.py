@@ -1,0 +1,162 @@
+"""The directory of one organization, which is a site or the coordinator.
+
+ca.pem             the organization's certificate authority (public)
+federation.toml    the federation file that the organization has accepted (public)
+client.json        the first operator token, for commands; no node reads it
+private/           the authority's key; no node reads it
+nodes/NAME/        node.toml, identity.pem, data/ and, for a site server, masking.key
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedlabel.core.federation import CoordinatorSettings
+from fedlabel.core.masks import MaskingKey
+from fedlabel.errors import InvalidInputError
+from fedlabel.operations.deployment.certificates import CertificateAuthority
+from fedlabel.operations.deployment.topology import (
+    LOOPBACK_HOST,
+    SERVER_COUNT,
+    Topology,
+    get_listen_address,
+)
+from fedlabel.storage.node.config import (
+    Address,
+    InitialToken,
+    NodeConfig,
+    Peer,
+    Role,
+    StoreMember,
+    TlsFiles,
+    hash_token,
+    read_node_config,
+    write_node_config,
+)
+from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+
+
+class Organization:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+        self.ca_file = self.directory / "ca.pem"
+        self.federation_file = self.directory / "federation.toml"
+        self.private_directory = self.directory / "private"
+        self._ca_key_file = self.private_directory / "ca-key.pem"
+
+    def read_configs(self) -> list[NodeConfig]:
+        paths = sorted(self.directory.glob("nodes/*/node.toml"))
+        if not paths:
+            raise InvalidInputError(
+                f"{self.directory} has no nodes; create them with `fedlabel site init` or "
+                "`fedlabel coordinator init`"
+            )
+        return [read_node_config(path) for path in paths]
+
+    def list_hosts(self) -> list[str]:
+        hosts = {config.host for config in self.read_configs()}
+        return sorted(hosts - {LOOPBACK_HOST} or hosts)
+
+    def plan_node(self, peer: Peer, role: Role) -> NodeConfig:
+        """Return the fields of a node's configuration that do not depend on the other nodes."""
+        node_directory = self.directory / "nodes" / peer.name
+        return NodeConfig(
+            name=peer.name,
+            role=role,
+            host=peer.address.host,
+            config_file=node_directory / "node.toml",
+            data_directory=node_directory / "data",
+            tls=TlsFiles(self.ca_file, node_directory / "identity.pem"),
+            federation_file=self.federation_file,
+            listen_address=get_listen_address(peer.address),
+            masking_key_file=node_directory / "masking.key" if role == Role.SITE_SERVER else None,
+        )
+
+    def _plan_server(self, peer: Peer, topology: Topology) -> NodeConfig:
+        config = replace(
+            self.plan_node(peer, Role.COORDINATOR if topology.site is None else Role.SITE_SERVER),
+            listen_address=get_listen_address(peer.address, topology.server_listen_host),
+        )
+        if config.role == Role.SITE_SERVER:
+            return config
+        uplink_address = replace(config.listen_address, port=next(topology.ports))
+        return replace(config, peer_listen_address=uplink_address)
+
+    def _plan_store_member(self, member: StoreMember, topology: Topology) -> NodeConfig:
+        role = Role.ALLIANCE_STORE if topology.site is None else Role.SITE_STORE
+        return replace(
+            self.plan_node(Peer(member.name, member.client_address), role),
+            peer_listen_address=get_listen_address(member.peer_address),
+            control_listen_address=get_listen_address(member.control_address),
+        )
+
+    def plan_nodes(
+        self, topology: Topology, operator_token: str, expert_tokens: Sequence[str] = ()
+    ) -> list[NodeConfig]:
+        """Return the configurations of a new organization, servers first, and write nothing."""
+        tokens = [InitialToken("operator", "operator", hash_token(operator_token))]
+        tokens += [
+            InitialToken(f"expert_{index}", "expert", hash_token(token))
+            for index, token in enumerate(expert_tokens)
+        ]
+        servers = topology.allocate_peers("server", SERVER_COUNT)
+        server_configs = [self._plan_server(peer, topology) for peer in servers]
+        members = topology.allocate_store_members()
+        workers = topology.allocate_peers("worker", topology.worker_count)
+        configs = [
+            replace(config, initial_tokens=tuple(tokens), workers=workers)
+            for config in server_configs
+        ]
+        configs += [self._plan_store_member(member, topology) for member in members]
+        configs = [replace(config, servers=servers, store_members=members) for config in configs]
+        configs += [self.plan_node(peer, Role.WORKER) for peer in workers]
+        return [replace(config, site=topology.site) for config in configs]
+
+    def create_authority(self, organization_name: str) -> None:
+        if self.ca_file.exists():
+            raise InvalidInputError(
+                f"{self.directory} already holds an organization's keys; choose a new directory"
+            )
+        self.private_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        authority = CertificateAuthority.generate(organization_name)
+        write_file(self._ca_key_file, authority.encode_key(), PRIVATE_MODE)
+        write_file(self.ca_file, authority.encode_certificate())
+
+    def issue_identities(self, configs: Sequence[NodeConfig]) -> None:
+        """Give each node a new key and certificate. A running node uses them without a restart."""
+        authority = CertificateAuthority.load(self.ca_file, self._ca_key_file)
+        for config in configs:
+            is_local = config.host in (LOOPBACK_HOST, "localhost")
+            hosts = [LOOPBACK_HOST, "localhost"] if is_local else [config.host]
+            identity = authority.issue_identity(config.name, config.role, hosts)
+            write_file(config.tls.identity_file, identity, PRIVATE_MODE)
+
+    def create_nodes(self, configs: Sequence[NodeConfig]) -> None:
+        self.issue_identities(configs)
+        for config in configs:
+            write_node_config(config)
+
+
+def create_masking_key(configs: Sequence[NodeConfig]) -> str:
+    """Give the site servers in `configs` one new masking key, and return its public key."""
+    masking_key = MaskingKey.generate()
+    for config in configs:
+        if config.masking_key_file is not None:
+            write_file(config.masking_key_file, masking_key.to_bytes(), PRIVATE_MODE)
+    return masking_key.public_key
+
+
+def get_server_urls(configs: Sequence[NodeConfig]) -> list[str]:
+    """Return the URLs at which token clients reach the organization."""
+    return [peer.address.url for peer in configs[0].servers]
+
+
+def describe_coordinator(configs: Sequence[NodeConfig]) -> CoordinatorSettings:
+    """Return the coordinating organization's section of the federation file."""
+    urls = tuple(
+        Address(config.host, config.peer_listen_address.port).url
+        for config in configs
+        if config.role == Role.COORDINATOR and config.peer_listen_address is not None
+    )
+    return CoordinatorSettings(urls, configs[0].tls.ca_file.read_text())

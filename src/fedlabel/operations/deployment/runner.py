@@ -1,0 +1,73 @@
+"""The main function of a node process."""
+
+import asyncio
+import logging
+import os
+import pkgutil
+import resource
+import signal
+from collections.abc import Awaitable, Callable
+
+import uvloop
+
+from fedlabel.errors import FedlabelError
+from fedlabel.storage.node.config import NodeConfig, Role
+from fedlabel.storage.node.logs import configure_logging
+
+EntryPoint = Callable[[NodeConfig], Awaitable[None]]
+
+_ENTRY_POINTS = {
+    Role.ALLIANCE_STORE: "fedlabel.storage.store_server.supervisor:run_store_member",
+    Role.SITE_STORE: "fedlabel.storage.store_server.supervisor:run_store_member",
+    Role.COORDINATOR: "fedlabel.services.coordinator.server:run_coordinator",
+    Role.SITE_SERVER: "fedlabel.services.site.server:run_site_server",
+    Role.WORKER: "fedlabel.services.worker.server.process:run_worker",
+}
+START_ORDER = tuple(_ENTRY_POINTS)
+"""Roles by increasing import cost, so that stores hold elections while the others are imported."""
+_OPEN_FILE_LIMIT = 65_536
+
+logger = logging.getLogger(__name__)
+
+
+def load_entry_point(role: Role) -> EntryPoint:
+    entry_point: EntryPoint = pkgutil.resolve_name(_ENTRY_POINTS[role])
+    return entry_point
+
+
+def _raise_open_file_limit() -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    new_limit = max(soft_limit, min(_OPEN_FILE_LIMIT, hard_limit))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
+
+
+async def _run_until_signal(config: NodeConfig) -> None:
+    task = asyncio.ensure_future(load_entry_point(config.role)(config))
+
+    def handle_signal(signal_number: signal.Signals) -> None:
+        logger.info("received %s", signal_number.name)
+        task.cancel()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal, signal_number)
+    try:
+        await task
+    except asyncio.CancelledError as error:
+        if not task.cancelling():
+            raise RuntimeError("the node was cancelled without a signal") from error
+
+
+def run_node(config: NodeConfig) -> int:
+    """Run until SIGTERM or SIGINT, and return the exit status. The caller locks the pid file."""
+    configure_logging(config.name)
+    logger.info("starting", extra={"role": config.role, "pid": os.getpid()})
+    try:
+        os.umask(0o077)
+        _raise_open_file_limit()
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+        uvloop.run(_run_until_signal(config))
+    except Exception as error:
+        logger.critical("%s", error, exc_info=not isinstance(error, FedlabelError | OSError))
+        return 1
+    logger.info("stopped")
+    return 0

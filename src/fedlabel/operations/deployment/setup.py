@@ -1,0 +1,61 @@
+"""Creates the directory of a deployed organization."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel.core.federation import Member
+from fedlabel.operations.deployment.organization import (
+    Organization,
+    create_masking_key,
+    describe_coordinator,
+    get_server_urls,
+)
+from fedlabel.operations.deployment.systemd import write_units
+from fedlabel.operations.deployment.topology import Topology
+from fedlabel.storage.node.config import NodeConfig, generate_token
+from fedlabel.storage.node.files import PRIVATE_MODE, write_file, write_toml
+
+
+def _create_organization(
+    organization: Organization, topology: Topology, image_directory: Path | None = None
+) -> list[NodeConfig]:
+    token = generate_token()
+    configs = [
+        replace(config, image_directory=image_directory)
+        for config in organization.plan_nodes(topology, token)
+    ]
+    organization.create_authority(topology.node_prefix)
+    organization.create_nodes(configs)
+    client_settings = {
+        "urls": get_server_urls(configs),
+        "ca_file": organization.ca_file.name,
+        "operator_token": token,
+    }
+    content = msgspec.json.format(msgspec.json.encode(client_settings))
+    write_file(organization.directory / "client.json", content, PRIVATE_MODE)
+    write_units(organization)
+    return configs
+
+
+def create_site(
+    organization: Organization, topology: Topology, member: Member, image_directory: Path | None
+) -> Path:
+    """Return the public file that holds `member` with the site's new public keys."""
+    configs = _create_organization(organization, topology, image_directory)
+    member = replace(
+        member,
+        masking_key=create_masking_key(configs),
+        ca_certificate=organization.ca_file.read_text(),
+    )
+    path = organization.directory / f"{member.name}.member.toml"
+    write_toml(path, member)
+    return path
+
+
+def create_coordinator(organization: Organization, topology: Topology) -> Path:
+    """Return the public file that holds the coordinator's section of the federation file."""
+    path = organization.directory / "coordinator.toml"
+    write_toml(path, describe_coordinator(_create_organization(organization, topology)))
+    return path

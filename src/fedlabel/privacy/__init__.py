@@ -1,1 +1,0 @@
-"""Noise, contribution bounds and privacy accounting."""

@@ -1,1 +1,0 @@
-"""Pairwise masks for secure aggregation."""

@@ -1,0 +1,1 @@
+"""The site server, the coordinator and the worker."""

@@ -1,0 +1,153 @@
+"""The HTTP endpoints of a coordinator."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Annotated
+
+import msgspec
+
+from fedlabel.core.federation import Federation
+from fedlabel.services.coordinator.documents import (
+    Budget,
+    CoordinatorStatus,
+    MemberStatus,
+    Round,
+    create_gauges,
+    describe_round,
+    list_warnings,
+    summarize_model,
+)
+from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.coordinator.links import WebSocketSiteLink
+from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
+from fedlabel.services.coordinator.scheduler import Scheduler
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.web.documents import ModelVersion, Schedule, convert_day, describe_model
+from fedlabel.services.web.endpoints import (
+    MAX_PAGE_SIZE,
+    OBSERVER,
+    OPERATOR,
+    Cursor,
+    Download,
+    Index,
+    Page,
+    PageSize,
+    endpoint,
+)
+from fedlabel.services.web.metrics import METRICS_TYPE, render_metrics
+from fedlabel.services.web.node_health import (
+    create_health_gauges,
+    list_health_warnings,
+    probe_nodes,
+)
+from fedlabel.storage.node.config import NodeConfig
+
+_RECENT_ROUND_COUNT = 10
+_RECENT_MODEL_COUNT = 5
+
+WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=60)]
+
+
+class RoundRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    scheduled: bool = False
+
+
+class ScheduleRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    is_paused: bool
+
+
+_MANUAL_ROUND = RoundRequest()
+
+
+@dataclass(frozen=True)
+class CoordinatorApi:
+    config: NodeConfig
+    get_federation: Callable[[], Federation]
+    rounds: RoundRegistry
+    models: ModelRegistry
+    driver: RoundDriver
+    scheduler: Scheduler
+    link: WebSocketSiteLink
+
+    @endpoint("POST", "/v1/rounds", OPERATOR)
+    async def start_round(self, body: RoundRequest = _MANUAL_ROUND) -> Round:
+        """Start a round now, or return the one in progress.
+
+        With `scheduled`, start the round of the schedule's current period, at most once.
+        """
+        return self._describe_round(await self.scheduler.start_round(body.scheduled))
+
+    @endpoint("GET", "/v1/rounds", OBSERVER)
+    async def list_rounds(
+        self, cursor: Cursor = "", limit: PageSize = MAX_PAGE_SIZE
+    ) -> Page[Round]:
+        """List the rounds, newest first."""
+        summaries, next_cursor = await self.rounds.list_rounds(cursor, limit)
+        if summaries and summaries[0].state == "running":
+            summaries[0] = await self.driver.get_round(summaries[0].round_index)
+        return Page([self._describe_round(summary) for summary in summaries], next_cursor)
+
+    @endpoint("GET", "/v1/rounds/{round_index}", OBSERVER)
+    async def get_round(self, round_index: Index, wait_seconds: WaitSeconds = 0.0) -> Round:
+        """Return a round as soon as it has ended, or after `wait_seconds`."""
+        return self._describe_round(await self.driver.get_round(round_index, wait_seconds))
+
+    @endpoint("POST", "/v1/rounds/{round_index}/abort", OPERATOR)
+    async def abort_round(self, round_index: Index) -> Round:
+        """Abandon a running round's selection. A training sum that has started finishes first."""
+        return self._describe_round(await self.rounds.request_abort(round_index))
+
+    @endpoint("PUT", "/v1/schedule", OPERATOR)
+    async def update_schedule(self, body: ScheduleRequest) -> Schedule:
+        """Pause or resume scheduled rounds. Running and manually started rounds are unaffected."""
+        await self.rounds.set_paused(body.is_paused)
+        return await self.scheduler.read_schedule()
+
+    @endpoint("GET", "/v1/models/{version}", OBSERVER)
+    async def get_model(self, version: Index) -> ModelVersion:
+        """Return the rounds and sites that a version includes."""
+        return describe_model(await self.models.get_lineage(version))
+
+    @endpoint("GET", "/v1/status", OBSERVER)
+    async def get_status(self) -> CoordinatorStatus:
+        """Return everything that the alliance dashboard shows."""
+        status, schedule, rounds, lineages, nodes = await asyncio.gather(
+            self.driver.get_status(),
+            self.scheduler.read_schedule(),
+            self.list_rounds(limit=_RECENT_ROUND_COUNT),
+            self.models.list_lineages(_RECENT_MODEL_COUNT),
+            probe_nodes(self.config),
+        )
+        federation, reasons = self.get_federation(), status.waiting_reasons
+        day = convert_day(status.budget_day)
+        sites = [
+            MemberStatus(name, self.link.is_site_connected(name), reasons.get(name))
+            for name in dict.fromkeys([*federation.site_names, *reasons])
+        ]
+        warnings = list_warnings(sites, status.is_federation_pending)
+        return CoordinatorStatus(
+            warnings=[*warnings, *list_health_warnings(self.config, nodes)],
+            schedule=schedule,
+            budget=Budget(day, status.budget_upper_bound, federation.daily_label_budget),
+            is_federation_pending=status.is_federation_pending,
+            sites=sites,
+            rounds=rounds.items,
+            models=[summarize_model(lineage) for lineage in lineages],
+            nodes=nodes,
+        )
+
+    @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
+    async def get_metrics(self) -> Download:
+        """Return the status and this replica's request durations for Prometheus."""
+        status = await self.get_status()
+        health_gauges = create_health_gauges(self.config, status.nodes)
+        return render_metrics(create_gauges(status) + health_gauges)
+
+    def _describe_round(self, summary: RoundSummary) -> Round:
+        """A replica that is not driving the round knows only which sites are disconnected."""
+        if summary.state == "running" and not summary.waiting_for:
+            site_names = self.get_federation().site_names
+            absent = tuple(name for name in site_names if not self.link.is_site_connected(name))
+            summary = msgspec.structs.replace(summary, waiting_for=absent)
+        return describe_round(summary)

@@ -1,0 +1,111 @@
+"""The coordinator's JSON documents and metrics. They hold public values only."""
+
+from collections.abc import Iterator
+from datetime import date, datetime
+from typing import Literal
+
+import msgspec
+from prometheus_client.core import Metric
+
+from fedlabel.services.coordinator.rounds import RoundSummary
+from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.services.web.documents import Schedule, convert_day, convert_time
+from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
+from fedlabel.services.web.node_health import NodeHealth
+
+
+class Round(msgspec.Struct, frozen=True):
+    """`model_version` is the version that this round published, if any."""
+
+    round_index: int
+    state: Literal["running", "committed", "aborted"]
+    waiting_for: tuple[str, ...]
+    is_scheduled: bool
+    is_abort_requested: bool
+    is_delivered: bool
+    finished_at: datetime | None
+    model_version: int | None
+    releases_picks: bool
+    budget_day: date | None
+    budget_upper_bound: int | None
+
+
+def describe_round(summary: RoundSummary) -> Round:
+    fields = msgspec.structs.asdict(summary) | {
+        "finished_at": convert_time(summary.finished_at),
+        "budget_day": convert_day(summary.budget_day),
+    }
+    return msgspec.convert(fields, Round)
+
+
+class ModelSummary(msgspec.Struct, frozen=True):
+    """`round_ranges` holds half-open ranges, so that its size does not grow with each round."""
+
+    version: int
+    published_at: datetime | None
+    round_ranges: tuple[tuple[int, int], ...]
+    sites: tuple[str, ...]
+    members: tuple[str, ...]
+
+
+def summarize_model(lineage: Lineage) -> ModelSummary:
+    fields = msgspec.structs.asdict(lineage) | {"published_at": convert_time(lineage.published_at)}
+    return msgspec.convert(fields, ModelSummary)
+
+
+class Budget(msgspec.Struct, frozen=True):
+    """`upper_bound` is the day's assignment count plus non-negative noise."""
+
+    day: date | None
+    upper_bound: int
+    daily_label_budget: int
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    """`waiting_reason` is set while the current round waits for this site."""
+
+    name: str
+    is_connected: bool
+    waiting_reason: str | None
+
+
+class CoordinatorStatus(msgspec.Struct, frozen=True):
+    """`rounds` and `models` hold the most recent ones, newest first."""
+
+    warnings: list[str]
+    schedule: Schedule
+    budget: Budget
+    is_federation_pending: bool
+    sites: list[MemberStatus]
+    rounds: list[Round]
+    models: list[ModelSummary]
+    nodes: list[NodeHealth]
+
+
+def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Iterator[str]:
+    for site in sites:
+        if site.waiting_reason not in (None, "pending"):
+            yield f"The round is waiting for {site.name}: {site.waiting_reason}."
+        elif not site.is_connected:
+            yield f"{site.name} is not connected. Every round waits for it."
+    if is_federation_pending:
+        yield "The federation file has changed. It takes effect once every site has the same file."
+
+
+def create_gauges(status: CoordinatorStatus) -> list[Metric]:
+    budget = status.budget
+    round_index = status.rounds[0].round_index if status.rounds else None
+    is_running = any(item.state == "running" for item in status.rounds)
+    version = status.models[0].version if status.models else None
+    connected = {site.name: site.is_connected for site in status.sites}
+    waiting = {site.name: site.waiting_reason is not None for site in status.sites}
+    return [
+        create_gauge("round_index", "The running or the last round.", round_index),
+        create_gauge("round_running", "1 while a round is running.", is_running),
+        create_gauge("rounds_paused", "1 while rounds are paused.", status.schedule.is_paused),
+        create_gauge("model_version", "The latest published version.", version),
+        create_gauge("budget_upper_bound", "Bound on the day's assignments.", budget.upper_bound),
+        create_gauge("daily_label_budget", "Limit of daily picks.", budget.daily_label_budget),
+        create_labeled_gauge("site_connected", "1 if the site's link is up.", "site", connected),
+        create_labeled_gauge("round_waiting", "1 if the site has yet to reply.", "site", waiting),
+    ]

@@ -1,0 +1,314 @@
+"""Drives a round from its stored position to its end.
+
+Both coordinators may drive at once: the log accepts one entry for each index, and sites answer a
+repeated step with their stored message. A standby waits for a stall only to avoid duplicate work.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.core.federation import Federation
+from fedlabel.core.masks import open_sum
+from fedlabel.errors import UnavailableError
+from fedlabel.learning.training.interface import LabelQuery
+from fedlabel.services.coordinator import planner
+from fedlabel.services.coordinator.exchange import Exchange
+from fedlabel.services.coordinator.rounds import (
+    CURRENT_KEY,
+    RoundRegistry,
+    RoundSummary,
+    StoredRound,
+)
+from fedlabel.services.protocol.entries import Closing, Entry
+from fedlabel.services.protocol.messages import Reply, Request, SiteLink, StepRequest, SyncRequest
+from fedlabel.services.protocol.models import create_lineage_writes
+from fedlabel.services.protocol.state import PublicState, apply_entry
+from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.log import ReplicatedLog
+
+POLL_SECONDS = 0.2
+IDLE_POLL_SECONDS = 0.5
+TAKEOVER_SECONDS = 1.0
+DELIVERY_WAIT_SECONDS = 3.0
+
+_logger = logging.getLogger(__name__)
+
+
+class AllianceStatus(msgspec.Struct, frozen=True):
+    """Public values only."""
+
+    current_round: RoundSummary | None
+    waiting_reasons: dict[str, str]
+    log_length: int
+    model_version: int | None
+    budget_day: int | None
+    budget_upper_bound: int
+    is_federation_pending: bool
+    """The federation file differs from the one in force."""
+
+
+class _InterruptedError(Exception):
+    """The stored round changed, so the driver must read it again."""
+
+
+def open_alliance_log(store: Store) -> ReplicatedLog[PublicState, Entry]:
+    return ReplicatedLog(store, PublicState(), Entry, apply_entry)
+
+
+class RoundDriver:
+    def __init__(
+        self, get_federation: Callable[[], Federation], store: Store, link: SiteLink
+    ) -> None:
+        self.log = open_alliance_log(store)
+        self._get_federation = get_federation
+        self._link = link
+        self._rounds = RoundRegistry(store)
+        self._waiting_for: dict[str, str] = {}
+        self._wake_event = asyncio.Event()
+        self._finish_event = asyncio.Event()
+        self._started_round: StoredRound | None = None
+        self._delivered_summary: RoundSummary | None = None
+
+    @property
+    def active_federation(self) -> Federation | None:
+        return self.log.state.federation
+
+    def wake(self, started_round: StoredRound | None = None) -> None:
+        """Make `serve` drive the round that this replica has just started."""
+        self._started_round = started_round
+        self._wake_event.set()
+
+    async def run_round(self) -> None:
+        """Drive the current round until every site has stored its end."""
+        while not await self._try_round():
+            pass
+
+    async def serve(self) -> None:
+        """Drive rounds when woken, and take over any round that has stalled."""
+        loop = asyncio.get_running_loop()
+        position, progress_time, is_idle = (ABSENT, 0), loop.time(), False
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(IDLE_POLL_SECONDS if is_idle else POLL_SECONDS):
+                    await self._wake_event.wait()
+            try:
+                if self._wake_event.is_set() or loop.time() - progress_time >= TAKEOVER_SECONDS:
+                    self._wake_event.clear()
+                    await self._try_round()
+                stored = await self._rounds.get_current()
+                revision = stored.revision if stored else ABSENT
+                is_idle = not stored or stored.current.summary.is_delivered
+                if not is_idle or revision != position[0]:
+                    await self.log.refresh()
+                last_position, position = position, (revision, self.log.state.next_index)
+                if position != last_position or is_idle:
+                    progress_time = loop.time()
+            except UnavailableError as error:
+                _logger.warning("cannot drive the round: %s", error)
+            except Exception:
+                _logger.exception("the round failed and will be retried")
+
+    async def check_site(self, site_name: str) -> None:
+        """Let a site that connects between rounds learn at once whether its store has regressed."""
+        with contextlib.suppress(UnavailableError):
+            state = await self.log.refresh()
+            if (
+                state.round is None
+                and state.federation
+                and site_name in state.federation.site_names
+            ):
+                request = SyncRequest(state.head_digest)
+                await Exchange(self._link, self.log, state, [], request).call_site(site_name)
+
+    async def get_round(self, round_index: int, wait_seconds: float = 0.0) -> RoundSummary:
+        """Return a round, waiting up to `wait_seconds` for it to end.
+
+        A client that sees "committed" expects the picks at the sites, so this also waits briefly
+        for the delivery of a commit.
+        """
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while True:
+            if self._delivered_summary and self._delivered_summary.round_index == round_index:
+                return self._delivered_summary
+            finish_event = self._finish_event
+            stored = await self._rounds.get_current()
+            if not stored or stored.current.summary.round_index != round_index:
+                return await self._rounds.get_round(round_index)
+            summary = stored.current.summary
+            if summary.is_delivered or summary.state == "aborted":
+                return summary
+            if summary.state == "committed":
+                wait_seconds = max(wait_seconds, DELIVERY_WAIT_SECONDS)
+            remaining_seconds = start_time + wait_seconds - loop.time()
+            if remaining_seconds <= 0:
+                return replace(summary, waiting_for=tuple(self._waiting_for))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(remaining_seconds, POLL_SECONDS)):
+                    await finish_event.wait()
+
+    async def get_status(self) -> AllianceStatus:
+        stored, state = await self._rounds.get_current(), await self.log.refresh()
+        waiting_for = tuple(self._waiting_for)
+        return AllianceStatus(
+            current_round=replace(stored.current.summary, waiting_for=waiting_for)
+            if stored
+            else None,
+            waiting_reasons=dict(self._waiting_for),
+            log_length=state.next_index,
+            model_version=state.lineage.version or None,
+            budget_day=state.budget.day or None,
+            budget_upper_bound=state.budget.upper_bound,
+            is_federation_pending=state.federation not in (None, self._get_federation()),
+        )
+
+    async def _find_position(self) -> tuple[StoredRound, PublicState] | None:
+        """Return the undelivered round, if any, and the state of the log."""
+        started, self._started_round, state = self._started_round, None, self.log.state
+        next_round_index = state.cohorts.round_indexes.max(initial=-1) + 1
+        if started and not state.round and started.current.summary.round_index == next_round_index:
+            # No entry lies between two rounds, so reads at the start would have returned these.
+            return started, state
+        # The summary is read first: an abort request then proves that no opening is in flight.
+        stored = await self._rounds.get_current()
+        if not stored or stored.current.summary.is_delivered:
+            return None
+        return stored, await self.log.refresh()
+
+    def _notify_waiters(self) -> None:
+        self._finish_event.set()
+        self._finish_event = asyncio.Event()
+
+    async def _try_round(self) -> bool:
+        """Return `False` if another replica or an operator changed the round meanwhile."""
+        position = await self._find_position()
+        if position is None:
+            return True
+        stored, state = position
+        entry = None
+        try:
+            while stored.current.summary.state == "running":
+                if state.round is None and stored.current.summary.is_abort_requested:
+                    summary = replace(stored.current.summary, state="aborted", is_delivered=True)
+                    return await self._rounds.update_summary(stored, summary)
+                entry = await self._plan_next_entry(stored, state, entry)
+                stored, state = await self._append_entry(stored, state, entry)
+            await self._deliver_closing(stored, state, entry)
+        except _InterruptedError:
+            return False
+        finally:
+            self._waiting_for = {}
+            self._notify_waiters()
+        await self.log.compact()
+        return True
+
+    async def _plan_next_entry(
+        self, stored: StoredRound, state: PublicState, last_entry: Entry | None
+    ) -> Entry:
+        summary = stored.current.summary
+        request: Request
+        if state.round is None:
+            opening = planner.plan_opening(
+                state, self._get_federation(), summary.round_index, summary.is_scheduled
+            )
+            federation = opening.federation or state.get_federation()
+            request = SyncRequest(state.head_digest, [], codec.compute_digest(federation))
+        else:
+            opening, federation = None, state.get_federation()
+            request = StepRequest(last_entry or await self.log.read_record(state.next_index - 1))
+        replies = None
+        if not self._should_abort(summary, state):
+            replies = await self._run_exchange(stored, state, federation.site_names, request)
+        if replies is None:
+            return planner.plan_abort(state)
+        total = planner.NO_TOTAL if opening else open_sum([reply.vector for reply in replies])
+        time = planner.compute_majority_time([reply.time for reply in replies])
+        return planner.plan_entry(state, time, total, opening)
+
+    def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
+        """A sum over labels is abandoned only for a site that can never answer it."""
+        if state.round is None:
+            return False
+        evicted_sites = self._get_federation().evicted_sites
+        return any(
+            status == "restored" or name in evicted_sites
+            for name, status in self._waiting_for.items()
+        ) or (summary.is_abort_requested and not isinstance(state.pending_query, LabelQuery))
+
+    async def _run_exchange(
+        self, stored: StoredRound, state: PublicState, site_names: Sequence[str], request: Request
+    ) -> list[Reply] | None:
+        """Return the replies of all `site_names`, or `None` if the round must be aborted."""
+        exchange = Exchange(self._link, self.log, state, site_names, request)
+        self._waiting_for, federation = exchange.waiting_for, self._get_federation()
+        task = asyncio.create_task(exchange.collect_replies())
+        monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
+        try:
+            await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
+            return monitor.result() if monitor.done() else task.result()
+        finally:
+            task.cancel()
+            monitor.cancel()
+
+    async def _monitor_round(
+        self, stored: StoredRound, state: PublicState, federation: Federation
+    ) -> None:
+        """Return when the round must be aborted, and raise when its stored state changes."""
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            if self._should_abort(stored.current.summary, state):
+                return
+            with contextlib.suppress(UnavailableError):
+                if (
+                    await self._rounds.get_current() != stored
+                    or await self.log.refresh() is not state
+                    or self._get_federation() != federation
+                ):
+                    raise _InterruptedError
+
+    async def _append_entry(
+        self, stored: StoredRound, state: PublicState, entry: Entry
+    ) -> tuple[StoredRound, PublicState]:
+        """Append `entry`. A closing entry publishes its version and summary in the same write."""
+        writes: dict[str, bytes] = {}
+        next_state = apply_entry(state, entry)
+        if isinstance(entry.action, Closing):
+            is_published = next_state.lineage.version > state.lineage.version
+            summary = replace(
+                stored.current.summary,
+                state=entry.action.state,
+                finished_at=entry.time,
+                model_version=next_state.lineage.version if is_published else None,
+                releases_picks=entry.action.releases_picks,
+                budget_day=next_state.budget.day or None,
+                budget_upper_bound=next_state.budget.upper_bound,
+            )
+            writes = stored.current.create_writes(summary)
+            if is_published:
+                writes |= create_lineage_writes(next_state.lineage)
+        expected = {CURRENT_KEY: stored.revision}
+        if await self.log.append(state, entry, expected, writes, next_state) is None:
+            raise _InterruptedError
+        if writes:
+            stored = StoredRound(replace(stored.current, summary=summary), self.log.revision)
+        return stored, next_state
+
+    async def _deliver_closing(
+        self, stored: StoredRound, state: PublicState, entry: Entry | None
+    ) -> None:
+        evicted_sites = self._get_federation().evicted_sites
+        site_names = [
+            name for name in state.get_federation().site_names if name not in evicted_sites
+        ]
+        request = SyncRequest(state.head_digest, [entry] if entry else [])
+        await self._run_exchange(stored, state, site_names, request)
+        summary = self._delivered_summary = replace(stored.current.summary, is_delivered=True)
+        self._notify_waiters()
+        if not await self._rounds.update_summary(stored, summary):
+            raise _InterruptedError

@@ -1,0 +1,214 @@
+"""The coordinator's end of the connections that site servers open."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+
+from aiohttp import web
+
+from fedlabel.core import codec
+from fedlabel.core.federation import Member
+from fedlabel.errors import ForbiddenError, FormatError, UnavailableError
+from fedlabel.services.protocol.messages import Reply, Request
+from fedlabel.services.web.concurrency import CoalescedRead
+from fedlabel.services.web.link_messages import (
+    FAILOVER_SECONDS,
+    HEARTBEAT_SECONDS,
+    LINK_PATH,
+    MAX_MESSAGE_BYTES,
+    Answer,
+    Call,
+    Ping,
+    SiteMessage,
+    VersionConfirmation,
+    iterate_messages,
+)
+from fedlabel.storage.node.tls import identify_site
+
+MAX_CONNECTIONS_PER_SITE = 32
+
+logger = logging.getLogger(__name__)
+
+
+class _Connection:
+    """One site server's WebSocket."""
+
+    def __init__(self, site_name: str, server_name: str, socket: web.WebSocketResponse) -> None:
+        self.site_name = site_name
+        self.server_name = server_name
+        self._socket = socket
+        self._receive_time = time.monotonic()
+        self._call_ids = itertools.count()
+        self._pending_replies: dict[int, asyncio.Future[Reply | None]] = {}
+        self._is_closed = False
+
+    @property
+    def is_responsive(self) -> bool:
+        return time.monotonic() - self._receive_time < FAILOVER_SECONDS
+
+    async def send_request(self, request: Request) -> Reply | None:
+        """Return the reply, or `None` if the connection closes first."""
+        if self._is_closed:
+            return None
+        call_id = next(self._call_ids)
+        future = self._pending_replies[call_id] = asyncio.Future[Reply | None]()
+        try:
+            await self._socket.send_bytes(codec.encode(Call(call_id, request)))
+            return await future
+        except OSError:
+            return None
+        finally:
+            del self._pending_replies[call_id]
+
+    async def exchange_messages(
+        self, latest_version: CoalescedRead[int | None], create_ping: Callable[[int], Ping]
+    ) -> None:
+        """Run until the connection ends, and raise an `ExceptionGroup` with the reason."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._send_pings(create_ping))
+                async for message in iterate_messages(self._socket, SiteMessage):
+                    self._receive_time = time.monotonic()
+                    if isinstance(message, Answer):
+                        self._complete_call(message.call_id, message.reply)
+                    else:
+                        tasks.create_task(self._confirm_version(message.sequence, latest_version))
+                raise ConnectionResetError("closed by the site server")
+        finally:
+            self._is_closed = True
+            for call_id in self._pending_replies:
+                self._complete_call(call_id, None)
+
+    def _complete_call(self, call_id: int, reply: Reply | None) -> None:
+        future = self._pending_replies.get(call_id)
+        if future is not None and not future.done():
+            future.set_result(reply)
+
+    async def _send_pings(self, create_ping: Callable[[int], Ping]) -> None:
+        for sequence in itertools.count():
+            await self._socket.send_bytes(codec.encode(create_ping(sequence)))
+            # All connections ping on one time grid, so that their pongs share store reads.
+            await asyncio.sleep(HEARTBEAT_SECONDS / 2)
+            await asyncio.sleep(-time.monotonic() % HEARTBEAT_SECONDS)
+
+    async def _confirm_version(
+        self, sequence: int, latest_version: CoalescedRead[int | None]
+    ) -> None:
+        with contextlib.suppress(UnavailableError):
+            confirmation = VersionConfirmation(sequence, await latest_version.read())
+            await self._socket.send_bytes(codec.encode(confirmation))
+
+
+class WebSocketSiteLink:
+    """A `SiteLink` that uses one server of each site, whose scan is cached, until it fails."""
+
+    def __init__(
+        self,
+        get_members: Callable[[], Sequence[Member]],
+        read_latest_version: Callable[[], Awaitable[int | None]],
+        is_paused: Callable[[], bool],
+        check_site: Callable[[str], Coroutine[None, None, None]],
+    ) -> None:
+        self._get_members = get_members
+        self._latest_version = CoalescedRead(read_latest_version)
+        self._is_paused = is_paused
+        self._check_site = check_site
+        self._connections: list[_Connection] = []
+        self._preferred_servers: dict[str, str] = {}
+
+    def create_application(self) -> web.Application:
+        """Return the application for the mutual TLS port."""
+        application = web.Application()
+        application.router.add_get(LINK_PATH, self._accept_connection)
+        return application
+
+    def is_site_connected(self, site_name: str) -> bool:
+        return any(connection.is_responsive for connection in self._rank_connections(site_name))
+
+    async def call(self, site_name: str, request: Request) -> Reply:
+        """Send `request` to the site's preferred server, and to the next one if that fails.
+
+        A server that misses heartbeats may only be slow, so its attempt stays open. Servers fence
+        each other through their store, so two attempts cannot give different replies.
+        """
+        attempts: dict[asyncio.Task[Reply | None], _Connection] = {}
+        failed: list[_Connection] = []
+        try:
+            while True:
+                if not any(connection.is_responsive for connection in attempts.values()):
+                    unused = self._rank_connections(site_name, [*attempts.values(), *failed])
+                    if unused:
+                        attempts[asyncio.create_task(unused[0].send_request(request))] = unused[0]
+                if not attempts:
+                    state = "available" if failed else "connected"
+                    raise UnavailableError(f"no server of site {site_name!r} is {state}")
+                done, _ = await asyncio.wait(
+                    attempts, timeout=HEARTBEAT_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not done:
+                    failed.clear()
+                for task in done:
+                    connection, reply = attempts.pop(task), task.result()
+                    if reply is not None and reply.status != "unavailable":
+                        self._preferred_servers[site_name] = connection.server_name
+                        return reply
+                    failed.append(connection)
+        finally:
+            for task in attempts:
+                task.cancel()
+
+    def _rank_connections(
+        self, site_name: str, excluded: Collection[_Connection] = ()
+    ) -> list[_Connection]:
+        """Return a site's connections, best first. Ties break alike at every coordinator."""
+        preferred = self._preferred_servers.get(site_name)
+        return sorted(
+            (
+                item
+                for item in self._connections
+                if item.site_name == site_name and item not in excluded
+            ),
+            key=lambda item: (
+                not item.is_responsive,
+                item.server_name != preferred,
+                item.server_name,
+            ),
+        )
+
+    async def _accept_connection(self, request: web.Request) -> web.WebSocketResponse:
+        tls_connection, verified_members = request.get_extra_info("ssl_object"), self._get_members()
+
+        def create_ping(sequence: int) -> Ping:
+            """Raise `ForbiddenError`, which ends the connection, once the site's pin is removed."""
+            nonlocal verified_members
+            if (members := self._get_members()) != verified_members:
+                identify_site(tls_connection, [item for item in members if item.name == site_name])
+                verified_members = members
+            return Ping(sequence, self._is_paused())
+
+        try:
+            site_name = identify_site(tls_connection, verified_members)
+        except ForbiddenError as error:
+            raise web.HTTPForbidden(text=str(error)) from error
+        if len(self._rank_connections(site_name)) >= MAX_CONNECTIONS_PER_SITE:
+            raise web.HTTPTooManyRequests
+        socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False)
+        await socket.prepare(request)
+        connection = _Connection(site_name, request.query.get("server", ""), socket)
+        description = f"server {connection.server_name!r} of site {site_name!r}"
+        self._connections.append(connection)
+        logger.info("%s connected", description)
+        check_task = asyncio.create_task(self._check_site(site_name))
+        try:
+            await connection.exchange_messages(self._latest_version, create_ping)
+        except* (OSError, ForbiddenError, FormatError) as errors:
+            logger.warning("%s disconnected: %r", description, errors.exceptions[0])
+        finally:
+            check_task.cancel()
+            self._connections.remove(connection)
+            if request.transport is not None:
+                request.transport.abort()
+        return socket

@@ -1,0 +1,46 @@
+"""Starts one round in each period of `round_seconds`, counted from the Unix epoch."""
+
+from collections.abc import Callable
+
+from fedlabel.core.federation import Federation
+from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary, StoredRound
+from fedlabel.services.web.documents import Schedule, describe_schedule
+from fedlabel.storage.node.clock import Clock
+
+
+class Scheduler:
+    """Every coordinator runs one. The registry accepts each tick once."""
+
+    def __init__(
+        self,
+        get_federation: Callable[[], Federation],
+        rounds: RoundRegistry,
+        clock: Clock,
+        wake_driver: Callable[[StoredRound], None],
+    ) -> None:
+        self.is_paused = False
+        """The value at the last `read_schedule` call."""
+        self._get_federation = get_federation
+        self._rounds = rounds
+        self._clock = clock
+        self._wake_driver = wake_driver
+        self._start_up_tick = self._get_tick()
+
+    async def read_schedule(self) -> Schedule:
+        self.is_paused = await self._rounds.is_paused()
+        return describe_schedule(self._get_federation().timing, self.is_paused, self._clock())
+
+    async def start_round(self, is_scheduled: bool) -> RoundSummary:
+        """Start a round unless one is running. Only a replica that starts a round drives it."""
+        tick = self._get_tick() if is_scheduled else None
+        return await self._rounds.start_round(tick, self._wake_driver)
+
+    async def start_due_round(self) -> None:
+        """Start the current period's round, also late. The first round waits for a new period."""
+        if (await self.read_schedule()).next_round_at is None:
+            return
+        if self._get_tick() != self._start_up_tick or await self._rounds.get_current():
+            await self.start_round(is_scheduled=True)
+
+    def _get_tick(self) -> int:
+        return int(self._clock() // self._get_federation().timing.round_seconds)

@@ -1,0 +1,91 @@
+"""The coordinator process. It holds no state that the alliance store does not."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import TextIO
+
+from fedlabel.core.federation import Member
+from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.services.coordinator.api import CoordinatorApi
+from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.coordinator.links import WebSocketSiteLink
+from fedlabel.services.coordinator.rounds import RoundRegistry, VersionReader
+from fedlabel.services.coordinator.scheduler import Scheduler
+from fedlabel.services.protocol.messages import SiteLink
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.protocol.transcript import RecordingLink
+from fedlabel.services.web.application import create_application, serve_application
+from fedlabel.services.web.common_api import CommonApi
+from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.storage.node.clock import create_clock
+from fedlabel.storage.node.config import Address, NodeConfig
+from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.node.tls import create_api_server_context, create_uplink_server_context
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.interface import Store
+
+_PAGE_DIRECTORY = Path(__file__).parent / "pages"
+_SCHEDULE_POLL_SECONDS = 0.5
+
+
+class _Coordinator:
+    def __init__(self, config: NodeConfig, store: Store, transcript: TextIO | None) -> None:
+        self._config = config
+        self._get_federation = get_federation = watch_federation(config)
+        rounds, models = RoundRegistry(store), ModelRegistry(store)
+        self._link = WebSocketSiteLink(
+            self._get_members,
+            VersionReader(rounds, models).read_latest_version,
+            lambda: self._scheduler.is_paused,
+            lambda site_name: self._driver.check_site(site_name),
+        )
+        link: SiteLink = self._link
+        if transcript is not None:
+            link = RecordingLink(link, lambda line: transcript.write(line + "\n"))
+        self._driver: RoundDriver = RoundDriver(get_federation, store, link)
+        clock = create_clock(config.clock_file)
+        self._scheduler: Scheduler = Scheduler(get_federation, rounds, clock, self._driver.wake)
+        api = CoordinatorApi(
+            config, get_federation, rounds, models, self._driver, self._scheduler, self._link
+        )
+        common_api = CommonApi(config, get_federation, store, self._check_links)
+        self._application = create_application(
+            config, "fedlabel coordinator", _PAGE_DIRECTORY, common_api, api
+        )
+
+    async def serve(self, link_address: Address) -> None:
+        api_tls_context = create_api_server_context(self._config.tls)
+        link_tls_context = create_uplink_server_context(self._config.tls, self._get_members)
+        async with (
+            serve_application(self._application, self._config.listen_address, api_tls_context),
+            serve_application(self._link.create_application(), link_address, link_tls_context),
+            asyncio.TaskGroup() as tasks,
+        ):
+            tasks.create_task(self._driver.serve())
+            start_due_round = self._scheduler.start_due_round
+            await run_periodically("scheduling", start_due_round, _SCHEDULE_POLL_SECONDS)
+
+    def _get_members(self) -> tuple[Member, ...]:
+        """Return the sites that may connect. A leaving site stays for its last round."""
+        federation = self._get_federation()
+        active_members = (self._driver.active_federation or federation).members
+        listed_names = federation.site_names + federation.evicted_sites
+        leaving = tuple(member for member in active_members if member.name not in listed_names)
+        return federation.members + leaving
+
+    def _check_links(self) -> None:
+        if not all(map(self._link.is_site_connected, self._get_federation().site_names)):
+            raise UnavailableError("not every site is connected to this coordinator")
+
+
+async def run_coordinator(config: NodeConfig) -> None:
+    """Schedule and drive rounds, and serve the alliance's API, until cancelled."""
+    if config.peer_listen_address is None:
+        raise InvalidInputError(f"{config.config_file} must set peer_listen_address")
+    path = config.transcript_file
+    with (
+        path.open("a", buffering=1, encoding="utf-8") if path else contextlib.nullcontext() as file
+    ):
+        async with open_store(config) as store:
+            await _Coordinator(config, store, file).serve(config.peer_listen_address)

@@ -1,0 +1,137 @@
+"""Published model versions, as the alliance store and each site store hold them."""
+
+import asyncio
+import hashlib
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from fedlabel.core import codec
+from fedlabel.errors import NotFoundError
+from fedlabel.learning.model.classifier import Classifier
+from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.storage.store.blobs import Blob, read_blob, write_blob
+from fedlabel.storage.store.interface import Store, format_descending_key
+
+_LINEAGE_PREFIX = "models/lineage/"
+_CLASSIFIER_PREFIX = "models/classifiers/"
+_ARRAY_PREFIX = "models/arrays/"
+_MAX_INLINE_ARRAY_BYTES = 64
+GENERATION_BYTES = 32 * 2**20
+RETAINED_GENERATION_COUNT = 16
+"""The arrays of older classifiers are deleted, so that the store's quota holds for any model."""
+
+
+class _StoredClassifier(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive versions form a generation, within which they share their unchanged arrays."""
+
+    fields: Any = None
+    """The classifier, with the name of each large array in its place."""
+    array_names: tuple[str, ...] = ()
+    generation: int = 0
+    generation_bytes: int = 0
+    """The size of the generation's arrays up to this version."""
+
+
+def _format_array_key(generation: int, name: str = "") -> str:
+    return f"{_ARRAY_PREFIX}{generation:06d}/{name}"
+
+
+def _extract_arrays(classifier: Classifier) -> tuple[Any, dict[str, bytes]]:
+    """Return `_StoredClassifier.fields`, and the encoded arrays by name."""
+    arrays: dict[str, bytes] = {}
+
+    def reference_array(value: np.ndarray | np.generic) -> object:
+        if isinstance(value, np.generic):
+            return value.item()
+        data = codec.encode(value)
+        if len(data) <= _MAX_INLINE_ARRAY_BYTES:
+            return data
+        name = hashlib.sha256(data).hexdigest()[:20]
+        arrays[name] = data
+        return name
+
+    return msgspec.to_builtins(classifier, builtin_types=[bytes], enc_hook=reference_array), arrays
+
+
+def create_lineage_writes(lineage: Lineage) -> dict[str, bytes]:
+    """Return the writes that publish `lineage.version`."""
+    return {format_descending_key(_LINEAGE_PREFIX, lineage.version): codec.encode(lineage)}
+
+
+class ModelRegistry:
+    """Immutable versions. Coordinators store lineages; sites store classifiers too."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._last_saved: tuple[int, _StoredClassifier] = 0, _StoredClassifier()
+
+    async def get_latest_version(self) -> int | None:
+        lineages = await self.list_lineages(limit=1)
+        return lineages[0].version if lineages else None
+
+    async def list_lineages(self, limit: int) -> list[Lineage]:
+        """Return the latest `limit` versions, newest first."""
+        items = await self._store.list_items(_LINEAGE_PREFIX, limit=limit)
+        return [codec.decode(item.value, Lineage) for item in items]
+
+    async def get_lineage(self, version: int) -> Lineage:
+        key = format_descending_key(_LINEAGE_PREFIX, version)
+        return codec.decode(await self._read_value(key, version), Lineage)
+
+    async def get_classifier(self, version: int) -> Classifier:
+        data = await self._read_value(format_descending_key(_CLASSIFIER_PREFIX, version), version)
+        stored = codec.decode(data, _StoredClassifier)
+        keys = [_format_array_key(stored.generation, name) for name in stored.array_names]
+        arrays = {}
+        for name, item in zip(stored.array_names, await self._store.get_many(keys), strict=True):
+            if item is None:
+                raise NotFoundError(
+                    f"the weights of model version {version} are no longer retained; "
+                    "download a newer version"
+                )
+            arrays[name] = await read_blob(self._store, codec.decode(item.value, Blob))
+
+        def resolve_array(_: type, reference: Any) -> np.ndarray:
+            return codec.decode(arrays.get(reference, reference), np.ndarray)
+
+        return msgspec.convert(stored.fields, Classifier, dec_hook=resolve_array)
+
+    async def save_version(self, lineage: Lineage, classifier: Classifier) -> None:
+        """Store a version idempotently, and delete the arrays of a generation that has expired."""
+        previous = await self._find_previous(lineage.version)
+        if previous.generation_bytes >= GENERATION_BYTES:
+            previous = _StoredClassifier(generation=previous.generation + 1)
+            first_retained = max(0, previous.generation - RETAINED_GENERATION_COUNT)
+            await self._store.delete_range(_ARRAY_PREFIX, _format_array_key(first_retained))
+        fields, arrays = _extract_arrays(classifier)
+        new_arrays = {
+            _format_array_key(previous.generation, name): data
+            for name, data in arrays.items()
+            if name not in previous.array_names
+        }
+        await asyncio.gather(*(self._save_array(*item) for item in new_arrays.items()))
+        byte_count = previous.generation_bytes + sum(map(len, new_arrays.values()))
+        stored = _StoredClassifier(fields, tuple(arrays), previous.generation, byte_count)
+        key = format_descending_key(_CLASSIFIER_PREFIX, lineage.version)
+        await self._store.commit({}, {key: codec.encode(stored), **create_lineage_writes(lineage)})
+        self._last_saved = lineage.version, stored
+
+    async def _find_previous(self, version: int) -> _StoredClassifier:
+        """Return the newest classifier before `version`. A restored site may lack some versions."""
+        if self._last_saved[0] == version - 1:
+            return self._last_saved[1]
+        key = format_descending_key(_CLASSIFIER_PREFIX, version)
+        items = await self._store.list_items(_CLASSIFIER_PREFIX, after=key, limit=1)
+        return codec.decode(items[0].value, _StoredClassifier) if items else _StoredClassifier()
+
+    async def _save_array(self, key: str, data: bytes) -> None:
+        blob = await write_blob(self._store, f"{key}/", data)
+        await self._store.commit({}, {key: codec.encode(blob)})
+
+    async def _read_value(self, key: str, version: int) -> bytes:
+        item = await self._store.get(key)
+        if item is None:
+            raise NotFoundError(f"model version {version} does not exist here")
+        return item.value

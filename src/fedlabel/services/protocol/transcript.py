@@ -1,0 +1,53 @@
+"""Records everything that the coordinator sends and receives, as JSON lines."""
+
+import time
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from fedlabel.services.protocol.messages import Reply, Request, SiteLink, StepRequest
+
+TRANSCRIPT_FORMAT_VERSION = 1
+
+
+def _convert_numpy(value: np.ndarray) -> object:
+    return value.tolist()
+
+
+_ENCODER = msgspec.json.Encoder(enc_hook=_convert_numpy)
+
+
+class RecordingLink:
+    """A `SiteLink` that writes one line for each log entry and one for each reply.
+
+    `write_line` receives one JSON document without a line terminator. Learner arrays are omitted,
+    because they follow from the opened sums.
+    """
+
+    def __init__(self, link: SiteLink, write_line: Callable[[str], object]) -> None:
+        self._link = link
+        self._write_line = write_line
+        self._next_index = 0
+
+    async def call(self, site_name: str, request: Request) -> Reply:
+        for entry in [request.entry] if isinstance(request, StepRequest) else request.entries:
+            if entry.index >= self._next_index:
+                self._next_index = entry.index + 1
+                fields = msgspec.structs.asdict(entry)
+                self._write_event(
+                    "entry", fields | {"learner_changes": list(entry.learner_changes)}
+                )
+        start_time = time.monotonic()
+        reply = await self._link.call(site_name, request)
+        context = {
+            "site": site_name,
+            "request": "step" if isinstance(request, StepRequest) else "sync",
+            "reply_seconds": round(time.monotonic() - start_time, 6),
+        }
+        self._write_event("reply", context | msgspec.structs.asdict(reply))
+        return reply
+
+    def _write_event(self, kind: str, fields: dict[str, object]) -> None:
+        event = {"format_version": TRANSCRIPT_FORMAT_VERSION, "kind": kind, **fields}
+        self._write_line(_ENCODER.encode(event).decode())

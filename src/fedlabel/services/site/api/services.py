@@ -1,0 +1,33 @@
+"""The components of a site server that its endpoints use."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedlabel.core.federation import Federation
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.rollback import GuardedStore
+from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.upload_process import UploadProcess
+from fedlabel.services.worker.client.pool_client import WorkerPool
+from fedlabel.storage.node.clock import Clock
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.tables.feature_order import FeatureOrder
+
+
+@dataclass(frozen=True)
+class SiteServices:
+    config: NodeConfig
+    get_federation: Callable[[], Federation]
+    clock: Clock
+    store: GuardedStore
+    pool: WorkerPool
+    participant: Participant
+    queue: LabelingQueue
+    models: ModelRegistry
+    uplink: Uplink
+    uploads: UploadProcess
+
+    def get_feature_order(self) -> FeatureOrder:
+        return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)

@@ -1,0 +1,249 @@
+"""Claims and labels. They need only the site store, so they continue during a partition."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+
+import msgspec
+import xxhash
+from msgspec.structs import replace as replace_fields
+
+from fedlabel.core import codec
+from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
+from fedlabel.services.site.assignments import (
+    ASSIGNMENT_PREFIX,
+    CLAIM_PREFIX,
+    CUTOFF_KEY,
+    DISCARDED_PREFIX,
+    QUEUE_PREFIX,
+    REGRESSION_KEY,
+    REGRESSION_MESSAGE,
+    RESTORE_TIME_KEY,
+    UNPUBLISHED_PREFIX,
+    Assignment,
+    AssignmentState,
+    count_assignments,
+    create_assignments,
+    create_writes,
+    format_assignment_id,
+    iterate_assignments,
+)
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.interface import ABSENT, Item, Store
+
+# Experts spread over the oldest entries of the queue, so that concurrent claims rarely collide.
+_CLAIM_WINDOW_SIZE = 32
+
+AssignmentPage = tuple[list[Assignment], str | None]
+
+
+class LabelingCounts(msgspec.Struct, frozen=True):
+    assignment_count: int
+    """Above 200,000, this and `labeled_count` are estimates with a standard error of 0.2%."""
+    queued_count: int
+    claimed_count: int
+    labeled_count: int
+    unpublished_count: int
+    """Labels that no model version includes yet."""
+    discarded_count: int
+    """Assignments that could not be labeled, or that a restore cancelled."""
+
+
+class LabelingQueue:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._window: list[Item] = []
+        self._window_lock = asyncio.Lock()
+        self._claimed_items: dict[str, Item] = {}
+        """Each expert's open assignment. It may be stale, so a commit must compare its revision."""
+        self._claiming_keys: set[str] = set()
+        self._idle_experts: set[str] = set()
+
+    async def claim(self, expert: str) -> Assignment | None:
+        """Return the expert's open assignment, or else bind a queued one to the expert."""
+        # An expert whose last label was saved here usually has no claim, so the read is skipped.
+        is_known_idle = expert in self._idle_experts
+        self._idle_experts.discard(expert)
+        while True:
+            if not is_known_idle and (assignment := await self._resume_claim(expert)):
+                return assignment
+            if item := await self._take_queued_item(expert):
+                if assignment := await self._commit_claim(item, expert):
+                    return assignment
+            elif not is_known_idle:
+                return None
+            is_known_idle = False
+
+    async def _resume_claim(self, expert: str) -> Assignment | None:
+        while True:
+            claim, regression = await self._store.get_many([CLAIM_PREFIX + expert, REGRESSION_KEY])
+            _check_regression(regression)
+            if claim is None:
+                return None
+            item = _require_item(await self._store.get(_get_assignment_key(claim)))
+            assignment = codec.decode(item.value, Assignment)
+            if assignment.state != "claimed" or assignment.expert != expert:
+                continue
+            if await self._confirm_item(item):
+                self._claimed_items[expert] = item
+                return assignment
+
+    async def _confirm_item(self, item: Item) -> bool:
+        """Commit a comparison, because rollback detection covers only this replica's commits."""
+        return await self._store.commit({item.key: item.revision}, {}) is not None
+
+    async def _commit_claim(self, item: Item, expert: str) -> Assignment | None:
+        old = codec.decode(item.value, Assignment)
+        if old.state != "queued":
+            return None
+        new = replace_fields(old, state="claimed", expert=expert)
+        expected = {CLAIM_PREFIX + expert: ABSENT, REGRESSION_KEY: ABSENT, item.key: item.revision}
+        self._claiming_keys.add(item.key)
+        try:
+            revision = await self._store.commit(expected, create_writes(old, new))
+        finally:
+            self._claiming_keys.discard(item.key)
+        if revision is None:
+            self._window = []  # Another replica has probably taken more of its entries.
+            return None
+        self._claimed_items[expert] = Item(item.key, codec.encode(new), revision)
+        return new
+
+    async def save_label(
+        self, assignment_id: str, expert: str, label: int | None, replace: bool = False
+    ) -> Assignment:
+        """Durably store `label`, where `None` means that the frame cannot be labeled."""
+        key = ASSIGNMENT_PREFIX + assignment_id
+        claimed = self._claimed_items.pop(expert, None)
+        if claimed and claimed.key == key:
+            old = codec.decode(claimed.value, Assignment)
+            expected = {key: claimed.revision, REGRESSION_KEY: ABSENT}
+            if saved := await self._commit_label(old, label, expected):
+                self._idle_experts.add(expert)
+                return saved
+        while True:
+            found, cutoff, regression = await self._store.get_many(
+                [key, CUTOFF_KEY, REGRESSION_KEY]
+            )
+            _check_regression(regression)
+            item = _require_item(found)
+            old = codec.decode(item.value, Assignment)
+            expected = {key: item.revision}
+            if old.expert != expert:
+                raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
+            if old.state == "cancelled":
+                raise ConflictError(f"assignment {assignment_id} was cancelled by a site restore")
+            if old.state != "claimed":
+                if old.label == label:
+                    if await self._confirm_item(item):
+                        return old
+                    continue
+                expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
+                _check_replacement(old, replace, item.revision < expected[CUTOFF_KEY])
+            if saved := await self._commit_label(old, label, expected):
+                return saved
+
+    async def _commit_label(
+        self, old: Assignment, label: int | None, expected: Mapping[str, int]
+    ) -> Assignment | None:
+        state: AssignmentState = "unlabelable" if label is None else "labeled"
+        new = replace_fields(old, state=state, label=label)
+        return new if await self._store.commit(expected, create_writes(old, new)) else None
+
+    async def import_labels(self, labeled_frames: Sequence[tuple[Frame, int]]) -> int:
+        """Store existing labels, and return how many were for a unit with no assignment yet."""
+        regression, restore = await self._store.get_many([REGRESSION_KEY, RESTORE_TIME_KEY])
+        _check_regression(regression)
+        if restore:
+            _check_captured_after(codec.decode(restore.value, float), labeled_frames)
+        assignments = [
+            Assignment(format_assignment_id(frame.unit), frame, "labeled", label=label)
+            for frame, label in labeled_frames
+        ]
+        return await create_assignments(self._store, assignments)
+
+    async def get_assignment(self, assignment_id: str) -> Assignment:
+        item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
+        return codec.decode(item.value, Assignment)
+
+    async def list_assignments(
+        self, cursor: str | None = None, limit: int = 1000
+    ) -> AssignmentPage:
+        """List the frames that rounds have picked. Imported labels are not among them."""
+        return await self._list_page(cursor, limit, lambda record: record.round_index is not None)
+
+    async def list_labels(self, cursor: str | None = None, limit: int = 1000) -> AssignmentPage:
+        return await self._list_page(cursor, limit, lambda record: record.state == "labeled")
+
+    async def get_counts(self) -> LabelingCounts:
+        prefixes = QUEUE_PREFIX, CLAIM_PREFIX, UNPUBLISHED_PREFIX, DISCARDED_PREFIX
+        total, queued, claimed, unpublished, discarded = await asyncio.gather(
+            count_assignments(self._store), *map(self._store.count_keys, prefixes)
+        )
+        labeled = max(0, total - queued - claimed - discarded)
+        return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded)
+
+    async def _take_queued_item(self, expert: str) -> Item | None:
+        """Return a queued assignment that may be stale, or `None` if the queue is empty now.
+
+        etcd 3.4 visits every key of a range whatever the limit, so claims share one listing.
+        """
+        async with self._window_lock:
+            if not self._window:
+                self._window = await self._read_window()
+            self._window.sort(
+                key=lambda item: xxhash.xxh3_64_intdigest((item.key + expert).encode())
+            )
+            return self._window.pop() if self._window else None
+
+    async def _read_window(self) -> list[Item]:
+        """Return the oldest queued assignments, preferably those that are not being claimed."""
+        limit = _CLAIM_WINDOW_SIZE + len(self._claiming_keys)
+        entries = await self._store.list_items(QUEUE_PREFIX, limit=limit)
+        keys = list(map(_get_assignment_key, entries))
+        keys = [key for key in keys if key not in self._claiming_keys] or keys
+        return list(map(_require_item, await self._store.get_many(keys[:_CLAIM_WINDOW_SIZE])))
+
+    async def _list_page(
+        self, cursor: str | None, limit: int, is_included: Callable[[Assignment], bool]
+    ) -> AssignmentPage:
+        page = []
+        async for assignment in iterate_assignments(self._store, cursor or ""):
+            if is_included(assignment):
+                page.append(assignment)
+                if len(page) == limit:
+                    return page, assignment.assignment_id
+        return page, None
+
+
+def _get_assignment_key(index_item: Item) -> str:
+    return ASSIGNMENT_PREFIX + codec.decode(index_item.value, str)
+
+
+def _require_item(item: Item | None) -> Item:
+    if item is None:
+        raise NotFoundError("the assignment does not exist at this site")
+    return item
+
+
+def _check_regression(regression: Item | None) -> None:
+    if regression:
+        raise ConflictError(REGRESSION_MESSAGE)
+
+
+def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Frame, int]]) -> None:
+    for frame, _ in labeled_frames:
+        if frame.captured_at is None or frame.captured_at <= restore_time:
+            raise ConflictError(
+                f"frame_id {frame.frame_id!r} needs a captured_at after this site's last restore: "
+                "an older frame may have spent its privacy budget after the backup"
+            )
+
+
+def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:
+    is_used = is_before_cutoff or old.is_retired or old.first_model_version is not None
+    if old.state == "labeled" and is_used:
+        raise ConflictError(f"a round has already used the label of assignment {old.assignment_id}")
+    if not replace:
+        raise ConflictError(
+            f'assignment {old.assignment_id} has another label; send "replace": true to change it'
+        )

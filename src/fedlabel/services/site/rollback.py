@@ -1,0 +1,158 @@
+"""Detects a rollback of all three store disks from the watermarks of servers and workers.
+
+Unreachable witnesses are skipped, because labeling must continue without workers.
+See journal/site-rollback.md.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Mapping, Sequence
+
+from fedlabel.core import codec
+from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.services.site.assignments import (
+    ASSIGNMENT_PREFIX,
+    GENERATION_KEY,
+    REGRESSION_KEY,
+    REGRESSION_MESSAGE,
+)
+from fedlabel.services.site.validation import RefusalError
+from fedlabel.services.web.concurrency import CoalescedRead
+from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.client.pool_client import open_worker_links
+from fedlabel.services.worker.manifest import REVISION_KEY
+from fedlabel.services.worker.watermarks import WITNESS_PATH, Watermark, Witness
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.interface import ABSENT, Item, Store
+from fedlabel.storage.store.log import HEAD_KEY
+
+_MARKER_KEY_COUNT = 256
+"""Commits write these keys in turn, so that a write after a rollback cannot hide a lost one."""
+_MAX_WORKER_WITNESS_COUNT = 8
+_WITNESS_WAIT_SECONDS = 0.5
+_WITNESS_TIMEOUT_SECONDS = 3.0
+"""Also the wait at start-up and after a store outage, when a rollback is most likely."""
+
+
+class RollbackError(ConflictError, RefusalError):
+    """HTTP 409 for a client, and `diverged_log` for the coordinator."""
+
+    def __init__(self) -> None:
+        super().__init__("diverged_log", REGRESSION_MESSAGE)
+
+
+class GuardedStore:
+    """A `Store` that refuses assignment and log writes once a witness proves a lost write."""
+
+    def __init__(self, store: Store, config: NodeConfig, links: WorkerLinks) -> None:
+        self._store = store
+        self._own_witness = Witness(config.data_directory)
+        self._marker_keys = itertools.cycle(
+            f"watermarks/{config.name}/{index}" for index in range(_MARKER_KEY_COUNT)
+        )
+        self._links = links
+        self._latest = Watermark()
+        self._unverified: set[Watermark] = set()
+        self._is_verified = False
+        self._exchanges: dict[str | None, asyncio.Task[None]] = {}
+        self._verification = CoalescedRead(self._run_verification)
+
+    async def get(self, key: str) -> Item | None:
+        return await self._store.get(key)
+
+    async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
+        return await self._store.get_many(keys)
+
+    async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
+        return await self._store.list_items(prefix, after=after, limit=limit)
+
+    async def count_keys(self, prefix: str) -> int:
+        return await self._store.count_keys(prefix)
+
+    async def delete_range(self, start: str, end: str) -> None:
+        await self._store.delete_range(start, end)
+
+    async def commit(
+        self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> int | None:
+        has_assignment = any(key.startswith(ASSIGNMENT_PREFIX) for key in (*expected, *writes))
+        if not has_assignment and HEAD_KEY not in writes:
+            return await self._store.commit(expected, writes)
+        if not self._is_verified:
+            await self.verify_watermarks()
+        marker_key = next(self._marker_keys)
+        revision = await self._store.commit(expected, {**writes, marker_key: b""})
+        if revision:
+            watermark = Watermark(self._latest.generation, revision, marker_key)
+            self._latest = max(self._latest, watermark)
+        return revision
+
+    async def verify_watermarks(self) -> None:
+        """Send the latest write to the witnesses, and raise `RollbackError` if one is lost."""
+        await self._verification.read()
+
+    async def cancel_exchanges(self) -> None:
+        for task in self._exchanges.values():
+            task.cancel()
+        await asyncio.gather(*self._exchanges.values(), return_exceptions=True)
+
+    async def _run_verification(self) -> None:
+        await self._exchange_watermarks()
+        try:
+            await self._compare_watermarks({self._latest, *self._unverified})
+        except Exception:
+            self._is_verified = False
+            raise
+        self._is_verified = True
+
+    async def _exchange_watermarks(self) -> None:
+        """Do not wait again for a witness that has not answered its last request."""
+        started = {
+            worker: asyncio.create_task(self._call_witness(worker))
+            for worker in [None, *self._links.list_worker_names()[:_MAX_WORKER_WITNESS_COUNT]]
+            if worker not in self._exchanges or self._exchanges[worker].done()
+        }
+        self._exchanges |= started
+        if started:
+            seconds = _WITNESS_WAIT_SECONDS if self._is_verified else _WITNESS_TIMEOUT_SECONDS
+            await asyncio.wait(started.values(), timeout=seconds)
+
+    async def _call_witness(self, worker: str | None) -> None:
+        """A `worker` of `None` is this server's own disk."""
+        if worker is None:
+            self._unverified.add(await self._own_witness.exchange_watermark(self._latest))
+            return
+        with contextlib.suppress(UnavailableError):
+            previous = await self._links.call(
+                worker, WITNESS_PATH, self._latest, Watermark, _WITNESS_TIMEOUT_SECONDS
+            )
+            self._unverified.add(previous)
+
+    async def _compare_watermarks(self, watermarks: set[Watermark]) -> None:
+        keys = {HEAD_KEY, REVISION_KEY, *(mark.key for mark in watermarks if mark.key)}
+        regression, generation_item, *items = await self._store.get_many(
+            [REGRESSION_KEY, GENERATION_KEY, *keys]
+        )
+        if regression:
+            raise RollbackError
+        generation = codec.decode(generation_item.value, int) if generation_item else 0
+        stored = {item.key: item.revision for item in items if item}
+        for mark in watermarks:
+            if mark > Watermark(generation, stored.get(mark.key, ABSENT), mark.key):
+                await self._store.commit({}, {REGRESSION_KEY: codec.encode(mark.revision)})
+                raise RollbackError
+        self._unverified -= watermarks
+        observed = [Watermark(generation, revision, key) for key, revision in stored.items()]
+        self._latest = max(self._latest, Watermark(generation), *observed)
+
+
+@contextlib.asynccontextmanager
+async def guard_store(config: NodeConfig, store: Store) -> AsyncIterator[GuardedStore]:
+    """Uses its own connections, so that a watermark never waits behind a segment or a scan."""
+    async with open_worker_links(config) as links:
+        guarded_store = GuardedStore(store, config, links)
+        try:
+            yield guarded_store
+        finally:
+            await guarded_store.cancel_exchanges()

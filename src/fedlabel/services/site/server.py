@@ -1,0 +1,84 @@
+"""The site server process. It holds no state that its store and its workers do not."""
+
+import asyncio
+import sys
+from pathlib import Path
+
+from fedlabel.core.masks import MaskingKey
+from fedlabel.core.noise import ExactNoise
+from fedlabel.errors import InvalidInputError
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.api.labels import LabelApi
+from fedlabel.services.site.api.models import ModelApi
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.status import StatusApi
+from fedlabel.services.site.api.uploads import UploadApi
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.rollback import guard_store
+from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.upload_process import UploadProcess
+from fedlabel.services.web.application import create_application, serve_application
+from fedlabel.services.web.common_api import CommonApi
+from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.worker.client.pool_client import open_worker_pool
+from fedlabel.storage.node.clock import create_clock
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.node.tls import create_api_server_context
+from fedlabel.storage.store.etcd import open_store
+
+_PAGE_DIRECTORY = Path(__file__).parent / "pages"
+_FOLLOW_LOG_SECONDS = 1.0
+_SWITCH_INTERVAL_SECONDS = 0.0005
+"""The event loop can wait this long for the GIL after every system call. The default is 5 ms."""
+
+
+async def run_site_server(config: NodeConfig) -> None:
+    """Serve the site's clients and answer the coordinators, until cancelled."""
+    if config.site is None or config.masking_key_file is None:
+        raise InvalidInputError(f"{config.config_file} must set site and masking_key_file")
+    get_federation, clock = watch_federation(config), create_clock(config.clock_file)
+    masking_key = MaskingKey.from_bytes(config.masking_key_file.read_bytes())
+    async with (
+        UploadProcess(config, get_federation().feature_count) as uploads,
+        open_store(config) as etcd_store,
+        guard_store(config, etcd_store) as store,
+        open_worker_pool(config, store, get_federation().feature_count) as pool,
+    ):
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+        participant = Participant(
+            config.site, get_federation, store, pool, masking_key, ExactNoise(), clock
+        )
+        uplink = Uplink(config, get_federation, participant.handle)
+        queue, models = LabelingQueue(store), ModelRegistry(store)
+        await _serve_site(
+            SiteServices(
+                config,
+                get_federation,
+                clock,
+                store,
+                pool,
+                participant,
+                queue,
+                models,
+                uplink,
+                uploads,
+            )
+        )
+
+
+async def _serve_site(services: SiteServices) -> None:
+    config, store = services.config, services.store
+    common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
+    apis = [api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)]
+    application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
+    tls_context = create_api_server_context(config.tls)
+    async with (
+        serve_application(application, config.listen_address, tls_context),
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(services.uplink.maintain_links())
+        tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
+        follow_log = services.participant.follow_log
+        await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

@@ -1,0 +1,160 @@
+"""A site server's only outbound path: one mutual TLS WebSocket to each coordinator.
+
+It sends two kinds of message: the participant's `Reply` to a request, which it logs first, and
+the echo of a heartbeat. Nothing that the site's clients do causes a message.
+"""
+
+import asyncio
+import functools
+import logging
+import time
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import aiohttp
+
+from fedlabel.core import codec
+from fedlabel.core.federation import Federation
+from fedlabel.errors import FormatError, UnavailableError
+from fedlabel.services.protocol.messages import Reply, Request
+from fedlabel.services.site.outbound_log import OutboundLog
+from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.link_messages import (
+    FAILOVER_SECONDS,
+    LINK_PATH,
+    MAX_MESSAGE_BYTES,
+    Answer,
+    Call,
+    CoordinatorMessage,
+    Ping,
+    Pong,
+    SiteMessage,
+    iterate_messages,
+)
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.tls import create_uplink_client_context
+
+CONFIRMATION_TIMEOUT_SECONDS = 2.0
+_CONNECT_TIMEOUT_SECONDS = 3.0
+_RECONNECT_SECONDS = 0.25
+_URL_RELOAD_SECONDS = 1.0
+_MAX_UNCONFIRMED_PONG_COUNT = 64
+
+logger = logging.getLogger(__name__)
+
+
+class Uplink:
+    def __init__(
+        self,
+        config: NodeConfig,
+        get_federation: Callable[[], Federation],
+        handle_request: Callable[[Request], Awaitable[Reply]],
+    ) -> None:
+        self.are_rounds_paused = False
+        self._config = config
+        self._get_federation = get_federation
+        self._handle_request = handle_request
+        self._outbound_log = OutboundLog(config.data_directory)
+        # One thread keeps the replies in order, and a busy disk off the event loop.
+        self._log_writer = ThreadPoolExecutor(1, "outbound")
+        self._receive_times: dict[str, float] = {}
+        self._call_tasks: set[asyncio.Task[None]] = set()
+        self._confirmation_changed = asyncio.Condition()
+        self._confirmed_version: int | None = None
+        self._confirmed_time = 0.0
+        """`_confirmed_version` was read from the alliance store after this monotonic time."""
+
+    def get_link_states(self) -> dict[str, bool]:
+        """Return whether each coordinator URL is connected and sends heartbeats."""
+        min_time = time.monotonic() - FAILOVER_SECONDS
+        return {url: self._receive_times.get(url, 0.0) > min_time for url in self._get_urls()}
+
+    def check_links(self) -> None:
+        if not any(self.get_link_states().values()):
+            raise UnavailableError("this site server is not connected to a coordinator")
+
+    async def confirm_latest_version(self) -> int | None:
+        """Return the version that the alliance store held at some instant during this call."""
+        start_time = time.monotonic()
+        self.check_links()
+        try:
+            async with asyncio.timeout(CONFIRMATION_TIMEOUT_SECONDS), self._confirmation_changed:
+                await self._confirmation_changed.wait_for(lambda: self._confirmed_time > start_time)
+        except TimeoutError as error:
+            raise UnavailableError("no coordinator has confirmed the latest version") from error
+        return self._confirmed_version
+
+    async def maintain_links(self) -> None:
+        """Keep one connection to each configured coordinator URL, until cancelled."""
+        tls_context = create_uplink_client_context(self._config.tls, self._get_federation)
+        session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
+        links: dict[str, asyncio.Task[None]] = {}
+        async with session, asyncio.TaskGroup() as tasks:
+            while True:
+                urls = set(self._get_urls())
+                for url in links.keys() - urls:
+                    links.pop(url).cancel()
+                for url in urls - links.keys():
+                    connect = functools.partial(self._run_connection, session, url)
+                    loop = run_periodically(f"the link to {url}", connect, _RECONNECT_SECONDS)
+                    links[url] = tasks.create_task(loop)
+                await asyncio.sleep(_URL_RELOAD_SECONDS)
+
+    def _get_urls(self) -> tuple[str, ...]:
+        return self._config.coordinator_urls or self._get_federation().coordinator.urls
+
+    async def _run_connection(self, session: aiohttp.ClientSession, url: str) -> None:
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                socket = await session.ws_connect(
+                    url.rstrip("/") + LINK_PATH,
+                    params={"server": self._config.name},
+                    max_msg_size=MAX_MESSAGE_BYTES,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_SECONDS),
+                )
+            logger.info("connected to the coordinator at %s", url)
+            async with socket:
+                await self._receive_messages(url, socket)
+        except (aiohttp.ClientError, OSError, FormatError) as error:
+            raise UnavailableError(str(error) or type(error).__name__) from error
+        finally:
+            self._receive_times.pop(url, None)
+
+    async def _receive_messages(self, url: str, socket: aiohttp.ClientWebSocketResponse) -> None:
+        pong_times: OrderedDict[int, float] = OrderedDict()
+        async for message in iterate_messages(socket, CoordinatorMessage):
+            self._receive_times[url] = time.monotonic()
+            if isinstance(message, Call):
+                # A call outlives its connection, so that the coordinator's retry finds it stored.
+                task = asyncio.create_task(self._answer_call(socket, message))
+                self._call_tasks.add(task)
+                task.add_done_callback(self._call_tasks.discard)
+            elif isinstance(message, Ping):
+                self.are_rounds_paused = message.is_paused
+                pong_times[message.sequence] = time.monotonic()
+                if len(pong_times) > _MAX_UNCONFIRMED_PONG_COUNT:
+                    pong_times.popitem(last=False)
+                await self._send_message(socket, Pong(message.sequence))
+            elif pong_times.get(message.sequence, 0.0) > self._confirmed_time:
+                self._confirmed_time = pong_times[message.sequence]
+                self._confirmed_version = message.version
+                async with self._confirmation_changed:
+                    self._confirmation_changed.notify_all()
+
+    async def _answer_call(self, socket: aiohttp.ClientWebSocketResponse, call: Call) -> None:
+        try:
+            reply = await self._handle_request(call.request)
+            await self._send_message(socket, Answer(call.call_id, reply))
+        except Exception as error:
+            # Closing makes the coordinator fail over. It would otherwise wait for this answer.
+            logger.warning("cannot answer a request: %r", error)
+            await socket.close()
+
+    async def _send_message(
+        self, socket: aiohttp.ClientWebSocketResponse, message: SiteMessage
+    ) -> None:
+        if isinstance(message, Answer):
+            write = self._log_writer.submit(self._outbound_log.append_reply, message.reply)
+            await asyncio.wrap_future(write)
+        await socket.send_bytes(codec.encode(message))

@@ -1,0 +1,133 @@
+"""The HTTPS application of a site server or coordinator: API, pages and security headers."""
+
+import contextlib
+import ssl
+import time
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from fedlabel.services.web.bodies import UploadSpool
+from fedlabel.services.web.common_api import CommonApi
+from fedlabel.services.web.dispatch import create_error_response, create_handler
+from fedlabel.services.web.endpoints import collect_endpoints
+from fedlabel.services.web.metrics import REQUEST_SECONDS
+from fedlabel.services.web.openapi import create_openapi_document
+from fedlabel.services.web.problems import JSON_TYPE
+from fedlabel.storage.node.config import Address, NodeConfig
+
+_SHARED_PAGE_DIRECTORY = Path(__file__).parent / "pages"
+_CONTENT_TYPES = {
+    ".html": "text/html",
+    ".css": "text/css",
+    ".js": "text/javascript",
+    ".svg": "image/svg+xml",
+}
+_READ_BUFFER_BYTES = 1 << 20
+_SHUTDOWN_SECONDS = 0.5
+_PREFLIGHT_HEADERS = {
+    "Access-Control-Allow-Methods": "GET, POST, PUT",
+    "Access-Control-Allow-Headers": "Authorization, Content-Type",
+    "Access-Control-Max-Age": "7200",
+}
+
+
+def _create_middleware(origins: Sequence[str]) -> Middleware:
+    """Add error documents, metrics and headers. Only the replicas' own pages may use CORS."""
+    security_headers = {
+        "Content-Security-Policy": (
+            "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; "
+            f"connect-src 'self' {' '.join(origins)}; "
+            "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+        ),
+        "X-Content-Type-Options": "nosniff",
+        "Referrer-Policy": "no-referrer",
+        "Cache-Control": "no-store",
+        "Server": "fedlabel",
+    }
+
+    @web.middleware
+    async def process_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        start_time = time.perf_counter()
+        origin = request.headers.get("Origin", "")
+        try:
+            if request.method == "OPTIONS" and origin in origins:
+                response: web.StreamResponse = web.Response(status=204, headers=_PREFLIGHT_HEADERS)
+            else:
+                response = await handler(request)
+        except Exception as error:
+            response = create_error_response(request, error)
+        response.headers.update(security_headers)
+        if origin in origins:
+            response.headers["Access-Control-Allow-Origin"] = origin
+        if (resource := request.match_info.route.resource) is not None:
+            histogram = REQUEST_SECONDS.labels(request.method, resource.canonical, response.status)
+            histogram.observe(time.perf_counter() - start_time)
+        return response
+
+    return process_request
+
+
+def _add_constant(application: web.Application, path: str, content: bytes, media_type: str) -> None:
+    async def send_content(_: web.Request) -> web.Response:
+        return web.Response(body=content, content_type=media_type, charset="utf-8")
+
+    application.router.add_get(path, send_content)
+
+
+def _add_pages(application: web.Application, page_directory: Path, origins: Sequence[str]) -> None:
+    """Route the static files, with `NAME.html` at `/NAME`, and a generated `/settings.js`."""
+    files = {
+        "/" if file.name == "index.html" else f"/{file.name.removesuffix('.html')}": file
+        for directory in (_SHARED_PAGE_DIRECTORY, page_directory)
+        for file in sorted(directory.iterdir())
+        if file.suffix in _CONTENT_TYPES
+    }
+    for path, file in files.items():
+        _add_constant(application, path, file.read_bytes(), _CONTENT_TYPES[file.suffix])
+    settings = b"export const REPLICA_ORIGINS = %b;\nexport const PAGE_PATHS = %b;\n" % (
+        msgspec.json.encode(origins),
+        msgspec.json.encode([*files, "/settings.js"]),
+    )
+    _add_constant(application, "/settings.js", settings, _CONTENT_TYPES[".js"])
+
+
+def create_application(
+    config: NodeConfig, title: str, page_directory: Path, common_api: CommonApi, *apis: object
+) -> web.Application:
+    """Route the endpoints of the APIs, and the files of `page_directory`."""
+    origins = [server.address.url.lower().removesuffix(":443") for server in config.servers]
+    application = web.Application(middlewares=[_create_middleware(origins)])
+    endpoints = collect_endpoints(*apis, common_api)
+    spool = UploadSpool(config.data_directory / "uploads")
+    for endpoint in endpoints:
+        handler = create_handler(endpoint, common_api.accounts, spool)
+        application.router.add_route(endpoint.route.method, endpoint.route.path, handler)
+    document = msgspec.json.encode(create_openapi_document(title, endpoints))
+    _add_constant(application, "/openapi.json", document, JSON_TYPE)
+    _add_pages(application, page_directory, origins)
+    return application
+
+
+@contextlib.asynccontextmanager
+async def serve_application(
+    application: web.Application, address: Address, tls_context: ssl.SSLContext
+) -> AsyncIterator[None]:
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
+        read_bufsize=_READ_BUFFER_BYTES,
+    )
+    await runner.setup()
+    try:
+        listener = web.TCPSite(
+            runner, address.host, address.port, ssl_context=tls_context, backlog=1024
+        )
+        await listener.start()
+        yield
+    finally:
+        await runner.cleanup()

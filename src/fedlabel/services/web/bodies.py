@@ -1,0 +1,128 @@
+"""Request bodies, read within size and time limits."""
+
+import asyncio
+import contextlib
+import secrets
+import shutil
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.services.web.problems import (
+    CSV_TYPE,
+    JSON_TYPE,
+    PARQUET_TYPE,
+    RateLimitError,
+    TooLargeError,
+    UnsupportedMediaTypeError,
+)
+
+MAX_JSON_BYTES = 16 * 1024
+MAX_ACTIVE_UPLOAD_COUNT = 4
+MAX_UPLOAD_COUNT = 64
+"""Active and queued uploads at one replica."""
+_CHUNK_TIMEOUT_SECONDS = 30
+
+
+async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+    byte_count = 0
+    while True:
+        if max(byte_count, request.content_length or 0) > max_bytes:
+            raise TooLargeError(f"the request body exceeds the limit of {max_bytes:,} bytes")
+        try:
+            async with asyncio.timeout(_CHUNK_TIMEOUT_SECONDS):
+                chunk = await request.content.readany()
+        except OSError as error:
+            raise UnavailableError("the request body stopped before its end") from error
+        except (HttpProcessingError, web.RequestPayloadError) as error:
+            raise InvalidInputError("the request body has an invalid encoding") from error
+        if not chunk:
+            return
+        byte_count += len(chunk)
+        yield chunk
+
+
+async def read_json_bytes(request: web.Request) -> bytes:
+    return b"".join([chunk async for chunk in _iterate_chunks(request, MAX_JSON_BYTES)])
+
+
+class SpooledBody(NamedTuple):
+    """A file body that is still being written to `path`. If that fails, `path` is unlinked."""
+
+    path: Path
+    byte_count: int | None
+    """The final size, if the headers give it."""
+    transfer: asyncio.Task[None]
+
+    async def wait_for_file(self) -> Path:
+        await self.transfer
+        return self.path
+
+
+async def _write_body(request: web.Request, max_bytes: int, path: Path) -> None:
+    try:
+        with _translate_os_error(), path.open("ab") as file:
+            async for chunk in _iterate_chunks(request, max_bytes):
+                await asyncio.to_thread(file.write, chunk)
+    except Exception:
+        await asyncio.to_thread(path.unlink)
+        raise
+
+
+@contextlib.contextmanager
+def _translate_os_error() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
+
+
+class UploadSpool:
+    """Writes file bodies to disk, so that memory use does not depend on their size."""
+
+    def __init__(self, directory: Path) -> None:
+        shutil.rmtree(directory, ignore_errors=True)
+        self._directory = directory
+        self._semaphore = asyncio.Semaphore(MAX_ACTIVE_UPLOAD_COUNT)
+        self._upload_count = 0
+
+    @contextlib.asynccontextmanager
+    async def receive_file(
+        self, request: web.Request, max_bytes: int
+    ) -> AsyncIterator[SpooledBody]:
+        """The block ends with the transfer, whose error replaces any that the block raised."""
+        if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
+            raise UnsupportedMediaTypeError(
+                f"Content-Type is {request.content_type}; "
+                f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
+            )
+        if self._upload_count >= MAX_UPLOAD_COUNT:
+            raise RateLimitError(f"more than {MAX_UPLOAD_COUNT} concurrent uploads")
+        self._upload_count += 1
+        path = self._directory / secrets.token_hex(8)
+        try:
+            async with self._semaphore:
+                with _translate_os_error():
+                    await asyncio.to_thread(self._create_file, path)
+                transfer = asyncio.create_task(_write_body(request, max_bytes, path))
+                is_encoded = "Content-Encoding" in request.headers
+                try:
+                    yield SpooledBody(
+                        path, None if is_encoded else request.content_length, transfer
+                    )
+                except asyncio.CancelledError:
+                    transfer.cancel()
+                    raise
+                finally:
+                    await transfer
+        finally:
+            self._upload_count -= 1
+            await asyncio.to_thread(path.unlink, missing_ok=True)
+
+    def _create_file(self, path: Path) -> None:
+        self._directory.mkdir(mode=0o700, exist_ok=True)
+        path.touch(mode=0o600)

@@ -1,0 +1,102 @@
+"""The endpoints that site servers and coordinators both have."""
+
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+
+from fedlabel.core.federation import Federation
+from fedlabel.services.web.accounts import Account, AccountRegistry
+from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, PUBLIC, Page, endpoint
+from fedlabel.storage.node.config import NodeConfig, TokenRole
+from fedlabel.storage.store.interface import Store
+
+# The lookahead rejects a trailing newline, which Python's `$` accepts.
+AccountName = Annotated[
+    str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@+-]*$(?!\n)", max_length=64)
+]
+
+
+class Health(msgspec.Struct, frozen=True):
+    node: str
+
+
+class Session(msgspec.Struct, frozen=True):
+    name: str
+    role: TokenRole
+    site: str | None
+    classes: tuple[str, ...]
+    feature_count: int
+
+
+class AccountItem(msgspec.Struct, frozen=True):
+    name: str
+    role: TokenRole
+
+
+class AccountRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: AccountName
+    role: TokenRole = "expert"
+    replace: bool = False
+
+
+class IssuedToken(AccountItem, frozen=True):
+    token: str
+
+
+class CommonApi:
+    """`check_links` raises `UnavailableError` while a link that rounds need is down."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        get_federation: Callable[[], Federation],
+        store: Store,
+        check_links: Callable[[], None],
+    ) -> None:
+        self.accounts = AccountRegistry(store, config.initial_tokens)
+        self._config = config
+        self._get_federation = get_federation
+        self._store = store
+        self._check_links = check_links
+
+    @endpoint("GET", "/health", PUBLIC)
+    async def check_health(self) -> Health:
+        """Succeed if this replica reaches its store, and so can serve clients."""
+        await self._store.get("health")
+        return Health(self._config.name)
+
+    @endpoint("GET", "/health/ready", PUBLIC)
+    async def check_readiness(self) -> Health:
+        """Succeed if this replica is healthy and has the links that a round needs."""
+        self._check_links()
+        return await self.check_health()
+
+    @endpoint("GET", "/v1/session", ANY_ACCOUNT)
+    async def get_session(self, account: Account) -> Session:
+        """Describe the caller and the labeling task."""
+        federation = self._get_federation()
+        site = self._config.site
+        return Session(
+            account.name, account.role, site, federation.classes, federation.feature_count
+        )
+
+    @endpoint("GET", "/v1/accounts", OPERATOR)
+    async def list_accounts(self) -> Page[AccountItem]:
+        """List the accounts whose tokens are valid."""
+        accounts = await self.accounts.list_accounts()
+        return Page([AccountItem(account.name, account.role) for account in accounts], None)
+
+    @endpoint("POST", "/v1/accounts", OPERATOR)
+    async def add_account(self, body: AccountRequest) -> IssuedToken:
+        """Create an account. Its token is returned only this once.
+
+        With `replace`, an existing account gets a new token and the old one is revoked.
+        """
+        token = await self.accounts.add_account(body.name, body.role, body.replace)
+        return IssuedToken(body.name, body.role, token)
+
+    @endpoint("DELETE", "/v1/accounts/{name}", OPERATOR)
+    async def remove_account(self, name: AccountName) -> None:
+        """Revoke an account's token at every replica. Its labels are kept."""
+        await self.accounts.remove_account(name)

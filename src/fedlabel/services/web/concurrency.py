@@ -1,0 +1,84 @@
+"""Rate limiting, read coalescing and background loops."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import Generic, NoReturn, TypeVar
+
+from fedlabel.errors import FedlabelError
+from fedlabel.services.web.problems import RateLimitError
+
+T = TypeVar("T")
+
+_BURST_SECONDS = 2
+
+logger = logging.getLogger(__name__)
+
+
+class TokenBucket:
+    """Allows `rate` events per second, with bursts of twice that many."""
+
+    def __init__(self, rate: int, event_name: str) -> None:
+        self._rate = rate
+        self._event_name = event_name
+        self._token_count = float(rate * _BURST_SECONDS)
+        self._refill_time = time.monotonic()
+
+    def take_token(self) -> None:
+        now = time.monotonic()
+        refill_count = (now - self._refill_time) * self._rate
+        self._token_count = min(self._token_count + refill_count, self._rate * _BURST_SECONDS)
+        self._refill_time = now
+        if self._token_count < 1:
+            raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
+        self._token_count -= 1
+
+
+class CoalescedRead(Generic[T]):
+    """Shares one read between concurrent callers, and keeps it linearizable.
+
+    At most one read is in flight. A caller gets the result of a read that started after its call.
+    """
+
+    def __init__(self, read: Callable[[], Awaitable[T]]) -> None:
+        self._read = read
+        self._lock = asyncio.Lock()
+        self._next_task: asyncio.Task[T] | None = None
+
+    async def read(self) -> T:
+        return await asyncio.shield(self.start_read())
+
+    def start_read(self) -> asyncio.Task[T]:
+        if self._next_task is None:
+            self._next_task = asyncio.create_task(self._run_next_read())
+            self._next_task.add_done_callback(discard_result)
+        return self._next_task
+
+    async def _run_next_read(self) -> T:
+        async with self._lock:
+            self._next_task = None
+            return await self._read()
+
+
+def discard_result(future: asyncio.Future[T]) -> None:
+    """Mark the exception of `future` as retrieved, for a future whose awaiters may have left."""
+    if not future.cancelled():
+        future.exception()
+
+
+async def run_periodically(
+    name: str, action: Callable[[], Awaitable[object]], interval_seconds: float
+) -> NoReturn:
+    """Repeat `action` until cancelled. An error is logged once until the outcome changes."""
+    previous_error = None
+    while True:
+        try:
+            await action()
+            previous_error = None
+        except Exception as error:
+            if repr(error) != previous_error:
+                is_unexpected = not isinstance(error, FedlabelError)
+                logger.warning("%s failed: %s", name, error, exc_info=is_unexpected)
+            previous_error = repr(error)
+        await asyncio.sleep(interval_seconds)

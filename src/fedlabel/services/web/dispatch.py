@@ -1,0 +1,104 @@
+"""The path of one request: authentication, validation, the handler and the response."""
+
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fedlabel.errors import ForbiddenError, InvalidInputError
+from fedlabel.services.web.accounts import Account, AccountRegistry
+from fedlabel.services.web.bodies import UploadSpool, read_json_bytes
+from fedlabel.services.web.endpoints import Download, Endpoint, Route
+from fedlabel.services.web.problems import (
+    JSON_TYPE,
+    PROBLEM_TYPE,
+    UnauthorizedError,
+    create_problem,
+    describe_error,
+)
+
+_ERROR_HEADERS = {
+    401: {"WWW-Authenticate": "Bearer"},
+    429: {"Retry-After": "1"},
+    503: {"Retry-After": "1"},
+}
+
+
+async def _authorize_request(
+    request: web.Request, route: Route, accounts: AccountRegistry
+) -> Account:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise UnauthorizedError("send the header 'Authorization: Bearer TOKEN'")
+    account = await accounts.authenticate_token(token.strip())
+    if account.role not in route.roles:
+        raise ForbiddenError(
+            f"{route.method} {route.path} needs the token of an {route.roles[0]}, "
+            f"but {account.name!r} is an {account.role}"
+        )
+    return account
+
+
+def _parse_url_parameters(request: web.Request, endpoint: Endpoint) -> dict[str, Any]:
+    arguments = {}
+    for name, parameter in endpoint.url_parameters.items():
+        text = request.match_info.get(name, request.query.get(name))
+        if text is not None:
+            try:
+                arguments[name] = msgspec.convert(text, parameter.value_type, strict=False)
+            except (msgspec.ValidationError, UnicodeError) as error:
+                raise InvalidInputError(f"{name} {text!r} is invalid: {error}") from error
+    return arguments
+
+
+def _parse_body(data: bytes, body_type: Any) -> object:
+    try:
+        return msgspec.json.decode(data, type=body_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InvalidInputError(f"the JSON body is invalid: {error}") from error
+
+
+def _create_response(result: object) -> web.Response:
+    if result is None:
+        return web.Response(status=204)
+    if isinstance(result, Download):
+        return web.Response(body=result.content, headers={"Content-Type": result.content_type})
+    return web.Response(body=msgspec.json.encode(result), content_type=JSON_TYPE)
+
+
+def create_handler(endpoint: Endpoint, accounts: AccountRegistry, spool: UploadSpool) -> Handler:
+    """Return the aiohttp handler of `endpoint`. No body is read before authorization."""
+
+    async def handle_request(request: web.Request) -> web.Response:
+        route = endpoint.route
+        account = await _authorize_request(request, route, accounts) if route.roles else None
+        arguments = _parse_url_parameters(request, endpoint)
+        if endpoint.has_account:
+            arguments["account"] = account
+        if endpoint.body is not None:
+            data = await read_json_bytes(request)
+            if data or endpoint.body.is_required:
+                arguments["body"] = _parse_body(data, endpoint.body.value_type)
+        if endpoint.max_upload_bytes is not None:
+            async with spool.receive_file(request, endpoint.max_upload_bytes) as upload:
+                return _create_response(await endpoint.handler(upload=upload, **arguments))
+        return _create_response(await endpoint.handler(**arguments))
+
+    return handle_request
+
+
+def create_error_response(request: web.Request, error: Exception) -> web.Response:
+    """Return the problem document of `error`."""
+    headers = {}
+    if isinstance(error, web.HTTPException):
+        problem = create_problem(error.status, f"cannot serve {request.method} {request.path!r}")
+        headers = {name: value for name, value in error.headers.items() if name == "Allow"}
+    else:
+        problem = describe_error(error, f"{request.method} {request.path!r}")
+    return web.Response(
+        status=problem.status,
+        body=msgspec.json.encode(problem),
+        content_type=PROBLEM_TYPE,
+        headers=headers | _ERROR_HEADERS.get(problem.status, {}),
+    )

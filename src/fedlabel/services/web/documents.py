@@ -1,0 +1,48 @@
+"""JSON documents that site servers and coordinators both return."""
+
+from datetime import UTC, date, datetime, timedelta
+
+import msgspec
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.services.protocol.lineage import Lineage
+
+
+def convert_day(day: int | None) -> date | None:
+    """Return the UTC date that is `day` days after the Unix epoch."""
+    return None if day is None else date(1970, 1, 1) + timedelta(days=day)
+
+
+def convert_time(unix_time: float | None) -> datetime | None:
+    return None if unix_time is None else datetime.fromtimestamp(unix_time, UTC)
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    """`next_round_at` is null while rounds are paused or manual."""
+
+    is_paused: bool
+    next_round_at: datetime | None
+
+
+def describe_schedule(timing: TimingSettings, is_paused: bool, now: float) -> Schedule:
+    next_time = (now // timing.round_seconds + 1) * timing.round_seconds
+    return Schedule(
+        is_paused, None if is_paused or timing.manual_rounds else convert_time(next_time)
+    )
+
+
+class ModelVersion(msgspec.Struct, frozen=True):
+    """`sites` lists every contributor so far, and `members` those of the last included round."""
+
+    version: int
+    published_at: datetime | None
+    rounds: list[int]
+    sites: tuple[str, ...]
+    members: tuple[str, ...]
+
+
+def describe_model(lineage: Lineage) -> ModelVersion:
+    published_at = convert_time(lineage.published_at)
+    return ModelVersion(
+        lineage.version, published_at, lineage.rounds, lineage.sites, lineage.members
+    )

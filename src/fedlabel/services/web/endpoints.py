@@ -1,0 +1,102 @@
+"""Endpoint declarations. Routing, validation, access control and OpenAPI all derive from them.
+
+An endpoint is an async method with type annotations. Its parameters are bound by name: `account`
+is the caller, `body` the JSON body, `upload: Annotated[SpooledBody, max_bytes]` a file body, and
+any other one a path or query parameter. A `Download` result is sent as is, `None` as 204, and any
+other result as JSON.
+"""
+
+import inspect
+import typing
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+
+from fedlabel.storage.node.config import TokenRole
+
+PUBLIC: tuple[TokenRole, ...] = ()
+OPERATOR: tuple[TokenRole, ...] = ("operator",)
+EXPERT: tuple[TokenRole, ...] = ("expert",)
+OBSERVER: tuple[TokenRole, ...] = ("operator", "observer")
+ANY_ACCOUNT = OBSERVER + EXPERT
+
+MAX_PAGE_SIZE = 1000
+
+Index = Annotated[int, msgspec.Meta(ge=0, le=2**31 - 1)]
+Cursor = Annotated[str, msgspec.Meta(max_length=256, description="`next_cursor` of a page.")]
+PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
+
+T = TypeVar("T")
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[object]])
+
+
+class Page(msgspec.Struct, Generic[T], frozen=True):
+    """One page of a list. `next_cursor` is null on the last page."""
+
+    items: list[T]
+    next_cursor: str | None
+
+
+class Download(NamedTuple):
+    content: bytes
+    content_type: str
+
+
+class Route(NamedTuple):
+    method: str
+    path: str
+    roles: tuple[TokenRole, ...]
+    download_type: str | None
+
+
+class Parameter(NamedTuple):
+    value_type: Any
+    is_required: bool
+
+
+class Endpoint(NamedTuple):
+    route: Route
+    handler: Callable[..., Awaitable[object]]
+    url_parameters: dict[str, Parameter]
+    body: Parameter | None
+    max_upload_bytes: int | None
+    has_account: bool
+    result_type: Any
+
+
+def endpoint(
+    method: str, path: str, roles: tuple[TokenRole, ...], download_type: str | None = None
+) -> Callable[[Handler], Handler]:
+    """Declare a method as an endpoint. `download_type` is the media type of a `Download` result."""
+
+    def attach_route(handler: Handler) -> Handler:
+        handler.__dict__["route"] = Route(method, path, roles, download_type)
+        return handler
+
+    return attach_route
+
+
+def _describe_handler(route: Route, handler: Callable[..., Awaitable[object]]) -> Endpoint:
+    types = typing.get_type_hints(handler, include_extras=True)
+    parameters = {
+        name: Parameter(types[name], parameter.default is inspect.Parameter.empty)
+        for name, parameter in inspect.signature(handler).parameters.items()
+    }
+    body = parameters.pop("body", None)
+    upload = parameters.pop("upload", None)
+    max_upload_bytes = typing.get_args(upload.value_type)[1] if upload else None
+    has_account = parameters.pop("account", None) is not None
+    return Endpoint(
+        route, handler, parameters, body, max_upload_bytes, has_account, types["return"]
+    )
+
+
+def collect_endpoints(*apis: object) -> list[Endpoint]:
+    """Return the endpoints of `apis` in declaration order."""
+    return [
+        _describe_handler(function.route, getattr(api, name))
+        for api in apis
+        for name, function in vars(type(api)).items()
+        if hasattr(function, "route")
+    ]

@@ -1,0 +1,45 @@
+"""Prometheus metrics: request durations, process statistics, and gauges of a status document."""
+
+from collections.abc import Iterable, Mapping
+
+import prometheus_client
+from prometheus_client.core import GaugeMetricFamily, Metric
+
+from fedlabel.services.web.endpoints import Download
+
+METRICS_TYPE = "text/plain"
+
+REQUEST_SECONDS = prometheus_client.Histogram(
+    "fedlabel_http_request_duration_seconds",
+    "Duration of client requests at this replica.",
+    ["method", "route", "status"],
+    buckets=(0.005, 0.01, 0.025, 0.1, 0.25, 1, 5, 60),
+)
+
+
+def create_gauge(name: str, description: str, value: float | None) -> Metric:
+    """Return a gauge, which has no sample if `value` is `None`."""
+    return GaugeMetricFamily(f"fedlabel_{name}", description, value)
+
+
+def create_labeled_gauge(
+    name: str, description: str, label_name: str, values: Mapping[str, float]
+) -> Metric:
+    gauge = GaugeMetricFamily(f"fedlabel_{name}", description, labels=[label_name])
+    for label_value, value in values.items():
+        gauge.add_metric([label_value], value)
+    return gauge
+
+
+class _Snapshot:
+    def __init__(self, gauges: Iterable[Metric]) -> None:
+        self._gauges = gauges
+
+    def collect(self) -> Iterable[Metric]:
+        return [*prometheus_client.REGISTRY.collect(), *self._gauges]
+
+
+def render_metrics(gauges: Iterable[Metric]) -> Download:
+    """Return `gauges` and this process's own metrics in the text exposition format."""
+    content = prometheus_client.generate_latest(_Snapshot(gauges))
+    return Download(content, prometheus_client.CONTENT_TYPE_PLAIN_0_0_4)

@@ -1,0 +1,180 @@
+"""Synchronous HTTPS requests with failover over the replicas of one service."""
+
+import io
+import re
+import ssl
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+import urllib3
+
+from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.services.web.problems import CSV_TYPE, JSON_TYPE, PARQUET_TYPE, parse_error
+
+_CHUNK_BYTES = 1 << 20
+_PARQUET_MAGIC = b"PAR1"
+_PARQUET_TRAILER_BYTES = 8
+_MIN_FOOTER_BYTES = 1 << 16
+"""Arrow starts by reading this much from the end of a file."""
+_MIN_FOOTER_FIRST_BYTES = 16 << 20
+_MAX_IDLE_CONNECTIONS = 32
+_MIN_BACKOFF_SECONDS = 0.02
+_MAX_BACKOFF_SECONDS = 0.25
+_MIN_PROCESSED_BYTES_PER_SECOND = 2_000_000
+_BEARER_TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/=-]+")
+
+
+class Body(NamedTuple):
+    """A request body that can be sent more than once."""
+
+    content_type: str
+    byte_count: int
+    open_content: Callable[[], bytes | Iterable[bytes]]
+    footer_bytes: int = 0
+    """The number of bytes that were moved from the end of the file to its start."""
+
+    @classmethod
+    def from_json(cls, document: object) -> "Body":
+        data = msgspec.json.encode(document)
+        return cls(JSON_TYPE, len(data), lambda: data)
+
+    @property
+    def processing_seconds(self) -> float:
+        """The time that a server gets to parse and store an upload of this size."""
+        return 30.0 + self.byte_count / _MIN_PROCESSED_BYTES_PER_SECOND
+
+
+def create_file_body(
+    source: str | Path | bytes,
+    on_progress: Callable[[int], None] | None,
+    *,
+    footer_first: bool = False,
+) -> Body:
+    """Return a body that streams a Parquet or CSV file, given as a path or as its content."""
+
+    def open_file() -> BinaryIO:
+        try:
+            return io.BytesIO(source) if isinstance(source, bytes) else Path(source).open("rb")
+        except OSError as error:
+            raise InvalidInputError(f"cannot read {source!s}: {error.strerror}") from error
+
+    def iterate_chunks() -> Iterator[bytes]:
+        # A file that grows during the upload must not exceed the declared Content-Length.
+        footer_start, sent_count = byte_count - footer_bytes, 0
+        with open_file() as file:
+            for start, end in (footer_start, byte_count), (0, footer_start):
+                file.seek(start)
+                while chunk := file.read(min(_CHUNK_BYTES, end - file.tell())):
+                    yield chunk
+                    sent_count += len(chunk)
+                    if on_progress is not None:
+                        on_progress(sent_count)
+
+    with open_file() as file:
+        is_parquet = file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
+        byte_count = file.seek(0, io.SEEK_END)
+        moves_footer = footer_first and is_parquet and byte_count >= _MIN_FOOTER_FIRST_BYTES
+        footer_bytes = min(_read_footer_size(file), byte_count) if moves_footer else 0
+    return Body(PARQUET_TYPE if is_parquet else CSV_TYPE, byte_count, iterate_chunks, footer_bytes)
+
+
+def _read_footer_size(file: BinaryIO) -> int:
+    """A Parquet file ends with its metadata, the metadata's size in 4 bytes, and the magic."""
+    file.seek(-_PARQUET_TRAILER_BYTES, io.SEEK_END)
+    return max(_MIN_FOOTER_BYTES, int.from_bytes(file.read(4), "little") + _PARQUET_TRAILER_BYTES)
+
+
+def _create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InvalidInputError(f"cannot load ca_file {ca_file}: {error.strerror}") from error
+
+
+def _describe_failure(error: BaseException) -> str:
+    """Return the innermost cause, without urllib3's connection pool prefixes."""
+    while error.__cause__ is not None:
+        error = error.__cause__
+    return getattr(error, "strerror", None) or str(error)
+
+
+class _CertificateError(UnavailableError):
+    """A replica's certificate failed verification. Another replica's may still be valid."""
+
+
+class ReplicaTransport:
+    """Sends each request to the replica that answered last, and then to the others in turn."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        ca_file: str | Path | None,
+        retry_seconds: float,
+        request_timeout_seconds: float,
+    ) -> None:
+        if not urls or not all(url.startswith("https://") for url in urls):
+            raise InvalidInputError(f"urls must be one or more https:// URLs, not {list(urls)}")
+        if not _BEARER_TOKEN_PATTERN.fullmatch(token):
+            raise InvalidInputError("token is empty or contains characters that no token has")
+        self._urls = [url.rstrip("/") for url in urls]
+        self._authorization = f"Bearer {token}"
+        self._retry_seconds = retry_seconds
+        self._request_timeout_seconds = request_timeout_seconds
+        self._preferred_index = 0
+        self._pools = urllib3.PoolManager(
+            maxsize=_MAX_IDLE_CONNECTIONS, retries=False, ssl_context=_create_tls_context(ca_file)
+        )
+
+    def close(self) -> None:
+        self._pools.clear()
+
+    def send(
+        self, method: str, path: str, body: Body | None = None, wait_seconds: float = 0.0
+    ) -> bytes:
+        """Return the body of a successful response. `wait_seconds` extends the request timeout."""
+        timeout_seconds = self._request_timeout_seconds + wait_seconds
+        deadline = time.monotonic() + self._retry_seconds
+        backoff_seconds = _MIN_BACKOFF_SECONDS
+        while True:
+            failures: dict[str, UnavailableError] = {}
+            first_index = self._preferred_index
+            for url in self._urls[first_index:] + self._urls[:first_index]:
+                self._preferred_index = self._urls.index(url)
+                try:
+                    return self._send_once(method, url + path, body, timeout_seconds)
+                except UnavailableError as error:
+                    failures[url] = error
+            is_untrusted = all(isinstance(error, _CertificateError) for error in failures.values())
+            if is_untrusted or time.monotonic() + backoff_seconds >= deadline:
+                reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
+                raise UnavailableError(f"no replica completed {method} {path} ({reasons})")
+            time.sleep(backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+    def _send_once(self, method: str, url: str, body: Body | None, timeout_seconds: float) -> bytes:
+        headers = {"Authorization": self._authorization}
+        if body is not None:
+            headers |= {"Content-Type": body.content_type, "Content-Length": str(body.byte_count)}
+        try:
+            response = self._pools.urlopen(
+                method,
+                url,
+                redirect=False,
+                body=None if body is None else body.open_content(),
+                headers=headers,
+                timeout=timeout_seconds,
+            )
+        except urllib3.exceptions.LocationValueError as error:
+            raise InvalidInputError(f"{url} is not a valid URL") from error
+        except urllib3.exceptions.HTTPError as error:
+            if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
+                reason = error.args[0].verify_message
+                raise _CertificateError(f"{reason}; check ca_file and the host name") from error
+            raise UnavailableError(_describe_failure(error)) from error
+        if response.status >= 300:
+            raise parse_error(response.status, response.data)
+        return response.data

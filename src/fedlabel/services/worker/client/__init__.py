@@ -1,0 +1,1 @@
+"""A site server's side of the distributed pool."""

@@ -1,0 +1,246 @@
+"""Commits uploads: probe for duplicates, write segments, then swap the manifest.
+
+The swap succeeds only if no other upload was committed since the probe, so deduplication is exact
+even when both site servers ingest at once. While batches are being written, the next is
+prepared on the assumption that they commit, and is prepared again if one does not.
+"""
+
+import asyncio
+import dataclasses
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.errors import UnavailableError
+from fedlabel.services.web.concurrency import discard_result
+from fedlabel.services.worker.client.reads import ShardRead, ShardReader
+from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
+from fedlabel.services.worker.manifest import Manifest, ManifestStore
+from fedlabel.services.worker.messages import ProbeQuery
+from fedlabel.storage.pool.lookup import ProbeResult
+from fedlabel.storage.pool.probe import extend_result
+from fedlabel.storage.pool.upload import AcceptedRows, Upload, concatenate_results
+from fedlabel.storage.tables.frames import (
+    MAX_REPORTED_REJECTIONS,
+    FrameBatch,
+    IngestResult,
+    RejectedRow,
+)
+from fedlabel.storage.tables.prefetch import prefetch_items
+
+MAX_ATTEMPT_COUNT = 10
+BUILDER_THREAD_COUNT = 3
+MAX_PENDING_BATCH_COUNT = 6
+CONFLICT_SECONDS = 5.0
+"""For this long after a conflict, batches are not pipelined, because most would be discarded."""
+PRIORITY_TIMEOUT_SECONDS = 2.0
+PRIORITY_POLL_SECONDS = 0.02
+
+
+class _Attempt:
+    """One attempt to commit a batch, as the attempts that start after it see it."""
+
+    def __init__(self) -> None:
+        self.is_deduplicated = asyncio.Event()
+        self.outcome: tuple[Manifest, AcceptedRows] | None = None
+        """The probed manifest and the new rows, if there are any."""
+        self.is_finished = asyncio.Event()
+        self.is_committed = False
+
+
+async def _find_predecessors(
+    earlier: Sequence[_Attempt], manifest: Manifest
+) -> dict[_Attempt, AcceptedRows]:
+    """Return the attempts that are expected to take the sequences after that of `manifest`."""
+    predecessors: dict[_Attempt, AcceptedRows] = {}
+    for attempt in earlier:
+        await attempt.is_deduplicated.wait()
+        if attempt.outcome is not None:
+            base, accepted = attempt.outcome
+            is_next = accepted.sequence == manifest.sequence + len(predecessors) + 1
+            if is_next and base.pool_id == manifest.pool_id:
+                predecessors[attempt] = accepted
+    return predecessors
+
+
+def _accept_rows(
+    upload: Upload, results: list[ProbeResult], sequence: int, pending: list[AcceptedRows]
+) -> AcceptedRows:
+    """`results` covers the uploads up to `sequence`, and `pending` the ones after it."""
+    result = extend_result(
+        concatenate_results(results),
+        upload.probe,
+        [rows.fingerprints for rows in pending],
+        [(rows.units, rows.unit_sequences) for rows in pending],
+    )
+    return upload.accept_rows(result, sequence + len(pending) + 1)
+
+
+def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(discard_result)
+
+
+def _count_parts(manifest: Manifest) -> int:
+    """During a split, new segments are written for each half of a shard."""
+    return manifest.shard_count * (2 if manifest.is_splitting else 1)
+
+
+def _reject_earlier_frames(batch: FrameBatch, min_captured_at: float) -> FrameBatch:
+    """Reject the frames that the site may have seen in the period that a restore has lost."""
+    times = np.full(len(batch), np.nan) if batch.captured_at is None else batch.captured_at
+    is_new = times >= min_captured_at
+    if is_new.all():
+        return batch
+    rejected = np.flatnonzero(~is_new)
+    row_numbers = np.arange(1, len(batch) + 1) if batch.row_numbers is None else batch.row_numbers
+    restore_time = datetime.fromtimestamp(min_captured_at, UTC).isoformat(timespec="seconds")
+    reason = f"captured_at is missing or before {restore_time}, when the site was restored"
+    rejections = tuple(
+        RejectedRow(int(row_numbers[index]), batch.frame_ids[index].as_py(), reason)
+        for index in rejected[:MAX_REPORTED_REJECTIONS].tolist()
+    )
+    return dataclasses.replace(
+        batch.take_rows(np.flatnonzero(is_new)),
+        rejected_count=batch.rejected_count + len(rejected),
+        rejections=batch.rejections + rejections,
+    )
+
+
+class Ingestor:
+    def __init__(
+        self, server_name: str, manifests: ManifestStore, reader: ShardReader, writer: SegmentWriter
+    ) -> None:
+        self._server_name = server_name
+        self._manifests = manifests
+        self._reader = reader
+        self._writer = writer
+        self._builders = ThreadPoolExecutor(BUILDER_THREAD_COUNT, "build")
+        self._batch_slots = asyncio.Semaphore(MAX_PENDING_BATCH_COUNT)
+        self._attempts: list[_Attempt] = []
+        self._serial_until = 0.0
+
+    async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
+        """Commit each batch atomically. After an error, the earlier batches stay committed."""
+        result = IngestResult()
+        parsed = prefetch_items(batches)
+        commits: list[asyncio.Task[IngestResult]] = []
+        try:
+            while (batch := await asyncio.to_thread(next, parsed, None)) is not None:
+                await self._batch_slots.acquire()
+                commits.append(asyncio.create_task(self._commit_batch(batch)))
+                commits[-1].add_done_callback(lambda _: self._batch_slots.release())
+                if len(commits) >= MAX_PENDING_BATCH_COUNT:
+                    result += await commits.pop(0)
+            return sum(await asyncio.gather(*commits), result)
+        finally:
+            _cancel_tasks(commits)
+
+    async def _commit_batch(self, batch: FrameBatch) -> IngestResult:
+        for _ in range(MAX_ATTEMPT_COUNT):
+            earlier, attempt = list(self._attempts), _Attempt()
+            self._attempts.append(attempt)
+            try:
+                if time.monotonic() < self._serial_until:
+                    while earlier:
+                        await earlier.pop().is_finished.wait()
+                if (result := await self._run_attempt(batch, attempt, earlier)) is not None:
+                    attempt.is_committed = True
+                    return result
+            finally:
+                self._attempts.remove(attempt)
+                attempt.is_deduplicated.set()
+                attempt.is_finished.set()
+            self._serial_until = time.monotonic() + CONFLICT_SECONDS
+        raise UnavailableError(f"the upload conflicted {MAX_ATTEMPT_COUNT} times; retry it")
+
+    async def _wait_for_priority(self) -> Manifest:
+        deadline = time.monotonic() + PRIORITY_TIMEOUT_SECONDS
+        while True:
+            manifest = await self._manifests.read()
+            if manifest.waiting_server in (None, self._server_name):
+                return manifest
+            if time.monotonic() > deadline:
+                return await self._manifests.update(
+                    lambda current: replace(current, waiting_server=None)
+                )
+            await asyncio.sleep(PRIORITY_POLL_SECONDS)
+
+    async def _run_attempt(
+        self, batch: FrameBatch, attempt: _Attempt, earlier: Sequence[_Attempt]
+    ) -> IngestResult | None:
+        """Return the result once it is valid and durable, or `None` after a conflict."""
+        manifest = await self._wait_for_priority()
+        if manifest.min_captured_at is not None:
+            batch = _reject_earlier_frames(batch, manifest.min_captured_at)
+        upload, results = await self._probe_batch(manifest, batch)
+        predecessors = await _find_predecessors(earlier, manifest)
+        accepted = await asyncio.to_thread(
+            _accept_rows, upload, results, manifest.sequence, list(predecessors.values())
+        )
+        if len(accepted.indices):
+            attempt.outcome = manifest, accepted
+        attempt.is_deduplicated.set()
+        written = await self._write_rows(manifest, upload, accepted)
+        for predecessor in predecessors:
+            await predecessor.is_finished.wait()
+            if not predecessor.is_committed:
+                return None
+        if written and not await self._commit_segments(manifest, accepted.sequence, written):
+            return None
+        return batch.create_result(len(accepted.indices))
+
+    async def _probe_batch(
+        self, manifest: Manifest, batch: FrameBatch
+    ) -> tuple[Upload, list[ProbeResult]]:
+        part_count = _count_parts(manifest)
+        upload = await asyncio.wrap_future(self._builders.submit(Upload, batch, part_count))
+        queries = {part: ProbeQuery(upload.get_probe(part)) for part in range(part_count)}
+        read = ShardRead(part_count, queries, ProbeResult)
+        return upload, await self._reader.read_all_shards(manifest, read)
+
+    async def _write_rows(
+        self, manifest: Manifest, upload: Upload, accepted: AcceptedRows
+    ) -> list[WrittenSegment]:
+        """Send each segment while the next one is built."""
+        segments, writes = upload.serialize_rows(accepted), []
+        try:
+            while item := await asyncio.wrap_future(self._builders.submit(next, segments, None)):
+                part, segment = item
+                index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
+                write = self._writer.write_segment(manifest, index, segment, half)
+                writes.append(asyncio.create_task(write))
+            return await asyncio.gather(*writes)
+        finally:
+            _cancel_tasks(writes)
+
+    async def _commit_segments(
+        self, base: Manifest, sequence: int, written: Sequence[WrittenSegment]
+    ) -> bool:
+        upload_id = secrets.randbits(63)
+        entries = defaultdict(list)
+        for segment in written:
+            entries[segment.shard_index].append(segment.entry)
+
+        def add_upload(current: Manifest) -> Manifest:
+            if upload_id in current.recent_upload_ids:
+                return current
+            if not (
+                current.sequence + 1 == sequence
+                and current.has_same_shards(base)
+                and all(segment.is_committable(current) for segment in written)
+            ):
+                return replace(current, waiting_server=current.waiting_server or self._server_name)
+            if current.waiting_server == self._server_name:
+                current = replace(current, waiting_server=None)
+            return current.add_upload(entries, upload_id)
+
+        return upload_id in (await self._manifests.update(add_upload)).recent_upload_ids

@@ -1,0 +1,124 @@
+"""The `Pool` of a site server, backed by the site's workers."""
+
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.services.worker.client.ingestion import Ingestor
+from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.client.maintenance import Maintenance
+from fedlabel.services.worker.client.reads import ShardRead, ShardReader
+from fedlabel.services.worker.client.remote_scan import RemoteScan
+from fedlabel.services.worker.client.status import PoolStatus, describe_pool
+from fedlabel.services.worker.client.writes import SegmentWriter
+from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.services.worker.messages import CountQuery, FindQuery, Query, SampleQuery
+from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.services.worker.transport import BulkSender, create_session
+from fedlabel.storage.node.config import NodeConfig, watch_workers
+from fedlabel.storage.node.tls import create_internal_client_context
+from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
+from fedlabel.storage.store.interface import Store
+from fedlabel.storage.tables.frames import FrameBatch, IngestResult
+
+T = TypeVar("T")
+
+_logger = logging.getLogger(__name__)
+
+
+class WorkerPool:
+    """Any number of instances may use the same store and workers at once."""
+
+    def __init__(
+        self, config: NodeConfig, store: Store, links: WorkerLinks, feature_count: int
+    ) -> None:
+        self._feature_count = feature_count
+        self._links = links
+        self._manifests = ManifestStore(store, links.list_worker_names)
+        self._reader = ShardReader(links, self._manifests)
+        writer = SegmentWriter(links, SegmentStorage(config.data_directory))
+        self._ingestor = Ingestor(config.name, self._manifests, self._reader, writer)
+        self._maintenance = Maintenance(config.name, links, self._manifests, writer)
+        self._last_coverage: float | None = None
+
+    async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
+        """Return once every new frame is durable on two nodes. `batches` may block."""
+        return await self._ingestor.ingest(batches)
+
+    async def get_sequence(self) -> int:
+        return (await self._manifests.read()).sequence
+
+    async def count_units(self, view: PoolView) -> int:
+        return sum(await self._read_view(view, CountQuery(view), int))
+
+    async def sample_features(self, view: PoolView, sample_rate: float, salt: int) -> np.ndarray:
+        query = SampleQuery(view, sample_rate, salt, self._feature_count)
+        samples = await self._read_view(view, query, np.ndarray)
+        return np.concatenate([np.empty((0, self._feature_count), np.float32), *samples])
+
+    async def scan(self, request: ScanRequest) -> Scan:
+        manifest = await self._manifests.read_at_least(request.view.max_sequence)
+        scan = RemoteScan(self._reader, manifest, request)
+        await scan.score_shards()
+        self._last_coverage = scan.coverage
+        if scan.coverage < 1:
+            _logger.warning("the scan covers %.0f%% of the shards", 100 * scan.coverage)
+        return scan
+
+    async def expire_units(self, min_sequence: int) -> None:
+        if (await self._manifests.read_at_least(0)).min_sequence < min_sequence:
+            await self._manifests.update(
+                lambda current: replace(
+                    current, min_sequence=max(current.min_sequence, min_sequence)
+                )
+            )
+
+    async def find_frames(self, frame_ids: Sequence[str]) -> list[Frame]:
+        """Return the stored frames among `frame_ids`. Every shard must be reachable."""
+        manifest = await self._manifests.read()
+        queries = dict.fromkeys(range(manifest.shard_count), FindQuery(list(frame_ids)))
+        read = ShardRead(manifest.shard_count, queries, list[Frame])
+        results = await self._reader.read_all_shards(manifest, read)
+        return [frame for frames in results for frame in frames]
+
+    async def run_maintenance(
+        self, verify_store: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        """Repair, balance and compact the pool until cancelled. Run it on every site server."""
+        await self._maintenance.run(verify_store)
+
+    async def get_status(self) -> PoolStatus:
+        return describe_pool(
+            await self._manifests.read(),
+            self._links.list_worker_names(),
+            self._maintenance.reports,
+            self._links.get_required_copy_count(),
+            self._last_coverage,
+        )
+
+    async def _read_view(self, view: PoolView, query: Query, result_type: type[T]) -> list[T]:
+        manifest = await self._manifests.read_at_least(view.max_sequence)
+        queries = dict.fromkeys(range(manifest.shard_count), query)
+        read = ShardRead(manifest.shard_count, queries, result_type)
+        return await self._reader.read_shards(manifest, read)
+
+
+@contextlib.asynccontextmanager
+async def open_worker_links(config: NodeConfig) -> AsyncIterator[WorkerLinks]:
+    ssl_context = create_internal_client_context(config.tls)
+    async with create_session(ssl_context) as session:
+        with contextlib.closing(BulkSender(ssl_context)) as bulk_sender:
+            yield WorkerLinks(session, bulk_sender, watch_workers(config))
+
+
+@contextlib.asynccontextmanager
+async def open_worker_pool(
+    config: NodeConfig, store: Store, feature_count: int
+) -> AsyncIterator[WorkerPool]:
+    """Connect to the workers that `config.config_file` lists, following changes to that file."""
+    async with open_worker_links(config) as links:
+        yield WorkerPool(config, store, links, feature_count)

@@ -1,0 +1,213 @@
+"""The manifest: which segments form each shard, and which workers hold them.
+
+It is one value in the site store. A segment file is part of the pool only while the manifest lists
+it, so every upload, merge and move takes effect with one compare-and-swap.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_BYTES, Store
+
+KEY_PREFIX = "pool/"
+MANIFEST_KEY = f"{KEY_PREFIX}manifest"
+REVISION_KEY = f"{KEY_PREFIX}revision"
+"""Written together with the manifest, so that a poll for changes reads one byte."""
+MAX_MANIFEST_BYTES = MAX_TRANSACTION_BYTES - 1000
+REPLICA_COUNT = 2
+RECENT_UPLOAD_COUNT = 32
+EPOCH_WINDOW = 2
+"""A file written in epoch e can enter the manifest only before epoch e + EPOCH_WINDOW."""
+
+
+class SegmentEntry(msgspec.Struct, frozen=True, array_like=True):
+    epoch: int
+    digest: bytes
+    byte_count: int
+    row_count: int
+    hash_count: int
+    """Fingerprints and expired units."""
+    min_unit_sequence: int
+    max_unit_sequence: int
+    half: int | None = None
+    """During a split, the half of the shard's hash range (0 or 1) that contains the segment."""
+
+
+class Shard(msgspec.Struct, frozen=True, array_like=True):
+    replicas: tuple[str, ...]
+    """Worker names. There are more than `REPLICA_COUNT` while the shard moves."""
+    segments: tuple[SegmentEntry, ...] = ()
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    pool_id: str
+    """Random. Workers never delete files of another pool, so an emptied store destroys nothing."""
+    shards: tuple[Shard, ...]
+    sequence: int = 0
+    min_sequence: int = 0
+    """The frames of units below this sequence may be deleted."""
+    epoch: int = 0
+    """Fences writers against garbage collection. See `EPOCH_WINDOW`."""
+    is_splitting: bool = False
+    recent_upload_ids: tuple[int, ...] = ()
+    """Lets a writer recognize its own commit after a lost reply."""
+    waiting_server: str | None = None
+    """A site server that lost a race for a sequence. Others let it commit the next upload."""
+    obsolete_pool_ids: tuple[str, ...] = ()
+    """Pools that a restore has replaced. Their files are garbage."""
+    min_captured_at: float | None = None
+    """After a restore that may have lost hashes, only frames captured since then are accepted."""
+
+    @property
+    def shard_count(self) -> int:
+        return len(self.shards)
+
+    def get_file_name(self, entry: SegmentEntry) -> str:
+        return f"{self.pool_id}-{entry.epoch}-{entry.digest.hex()}"
+
+    def list_file_names(self, entries: Iterable[SegmentEntry]) -> list[str]:
+        return [self.get_file_name(entry) for entry in entries]
+
+    def locate_files(self) -> dict[str, tuple[str, ...]]:
+        """Return the replicas of every listed file."""
+        return {
+            name: shard.replicas
+            for shard in self.shards
+            for name in self.list_file_names(shard.segments)
+        }
+
+    def count_frames(self) -> int:
+        return sum(entry.row_count for shard in self.shards for entry in shard.segments)
+
+    def get_shard(self, index: int, shard_count: int) -> Shard:
+        """Return segments that cover range `index` of `shard_count`, before or after a split."""
+        start = index * self.shard_count // shard_count
+        parts = self.shards[start : start + max(1, self.shard_count // shard_count)]
+        return Shard(parts[0].replicas, tuple(entry for part in parts for entry in part.segments))
+
+    def has_same_shards(self, other: "Manifest") -> bool:
+        """Return whether a shard index means the same hash range of the same pool in both."""
+        return (self.pool_id, self.shard_count) == (other.pool_id, other.shard_count)
+
+    def accepts_epoch(self, epoch: int) -> bool:
+        return self.epoch < epoch + EPOCH_WINDOW
+
+    def replace_segments(
+        self, index: int, removed: Sequence[SegmentEntry], added: Sequence[SegmentEntry]
+    ) -> "Manifest":
+        shards = list(self.shards)
+        retained = [entry for entry in shards[index].segments if entry not in removed]
+        shards[index] = replace(shards[index], segments=(*retained, *added))
+        return replace(self, shards=tuple(shards))
+
+    def add_upload(
+        self, entries: Mapping[int, Sequence[SegmentEntry]], upload_id: int
+    ) -> "Manifest":
+        """Append `entries`, keyed by shard index, as the next sequence."""
+        return replace(
+            self,
+            shards=tuple(
+                replace(shard, segments=(*shard.segments, *entries.get(index, ())))
+                for index, shard in enumerate(self.shards)
+            ),
+            sequence=self.sequence + 1,
+            recent_upload_ids=(*self.recent_upload_ids, upload_id)[-RECENT_UPLOAD_COUNT:],
+        )
+
+
+def describe_segment(segment: Segment, epoch: int, half: int | None = None) -> SegmentEntry:
+    return SegmentEntry(
+        epoch,
+        bytes.fromhex(segment.digest),
+        segment.byte_count,
+        segment.row_count,
+        len(segment.fingerprints) + len(segment.expired.units),
+        segment.min_unit_sequence,
+        segment.max_unit_sequence,
+        half,
+    )
+
+
+def place_shards(worker_names: Sequence[str], shard_count: int) -> tuple[Shard, ...]:
+    """Return empty shards. The second replicas of one worker's shards are on different workers."""
+    worker_count = len(worker_names)
+    if worker_count == 0:
+        raise UnavailableError("the site has no workers; list at least one in the node config")
+    shards = []
+    for index in range(shard_count):
+        offset = 1 + index // worker_count % max(1, worker_count - 1)
+        replicas = worker_names[index % worker_count], worker_names[(index + offset) % worker_count]
+        shards.append(Shard(replicas[:worker_count]))
+    return tuple(shards)
+
+
+def create_manifest(worker_names: Sequence[str]) -> Manifest:
+    """Return an empty pool. A worker scans each of its shards in one thread."""
+    shards_per_worker = 4 if len(worker_names) <= 16 else 2
+    shards = place_shards(worker_names, shards_per_worker * len(worker_names))
+    return Manifest(secrets.token_hex(4), shards)
+
+
+class ManifestStore:
+    """Reads and changes the manifest, and creates it on first use."""
+
+    def __init__(self, store: Store, get_worker_names: Callable[[], Sequence[str]]) -> None:
+        self._store = store
+        self._get_worker_names = get_worker_names
+        self._cached: tuple[Manifest, int] | None = None
+        self._update_lock = asyncio.Lock()
+
+    async def read(self) -> Manifest:
+        """Return the current manifest. The read is linearizable."""
+        return (await self._read_with_revision())[0]
+
+    async def read_at_least(self, sequence: int) -> Manifest:
+        """Return a manifest that includes upload `sequence`, without a store read if possible."""
+        if self._cached is not None and self._cached[0].sequence >= sequence:
+            return self._cached[0]
+        return await self.read()
+
+    async def update(self, change: Callable[[Manifest], Manifest]) -> Manifest:
+        """Store `change(current)` and return it.
+
+        `change` runs again after a conflict, possibly on its own result, so it must be idempotent.
+        It returns its argument to write nothing.
+        """
+        async with self._update_lock:
+            while True:
+                current, revision = await self._read_with_revision()
+                changed = change(current)
+                if changed == current or await self._commit(changed, revision):
+                    return changed
+
+    async def _read_with_revision(self) -> tuple[Manifest, int]:
+        cached = self._cached
+        if cached is not None:
+            marker = await self._store.get(REVISION_KEY)
+            if marker is not None and marker.revision == cached[1]:
+                return cached
+        while (item := await self._store.get(MANIFEST_KEY)) is None:
+            await self._commit(create_manifest(self._get_worker_names()), ABSENT)
+        self._cached = codec.decode(item.value, Manifest), item.revision
+        return self._cached
+
+    async def _commit(self, manifest: Manifest, expected_revision: int) -> bool:
+        value = codec.encode(manifest)
+        if len(value) > MAX_MANIFEST_BYTES:
+            raise UnavailableError(
+                f"the pool manifest would exceed {MAX_MANIFEST_BYTES} bytes; "
+                "retry after compaction, and upload fewer, larger files"
+            )
+        revision = await self._store.commit(
+            {MANIFEST_KEY: expected_revision}, {MANIFEST_KEY: value, REVISION_KEY: value[:1]}
+        )
+        if revision is not None:
+            self._cached = manifest, revision
+        return revision is not None

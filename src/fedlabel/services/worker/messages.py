@@ -1,0 +1,119 @@
+"""Requests from a site server to its workers, and their replies."""
+
+import msgspec
+import numpy as np
+
+from fedlabel.storage.pool.interface import PoolView, ScanRequest
+from fedlabel.storage.pool.lookup import Probe
+
+READ_PATH = "/v1/read"
+MERGE_PATH = "/v1/merge"
+HEARTBEAT_PATH = "/v1/heartbeat"
+SEGMENTS_PATH = "/v1/segments"
+
+
+class ProbeQuery(msgspec.Struct, frozen=True, tag="probe"):
+    probe: Probe
+
+
+class CountQuery(msgspec.Struct, frozen=True, tag="count"):
+    view: PoolView
+
+
+class SampleQuery(msgspec.Struct, frozen=True, tag="sample"):
+    view: PoolView
+    sample_rate: float
+    salt: int
+    feature_count: int
+
+
+class FindQuery(msgspec.Struct, frozen=True, tag="find"):
+    frame_ids: list[str]
+
+
+class BinsQuery(msgspec.Struct, frozen=True, tag="bins"):
+    edges: np.ndarray
+
+
+class CandidatesQuery(msgspec.Struct, frozen=True, tag="candidates"):
+    min_key: int
+    limit: int | None
+
+
+class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
+    units: np.ndarray
+
+
+SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery
+ScanQuery = BinsQuery | CandidatesQuery | FramesQuery
+Query = SegmentQuery | ScanQuery
+
+
+class ShardTask(msgspec.Struct, frozen=True):
+    """A worker answers `query` only if it has every file in `file_names`."""
+
+    index: int
+    file_names: list[str]
+    query: Query
+
+
+class ScanReference(msgspec.Struct, frozen=True):
+    scan_id: int
+    request: ScanRequest | None
+    """Omitted for a worker that has already scored all the requested shards."""
+
+
+class ReadRequest(msgspec.Struct, frozen=True):
+    """The reply has one result for each task: `None` if it failed or missed the timeout."""
+
+    tasks: list[ShardTask]
+    timeout_seconds: float
+    scan: ScanReference | None = None
+
+
+class MergeRequest(msgspec.Struct, frozen=True):
+    """The reply is the `SegmentEntry` of the durable result."""
+
+    file_names: list[str]
+    min_sequence: int
+    epoch: int
+    shard: tuple[int, int] | None = None
+    """If set, only the content of this (shard index, shard count) is retained."""
+
+
+class ReplicaAssignment(msgspec.Struct, frozen=True):
+    index: int
+    file_names: list[str]
+    peer_urls: list[str]
+
+
+class Assignment(msgspec.Struct, frozen=True):
+    """One worker's part of the manifest."""
+
+    pool_id: str
+    epoch: int
+    shards: list[ReplicaAssignment]
+    obsolete_pool_ids: tuple[str, ...] = ()
+
+    def list_file_names(self) -> list[str]:
+        return [name for shard in self.shards for name in shard.file_names]
+
+
+class Heartbeat(msgspec.Struct, frozen=True):
+    server_name: str
+    assignment: Assignment
+    fencing_token: int | None
+    """From a report that the server received before it read the manifest."""
+
+
+class WorkerReport(msgspec.Struct, frozen=True):
+    """The reply to a heartbeat."""
+
+    fencing_token: int
+    maintainer: str
+    """The first name, in sort order, among the site servers with a recent heartbeat."""
+    complete_shards: frozenset[int]
+    missing_file_names: frozenset[str]
+    is_writable: bool
+    free_bytes: int
+    corrupt_segment_count: int

@@ -1,0 +1,169 @@
+"""The worker process. It stores segments and answers the nodes of its own site."""
+
+import asyncio
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fedlabel.core import codec
+from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
+from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.worker import messages, transport
+from fedlabel.services.worker.manifest import SegmentEntry, describe_segment
+from fedlabel.services.worker.server.queries import QueryRunner
+from fedlabel.services.worker.server.replica import Replica
+from fedlabel.services.worker.storage import FileName, SegmentStorage, parse_file_name
+from fedlabel.services.worker.watermarks import WITNESS_PATH, Watermark, Witness
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.heap import IdleTrimmer
+from fedlabel.storage.node.tls import create_internal_client_context, create_internal_server_context
+from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
+from fedlabel.storage.pool.merge import merge_segments
+
+MAX_REQUEST_BYTES = 1 << 30
+WRITER_THREAD_COUNT = 16
+RECONCILE_INTERVAL_SECONDS = 1.0
+SCRUB_INTERVAL_SECONDS = 600.0
+PEER_IDLE_TIMEOUT_SECONDS = 5.0
+
+
+def _create_response(value: object) -> web.Response:
+    return web.Response(body=codec.encode(value))
+
+
+@web.middleware
+async def _translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except FedlabelError as error:
+        statuses: dict[type, int] = {NotFoundError: 404, UnavailableError: 503}
+        return web.Response(status=statuses.get(type(error), 400), text=str(error))
+
+
+class _WorkerApi:
+    def __init__(
+        self,
+        storage: SegmentStorage,
+        cache: EncodedCache,
+        queries: QueryRunner,
+        replica: Replica,
+        witness: Witness,
+    ) -> None:
+        self._storage = storage
+        self._cache = cache
+        self._queries = queries
+        self._replica = replica
+        self._witness = witness
+        # Every thread that merges would retain a large malloc arena.
+        self._merger = ThreadPoolExecutor(1, "merge")
+        self._writers = ThreadPoolExecutor(WRITER_THREAD_COUNT, "write")
+        self._trimmer = IdleTrimmer()
+
+    def create_application(self) -> web.Application:
+        application = web.Application(
+            middlewares=[_translate_errors], client_max_size=MAX_REQUEST_BYTES
+        )
+        segment_path = transport.get_segment_url_path("{name}")
+        application.add_routes(
+            [
+                web.get("/health", self._get_health),
+                web.post(messages.READ_PATH, self._read_shards),
+                web.post(messages.MERGE_PATH, self._merge_segments),
+                web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
+                web.post(WITNESS_PATH, self._exchange_watermark),
+                web.get(messages.SEGMENTS_PATH, self._list_segments),
+                web.get(segment_path, self._get_segment),
+                web.put(segment_path, self._put_segment),
+            ]
+        )
+        return application
+
+    async def _get_health(self, _: web.Request) -> web.Response:
+        return web.json_response({"status": "ok"})
+
+    async def _read_shards(self, request: web.Request) -> web.Response:
+        read_request = codec.decode(await request.read(), messages.ReadRequest)
+        return _create_response(await self._queries.run_request(read_request))
+
+    async def _handle_heartbeat(self, request: web.Request) -> web.Response:
+        heartbeat = codec.decode(await request.read(), messages.Heartbeat)
+        return _create_response(self._replica.handle_heartbeat(heartbeat))
+
+    async def _exchange_watermark(self, request: web.Request) -> web.Response:
+        watermark = codec.decode(await request.read(), Watermark)
+        return _create_response(await self._witness.exchange_watermark(watermark))
+
+    async def _list_segments(self, _: web.Request) -> web.Response:
+        return _create_response(await asyncio.to_thread(self._storage.list_names))
+
+    async def _get_segment(self, request: web.Request) -> web.Response:
+        segment = await asyncio.to_thread(self._storage.verify, request.match_info["name"])
+        return web.Response(body=transport.iterate_chunks(segment.buffer))
+
+    async def _put_segment(self, request: web.Request) -> web.Response:
+        chunks = []
+        async for chunk, _ in request.content.iter_chunks():
+            chunks.append(chunk)
+            if request.content.total_bytes > MAX_REQUEST_BYTES:
+                raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content.total_bytes)
+        name = request.match_info["name"]
+        await asyncio.wrap_future(self._writers.submit(self._store_segment, name, chunks))
+        self._trimmer.schedule_trim()
+        return _create_response(None)
+
+    def _store_segment(self, name: str, chunks: Sequence[bytes | memoryview]) -> None:
+        """Encode before the acknowledgement, so that an upload leaves no work for the next scan."""
+        self._storage.write(name, chunks)
+        if (encoder := self._queries.latest_encoder) is not None:
+            self._cache.get(self._storage.open(name), encoder, sync=True)
+
+    async def _merge_segments(self, request: web.Request) -> web.Response:
+        merge_request = codec.decode(await request.read(), messages.MergeRequest)
+        entry = await asyncio.wrap_future(self._merger.submit(self._write_merged, merge_request))
+        self._trimmer.schedule_trim()
+        return _create_response(entry)
+
+    def _write_merged(self, request: messages.MergeRequest) -> SegmentEntry:
+        # Without verification, a merge would give corrupt rows a valid checksum.
+        sources = [self._storage.verify(name) for name in request.file_names]
+        merged = merge_segments(sources, request.min_sequence, request.shard)
+        pool_id = parse_file_name(request.file_names[0]).pool_id
+        self._store_segment(str(FileName(pool_id, request.epoch, merged.digest)), [merged.buffer])
+        return describe_segment(merged, request.epoch)
+
+
+async def run_worker(config: NodeConfig) -> None:
+    """Serve until cancelled."""
+    storage = SegmentStorage(config.data_directory)
+    cache = EncodedCache(config.data_directory / CACHE_DIRECTORY_NAME)
+    queries = QueryRunner(storage, cache)
+    client_context = create_internal_client_context(config.tls)
+    async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
+        replica = Replica(storage, cache, session)
+        api = _WorkerApi(storage, cache, queries, replica, Witness(config.data_directory))
+        runner = web.AppRunner(
+            api.create_application(),
+            access_log=None,
+            handler_cancellation=True,
+            keepalive_timeout=2 * transport.KEEPALIVE_SECONDS,
+            read_bufsize=transport.CHUNK_BYTES,
+            shutdown_timeout=0.1,
+        )
+        await runner.setup()
+        try:
+            address, context = config.listen_address, create_internal_server_context(config.tls)
+            await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
+            await asyncio.gather(
+                run_periodically("repair", replica.reconcile_files, RECONCILE_INTERVAL_SECONDS),
+                run_periodically(
+                    "encoding",
+                    lambda: replica.encode_files(queries.latest_encoder),
+                    RECONCILE_INTERVAL_SECONDS,
+                ),
+                run_periodically("scrubbing", replica.scrub_files, SCRUB_INTERVAL_SECONDS),
+            )
+        finally:
+            await runner.cleanup()
+            queries.close()

@@ -1,0 +1,126 @@
+"""Runs a worker's read requests in threads, one task for each shard."""
+
+import asyncio
+import logging
+import os
+import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+from fedlabel.errors import NotFoundError
+from fedlabel.learning.model.encoder import Encoder
+from fedlabel.services.worker import messages
+from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.interface import ScanRequest
+from fedlabel.storage.pool.lookup import count_units, find_frames, sample_features
+from fedlabel.storage.pool.probe import probe_segments
+from fedlabel.storage.pool.scan import ShardScan, scan_shard
+from fedlabel.storage.pool.segment import Segment
+
+CACHED_SCAN_COUNT = 2
+"""One for each site server, because both may work on the same round."""
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _CachedScan:
+    """The scores of one shard. The lock makes concurrent requests share one computation."""
+
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    scan: ShardScan | None = None
+    corrupt_count: int = 0
+
+
+def _query_segments(segments: list[Segment], query: messages.SegmentQuery) -> object:
+    match query:
+        case messages.ProbeQuery(probe):
+            return probe_segments(segments, probe)
+        case messages.CountQuery(view):
+            return count_units(segments, view)
+        case messages.SampleQuery(view, sample_rate, salt, feature_count):
+            return sample_features(segments, view, sample_rate, salt, feature_count)
+        case messages.FindQuery(frame_ids):
+            return find_frames(segments, frame_ids)
+
+
+def _query_scan(scan: ShardScan, query: messages.ScanQuery) -> object:
+    match query:
+        case messages.BinsQuery(edges):
+            return scan.count_bins(edges)
+        case messages.CandidatesQuery(min_key, limit):
+            return scan.list_candidates(min_key, limit)
+        case messages.FramesQuery(units):
+            return scan.fetch_frames(units)
+
+
+class QueryRunner:
+    def __init__(self, storage: SegmentStorage, cache: EncodedCache) -> None:
+        self._storage = storage
+        self._cache = cache
+        self._executor = ThreadPoolExecutor(os.cpu_count(), "query")
+        self._scans: dict[int, defaultdict[int, _CachedScan]] = {}
+        self.latest_encoder: Encoder | None = None
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def run_request(self, request: messages.ReadRequest) -> list[object]:
+        """Return the result of each task that finishes within the request's timeout."""
+        scan_request = request.scan.request if request.scan else None
+        if scan_request is not None:
+            self.latest_encoder = scan_request.scorer.encoder
+        scans = self._get_cached_scans(request.scan)
+        loop = asyncio.get_running_loop()
+        futures = [
+            loop.run_in_executor(
+                self._executor, self._run_task, task, scan_request, scans[task.index]
+            )
+            for task in request.tasks
+        ]
+        try:
+            await asyncio.wait(futures, timeout=request.timeout_seconds)
+            return [future.result() if future.done() else None for future in futures]
+        finally:
+            for future in futures:
+                future.cancel()
+
+    def _get_cached_scans(
+        self, reference: messages.ScanReference | None
+    ) -> defaultdict[int, _CachedScan]:
+        if reference is None:
+            return defaultdict(_CachedScan)
+        scans = self._scans.setdefault(reference.scan_id, defaultdict(_CachedScan))
+        if len(self._scans) > CACHED_SCAN_COUNT:
+            del self._scans[next(iter(self._scans))]
+        return scans
+
+    def _run_task(
+        self, task: messages.ShardTask, request: ScanRequest | None, cached: _CachedScan
+    ) -> object:
+        try:
+            if isinstance(task.query, messages.SegmentQuery):
+                return _query_segments(self._open_segments(task), task.query)
+            return _query_scan(self._get_scan(task, request, cached), task.query)
+        except (NotFoundError, OSError) as error:
+            _logger.info("cannot read shard %d: %s", task.index, error)
+            return None
+
+    def _open_segments(self, task: messages.ShardTask) -> list[Segment]:
+        return [self._storage.open(name) for name in task.file_names]
+
+    def _get_scan(
+        self, task: messages.ShardTask, request: ScanRequest | None, cached: _CachedScan
+    ) -> ShardScan:
+        if isinstance(task.query, messages.FramesQuery):
+            # This query reads the files again, so detect corruption since the scan.
+            self._open_segments(task)
+        with cached.lock:
+            if cached.scan is None or cached.corrupt_count != self._storage.corrupt_count:
+                if request is None:
+                    raise NotFoundError("the scan is no longer cached")
+                cached.scan, cached.corrupt_count = None, self._storage.corrupt_count
+                cached.scan = scan_shard(self._open_segments(task), request, self._cache)
+            return cached.scan

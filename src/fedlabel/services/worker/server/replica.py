@@ -1,0 +1,150 @@
+"""Keeps a worker's files equal to its assignment: repair, scrubbing and garbage collection."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+
+import aiohttp
+
+from fedlabel.errors import FedlabelError, NotFoundError
+from fedlabel.learning.model.encoder import Encoder
+from fedlabel.services.worker.messages import Assignment, Heartbeat, WorkerReport
+from fedlabel.services.worker.storage import SegmentStorage, is_fenced, parse_file_name
+from fedlabel.services.worker.transport import get_segment_url_path, send_request
+from fedlabel.storage.pool.cache import EncodedCache
+
+MAINTAINER_TIMEOUT_SECONDS = 5.0
+SCRUB_BYTES_PER_SECOND = 8_000_000
+DELETED_BYTES_PER_SECOND = 1_000_000_000
+"""A file system that discards many freed blocks at once delays every sync on its disk."""
+
+_logger = logging.getLogger(__name__)
+
+
+class Replica:
+    def __init__(
+        self, storage: SegmentStorage, cache: EncodedCache, session: aiohttp.ClientSession
+    ) -> None:
+        self._storage = storage
+        self._cache = cache
+        self._session = session
+        self._assignment: Assignment | None = None
+        self._fencing_token = secrets.randbits(63)
+        self._heartbeat_times: dict[str, float] = {}
+        self._previously_listed: set[str] = set()
+        self._encoded: tuple[Encoder, Assignment] | None = None
+
+    def handle_heartbeat(self, heartbeat: Heartbeat) -> WorkerReport:
+        """Adopt the assignment unless it may be older than the current one.
+
+        The token changes with every adoption and restart. A matching token therefore proves that
+        the manifest was read after both, so a paused site server cannot cause a deletion.
+        """
+        assignment = heartbeat.assignment
+        if heartbeat.fencing_token == self._fencing_token and assignment != self._assignment:
+            self._assignment = assignment
+            self._fencing_token = secrets.randbits(63)
+        missing = frozenset(
+            name for name in assignment.list_file_names() if not self._storage.is_verified(name)
+        )
+        adopted_shards = (
+            {shard.index for shard in self._assignment.shards} if self._assignment else ()
+        )
+        return WorkerReport(
+            fencing_token=self._fencing_token,
+            maintainer=self._elect_maintainer(heartbeat.server_name),
+            complete_shards=frozenset(
+                shard.index
+                for shard in assignment.shards
+                if shard.index in adopted_shards and missing.isdisjoint(shard.file_names)
+            ),
+            missing_file_names=missing,
+            is_writable=self._storage.is_writable,
+            free_bytes=self._storage.get_free_bytes(),
+            corrupt_segment_count=self._storage.corrupt_count,
+        )
+
+    async def reconcile_files(self) -> None:
+        """Delete garbage, then copy every missing or corrupt file from another replica."""
+        assignment = self._assignment
+        if assignment is None:
+            return
+        await asyncio.to_thread(self._collect_garbage, assignment)
+        missing = await asyncio.to_thread(self._find_missing, assignment)
+        failed_urls: set[str] = set()
+        for shard in assignment.shards:
+            for name in missing.intersection(shard.file_names):
+                for url in sorted(shard.peer_urls, key=failed_urls.__contains__):
+                    if await self._copy_file(name, url):
+                        break
+                    failed_urls.add(url)
+                if failed_urls and assignment is not self._assignment:
+                    return
+
+    async def encode_files(self, encoder: Encoder | None) -> None:
+        """Encode new segments and second replicas before a round or a failover needs them."""
+        assignment = self._assignment
+        if assignment is None or encoder is None:
+            return
+        if self._encoded and self._encoded[0] is encoder and self._encoded[1] is assignment:
+            return
+        await asyncio.to_thread(self._fill_cache, assignment, encoder)
+        self._encoded = encoder, assignment
+
+    async def scrub_files(self) -> None:
+        """Recompute all checksums at a limited rate, to find corruption that `stat` cannot show."""
+        for name in self._assignment.list_file_names() if self._assignment else []:
+            with contextlib.suppress(NotFoundError):
+                byte_count = (await asyncio.to_thread(self._storage.verify, name)).byte_count
+                await asyncio.sleep(byte_count / SCRUB_BYTES_PER_SECOND)
+
+    def _elect_maintainer(self, server_name: str) -> str:
+        now = time.monotonic()
+        self._heartbeat_times[server_name] = now
+        return min(
+            name
+            for name, heartbeat_time in self._heartbeat_times.items()
+            if now - heartbeat_time < MAINTAINER_TIMEOUT_SECONDS
+        )
+
+    def _collect_garbage(self, assignment: Assignment) -> None:
+        """Delete files that have left the manifest, or that can no longer enter it."""
+        listed = set(assignment.list_file_names())
+        unlisted = set(self._storage.list_names(assignment.pool_id)) - listed
+        garbage = {
+            name
+            for name in unlisted
+            if name in self._previously_listed or is_fenced(name, assignment.epoch)
+        }
+        garbage.update(*map(self._storage.list_names, assignment.obsolete_pool_ids))
+        for name in garbage:
+            time.sleep(self._storage.delete(name) / DELETED_BYTES_PER_SECOND)
+        uncommitted = unlisted - garbage
+        if garbage or listed != self._previously_listed:
+            self._cache.retain({parse_file_name(name).digest for name in listed | uncommitted})
+        self._previously_listed = listed
+
+    def _find_missing(self, assignment: Assignment) -> set[str]:
+        missing = set()
+        for name in assignment.list_file_names():
+            try:
+                self._storage.open(name)
+            except NotFoundError:
+                missing.add(name)
+        return missing
+
+    def _fill_cache(self, assignment: Assignment, encoder: Encoder) -> None:
+        for name in assignment.list_file_names():
+            with contextlib.suppress(NotFoundError):
+                self._cache.get(self._storage.open(name), encoder)
+
+    async def _copy_file(self, name: str, peer_url: str) -> bool:
+        try:
+            data = await send_request(self._session, "GET", peer_url + get_segment_url_path(name))
+            await asyncio.to_thread(self._storage.write, name, [data])
+        except FedlabelError as error:
+            _logger.debug("cannot copy segment %s: %s", name, error)
+            return False
+        return True

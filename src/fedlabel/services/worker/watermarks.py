@@ -1,0 +1,50 @@
+"""A record of the site store's latest write, kept outside that store so that a rollback shows."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+import msgspec
+
+from fedlabel.core import codec
+from fedlabel.errors import FormatError
+from fedlabel.storage.node.files import PRIVATE_MODE
+
+WITNESS_PATH = "/v1/witness"
+_FILE_BYTES = 512
+
+
+class Watermark(msgspec.Struct, frozen=True, order=True):
+    """`key`, which is never deleted, had `revision`. The default precedes every write."""
+
+    generation: int = -1
+    """Increases with each restore, after which revisions start again."""
+    revision: int = 0
+    key: str = ""
+
+
+class Witness:
+    """Holds the highest watermark that a site server or a worker has received."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._path = data_directory / "watermark.bin"
+        self._lock = asyncio.Lock()
+        self._watermark = Watermark()
+        with contextlib.suppress(FileNotFoundError, FormatError):
+            self._watermark = codec.decode(self._path.read_bytes().rstrip(b"\0"), Watermark)
+
+    async def exchange_watermark(self, watermark: Watermark) -> Watermark:
+        """Store `watermark` if it is higher, and return the previous one."""
+        async with self._lock:
+            previous = self._watermark
+            if watermark > previous:
+                self._watermark, data = watermark, codec.encode(watermark)
+                with contextlib.suppress(OSError):  # A full disk must not stop labeling.
+                    await asyncio.to_thread(self._write_data, data)
+            return previous
+
+    def _write_data(self, data: bytes) -> None:
+        """Overwrite one sector without fsync. After a power loss, an older watermark is valid."""
+        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, PRIVATE_MODE), "wb") as file:
+            file.write(data.ljust(_FILE_BYTES, b"\0"))

@@ -1,0 +1,1 @@
+"""The store and the log, the pool, and the files of users and nodes."""

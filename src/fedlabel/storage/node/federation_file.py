@@ -1,0 +1,67 @@
+"""The federation file: `fedlabel.core.federation.Federation` as TOML."""
+
+import base64
+from collections.abc import Callable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
+
+from fedlabel.core.federation import Federation
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.files import ReloadingFile, read_toml, write_toml
+
+
+def _validate_authorities(path: Path, federation: Federation) -> None:
+    """Require a distinct certificate authority for each organization, since it is the identity."""
+    pins = [(f"site {member.name!r}", member.ca_certificate) for member in federation.members]
+    public_keys = []
+    for owner, pem in [("the coordinator", federation.coordinator.ca_certificate), *pins]:
+        try:
+            (certificate,) = x509.load_pem_x509_certificates(pem.encode())
+        except ValueError as error:
+            raise InvalidInputError(
+                f"{path}: ca_certificate of {owner} must be exactly one PEM certificate"
+            ) from error
+        if certificate.public_key() in public_keys:
+            raise InvalidInputError(
+                f"{path}: ca_certificate of {owner} is also pinned for another organization"
+            )
+        public_keys.append(certificate.public_key())
+
+
+def _validate_masking_keys(path: Path, federation: Federation) -> None:
+    for member in federation.members:
+        try:
+            X25519PublicKey.from_public_bytes(base64.b64decode(member.masking_key, validate=True))
+        except ValueError as error:
+            raise InvalidInputError(
+                f"{path}: masking_key of site {member.name!r} must be 32 bytes in Base64"
+            ) from error
+
+
+def read_federation(path: Path, *, allow_site_quota: bool = False) -> Federation:
+    federation = read_toml(path, Federation)
+    _validate_authorities(path, federation)
+    _validate_masking_keys(path, federation)
+    if federation.allocation != "global" and not allow_site_quota:
+        raise InvalidInputError(
+            f'{path}: allocation "{federation.allocation}" has no privacy guarantee and exists '
+            'only for simulations; set allocation = "global"'
+        )
+    return federation
+
+
+def write_federation(path: Path, federation: Federation) -> None:
+    _validate_authorities(path, federation)
+    _validate_masking_keys(path, federation)
+    write_toml(path, federation)
+
+
+def watch_federation(config: NodeConfig) -> Callable[[], Federation]:
+    """Return a function that gives the latest valid content of `config.federation_file`."""
+    return ReloadingFile(
+        config.federation_file,
+        lambda path: read_federation(path, allow_site_quota=config.is_local_cluster),
+    ).get

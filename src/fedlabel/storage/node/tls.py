@@ -1,0 +1,135 @@
+"""TLS 1.3 contexts that apply renewed certificates and changed pins to each new connection.
+
+Every context trusts only the authorities that it names, never the system's. A certificate of one
+organization is therefore rejected during the handshake by the nodes of any other.
+"""
+
+import functools
+import ssl
+from collections.abc import Callable, Iterable
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+
+from fedlabel.core.federation import Federation, Member
+from fedlabel.errors import ForbiddenError
+from fedlabel.storage.node.config import Role, TlsFiles
+from fedlabel.storage.node.files import get_file_version
+
+
+@functools.lru_cache(maxsize=32)
+def _build_context(
+    is_server: bool,
+    identity_file: Path,
+    _file_version: object,
+    trusted_pem: str | None,
+    curve: str | None,
+) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.load_cert_chain(identity_file)
+    if curve is not None:
+        context.set_ecdh_curve(curve)
+    if trusted_pem is not None:
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(cadata=trusted_pem)
+    return context
+
+
+class _ReloadingContext(ssl.SSLContext):
+    """Delegates each connection to the current context: OpenSSL cannot unload an authority."""
+
+    get_current: Callable[[], ssl.SSLContext]
+
+    def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
+        return self.get_current().wrap_bio(*args, **kwargs)
+
+    def wrap_socket(self, *args: Any, **kwargs: Any) -> ssl.SSLSocket:
+        return self.get_current().wrap_socket(*args, **kwargs)
+
+
+def _create_context(
+    tls: TlsFiles,
+    get_trusted_pem: Callable[[], str | None],
+    *,
+    is_server: bool,
+    curve: str | None = None,
+) -> ssl.SSLContext:
+    def get_current() -> ssl.SSLContext:
+        file_version = get_file_version(tls.identity_file)
+        return _build_context(is_server, tls.identity_file, file_version, get_trusted_pem(), curve)
+
+    context = _ReloadingContext(get_current().protocol)
+    context.get_current = get_current
+    return context
+
+
+def create_api_server_context(tls: TlsFiles) -> ssl.SSLContext:
+    """For the port of a site server or coordinator where clients authenticate with tokens."""
+    return _create_context(tls, lambda: None, is_server=True)
+
+
+def create_internal_server_context(tls: TlsFiles) -> ssl.SSLContext:
+    """For workers and store supervisors: accepts only nodes of the same organization."""
+    return _create_context(tls, tls.ca_file.read_text, is_server=True)
+
+
+def create_internal_client_context(tls: TlsFiles) -> ssl.SSLContext:
+    """For connections to any node of the same organization."""
+    return _create_context(tls, tls.ca_file.read_text, is_server=False)
+
+
+def create_store_client_context(tls: TlsFiles) -> ssl.SSLContext:
+    """Offers only P-256: etcd would choose P-384, which takes it four times as long."""
+    return _create_context(tls, tls.ca_file.read_text, is_server=False, curve="prime256v1")
+
+
+def create_uplink_client_context(
+    tls: TlsFiles, get_federation: Callable[[], Federation]
+) -> ssl.SSLContext:
+    """For a site server's connection to a coordinator."""
+    return _create_context(
+        tls, lambda: get_federation().coordinator.ca_certificate, is_server=False
+    )
+
+
+def create_uplink_server_context(
+    tls: TlsFiles, get_members: Callable[[], Iterable[Member]]
+) -> ssl.SSLContext:
+    """For a coordinator's port for sites. Call `identify_site` on each connection."""
+    return _create_context(
+        tls, lambda: "\n".join(member.ca_certificate for member in get_members()), is_server=True
+    )
+
+
+def read_expiry_time(tls: TlsFiles) -> datetime:
+    return x509.load_pem_x509_certificate(tls.identity_file.read_bytes()).not_valid_after_utc
+
+
+def _is_issued_by(certificate: x509.Certificate, authority_pem: str) -> bool:
+    authority = x509.load_pem_x509_certificate(authority_pem.encode())
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True
+
+
+def identify_site(connection: ssl.SSLObject | ssl.SSLSocket, members: Iterable[Member]) -> str:
+    """Return the member whose pinned authority signed the peer's site server certificate.
+
+    `connection` is `transport.get_extra_info("ssl_object")`. Names in the certificate are
+    ignored, because any site can issue itself a certificate with another site's name.
+    """
+    encoded_certificate = connection.getpeercert(binary_form=True)
+    if encoded_certificate is not None:
+        certificate = x509.load_der_x509_certificate(encoded_certificate)
+        roles = certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
+        if [role.value for role in roles] == [Role.SITE_SERVER]:
+            for member in members:
+                if _is_issued_by(certificate, member.ca_certificate):
+                    return member.name
+    raise ForbiddenError("the client certificate does not belong to a site server of a member")

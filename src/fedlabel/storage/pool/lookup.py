@@ -1,0 +1,77 @@
+"""Reads of a shard that need no scorer."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from fedlabel.storage.pool.hashing import (
+    Domain,
+    hash_text,
+    hash_with_salt,
+    match_sorted,
+    sample_units,
+)
+from fedlabel.storage.pool.interface import Frame, PoolView
+from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.pool.text import TextColumn
+
+
+class Probe(msgspec.Struct, frozen=True):
+    """The sorted, distinct hashes of an upload that belong to one shard."""
+
+    fingerprints: np.ndarray
+    units: np.ndarray
+
+
+class ProbeResult(msgspec.Struct, frozen=True):
+    """Whether each fingerprint is stored, and the sequence of each unit, or 0 for a new unit."""
+
+    is_known: np.ndarray
+    unit_sequences: np.ndarray
+
+
+def _mask_first_runs(segment: Segment, view: PoolView) -> np.ndarray:
+    mask = segment.mask_visible_runs(view)
+    mask[segment.continuation_runs] = False
+    return mask
+
+
+def count_units(segments: Sequence[Segment], view: PoolView) -> int:
+    return sum(
+        segment.run_count - len(segment.continuation_runs)
+        if segment.is_within_view(view)
+        else int(np.count_nonzero(_mask_first_runs(segment, view)))
+        for segment in segments
+        if segment.intersects_view(view)
+    )
+
+
+def sample_features(
+    segments: Sequence[Segment], view: PoolView, sample_rate: float, salt: int, feature_count: int
+) -> np.ndarray:
+    """Return one pseudorandom frame of the first run of each sampled unit, ordered by unit."""
+    sampled_units = [np.empty(0, np.uint64)]
+    features = [np.empty((0, feature_count), np.float32)]
+    for segment in segments:
+        if not segment.intersects_view(view):
+            continue
+        is_sampled = sample_units(segment.run_units, Domain.SAMPLE, salt, sample_rate)
+        runs = np.flatnonzero(is_sampled & _mask_first_runs(segment, view))
+        units, starts = segment.run_units[runs], segment.run_offsets[runs]
+        lengths = segment.run_offsets[runs + 1] - starts
+        rows = starts + hash_with_salt(units, Domain.SAMPLED_ROW, salt) % lengths
+        sampled_units.append(units)
+        features.append(segment.features[rows].astype(np.float32, copy=False))
+        segment.release_pages()
+    return np.concatenate(features)[np.argsort(np.concatenate(sampled_units))]
+
+
+def find_frames(segments: Sequence[Segment], frame_ids: Sequence[str]) -> list[Frame]:
+    """Return the stored frames that have one of `frame_ids`. This reads every id of the shard."""
+    queries = np.unique(hash_text(TextColumn.from_strings(frame_ids), Domain.FRAME_ID))
+    return [
+        segment.get_frame(row)
+        for segment in segments
+        for row in match_sorted(queries, hash_text(segment.frame_ids, Domain.FRAME_ID))[0].tolist()
+    ]

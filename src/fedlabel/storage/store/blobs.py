@@ -1,0 +1,40 @@
+"""Values of any size: immutable chunks behind one small reference."""
+
+import hashlib
+
+import msgspec
+
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.store.interface import Store, iterate_items
+
+CHUNK_BYTES = 512 * 1024
+
+
+class Blob(msgspec.Struct, frozen=True, array_like=True):
+    """The value itself if it fits in one chunk, or else the key prefix of its chunks."""
+
+    inline: bytes = b""
+    chunk_prefix: str = ""
+    byte_count: int = 0
+
+
+async def write_blob(store: Store, prefix: str, data: bytes) -> Blob:
+    """Store the chunks of `data` under `prefix`. They take effect when the result is stored."""
+    if len(data) <= CHUNK_BYTES:
+        return Blob(inline=data)
+    chunk_prefix = f"{prefix}{hashlib.sha256(data).hexdigest()}/"
+    for offset in range(0, len(data), CHUNK_BYTES):
+        await store.commit(
+            {}, {f"{chunk_prefix}{offset:012d}": data[offset : offset + CHUNK_BYTES]}
+        )
+    return Blob(chunk_prefix=chunk_prefix, byte_count=len(data))
+
+
+async def read_blob(store: Store, blob: Blob) -> bytes:
+    if not blob.chunk_prefix:
+        return blob.inline
+    chunks = [item.value async for item in iterate_items(store, blob.chunk_prefix, page_size=4)]
+    data = b"".join(chunks)
+    if len(data) != blob.byte_count:
+        raise UnavailableError(f"chunks under {blob.chunk_prefix} were deleted during the read")
+    return data

@@ -1,0 +1,234 @@
+"""The `Store` implementation on etcd."""
+
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.gateway import Gateway, ResponseTooLargeError, open_gateway
+from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item
+from fedlabel.storage.store.limits import check_operation_count, check_transaction
+
+RESERVED_PREFIX = b"\xff"
+"""No UTF-8 text contains this byte, so it sorts after every key of the application."""
+SEQUENCER_LEASE_SECONDS = 6 * 3600
+_LATEST_REVISION = 0
+_SNAPSHOT_PAGE_SIZE = 128
+
+T = TypeVar("T")
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+    def to_item(self) -> Item:
+        return Item(self.key.decode(), self.value, self.mod_revision)
+
+
+class _Header(msgspec.Struct, frozen=True):
+    revision: int = 0
+
+
+class _RangeResponse(msgspec.Struct, frozen=True):
+    header: _Header = _Header()
+    kvs: tuple[_KeyValue, ...] = ()
+    count: int = 0
+
+
+class _OperationResponse(msgspec.Struct):
+    response_range: _RangeResponse = _RangeResponse()
+
+
+class _TransactionResponse(msgspec.Struct):
+    header: _Header
+    succeeded: bool = False
+    responses: tuple[_OperationResponse, ...] = ()
+
+
+class _LeaseResponse(msgspec.Struct):
+    lease_id: str = msgspec.field(name="ID")
+
+
+class _Lease(NamedTuple):
+    lease_id: str
+    replacement_time: float
+    """Monotonic, and half of the lease's duration before etcd can let it expire."""
+
+
+class _Sequencer(NamedTuple):
+    """A key that one commit at a time compares and rewrites, so that it applies at most once.
+
+    Without it, a hedged copy of a commit that waits in the socket buffer of a paused member could
+    overwrite a later commit when that member resumes. The key expires with its lease, and etcd
+    then refuses every transaction that would write it again.
+    """
+
+    key: bytes
+    revision: int
+    lease: _Lease
+
+    def build_write(self, value: bytes) -> dict[str, object]:
+        return {"request_put": {"key": self.key, "value": value, "lease": self.lease.lease_id}}
+
+
+def _build_comparison(key: bytes, revision: int) -> dict[str, object]:
+    return {"key": key, "target": "MOD", "mod_revision": revision}
+
+
+def _build_write(key: bytes, value: bytes | None) -> dict[str, object]:
+    if value is None:
+        return {"request_delete_range": {"key": key}}
+    return {"request_put": {"key": key, "value": value}}
+
+
+def _build_range(prefix: str, after: str) -> dict[str, object]:
+    return {
+        "key": max(prefix, after + "\0").encode(),
+        "range_end": prefix.encode() + RESERVED_PREFIX,
+    }
+
+
+class EtcdStore:
+    """Every read is linearizable. A commit returns `None` only if it was not applied."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._idle_sequencers: list[_Sequencer] = []
+        self._lease: _Lease | None = None
+
+    async def _call(self, method: str, request: object, response_type: type[T]) -> T:
+        body = await self._gateway.call(f"/v3/kv/{method}", request)
+        return msgspec.json.decode(body, type=response_type, strict=False)
+
+    async def get(self, key: str) -> Item | None:
+        response = await self._call("range", {"key": key.encode()}, _RangeResponse)
+        return response.kvs[0].to_item() if response.kvs else None
+
+    async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
+        check_operation_count(keys)
+        if not keys:
+            return []
+        try:
+            return await self._read_keys(keys, _LATEST_REVISION)
+        except ResponseTooLargeError:
+            response = await self._call("range", {"key": RESERVED_PREFIX}, _RangeResponse)
+            return await self._read_parts(keys, response.header.revision)
+
+    async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
+        if limit == 0:  # etcd would take it as no limit.
+            return []
+        request = _build_range(prefix, after) | {"limit": limit}
+        try:
+            response = await self._call("range", request, _RangeResponse)
+        except ResponseTooLargeError:
+            response = await self._call("range", request | {"keys_only": True}, _RangeResponse)
+            keys = [pair.key.decode() for pair in response.kvs]
+            return list(filter(None, await self._read_parts(keys, response.header.revision)))
+        return [pair.to_item() for pair in response.kvs]
+
+    async def _read_keys(self, keys: Sequence[str], revision: int) -> list[Item | None]:
+        reads = [{"request_range": {"key": key.encode(), "revision": revision}} for key in keys]
+        response = await self._call("txn", {"success": reads}, _TransactionResponse)
+        ranges = (operation.response_range.kvs for operation in response.responses)
+        return [pairs[0].to_item() if pairs else None for pairs in ranges]
+
+    async def _read_parts(self, keys: Sequence[str], revision: int) -> list[Item | None]:
+        """Read `keys`, whose values exceed one response, from the snapshot at `revision`."""
+        items = []
+        part_size = min(-(-len(keys) // 2), MAX_TRANSACTION_OPERATIONS)
+        for start in range(0, len(keys), part_size or 1):
+            part = keys[start : start + part_size]
+            try:
+                items += await self._read_keys(part, revision)
+            except ResponseTooLargeError:
+                items += await self._read_parts(part, revision)
+        return items
+
+    async def read_snapshot(self) -> list[Item]:
+        """Return all items as they were at one revision."""
+        revision = (await self._call("txn", {}, _TransactionResponse)).header.revision
+        items: list[Item] = []
+        while True:
+            request = _build_range("", items[-1].key if items else "")
+            request |= {"limit": _SNAPSHOT_PAGE_SIZE, "revision": revision}
+            pairs = (await self._call("range", request, _RangeResponse)).kvs
+            items.extend(pair.to_item() for pair in pairs)
+            if len(pairs) < _SNAPSHOT_PAGE_SIZE:
+                return items
+
+    async def count_keys(self, prefix: str) -> int:
+        request = _build_range(prefix, "") | {"count_only": True}
+        return (await self._call("range", request, _RangeResponse)).count
+
+    async def commit(
+        self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> int | None:
+        check_transaction(expected, writes)
+        comparisons = [_build_comparison(key.encode(), value) for key, value in expected.items()]
+        operations = [_build_write(key.encode(), value) for key, value in writes.items()]
+        return await self._apply_once(comparisons, operations)
+
+    async def _apply_once(
+        self, comparisons: Sequence[object], operations: Sequence[object]
+    ) -> int | None:
+        sequencer = await self._take_sequencer()
+        is_first_copy = _build_comparison(sequencer.key, sequencer.revision)
+        request = {
+            "compare": [is_first_copy, *comparisons],
+            "success": [sequencer.build_write(b""), *operations],
+            # A failure advances the sequencer too, so that a delayed copy cannot succeed later.
+            "failure": [
+                {
+                    "request_txn": {
+                        "compare": [is_first_copy],
+                        "success": [sequencer.build_write(b"failed")],
+                    }
+                },
+                {"request_range": {"key": sequencer.key}},
+            ],
+        }
+        try:
+            response = await self._call("txn", request, _TransactionResponse)
+        except UnavailableError:
+            # The outcome is unknown, so the sequencer is never used again. Its lease may be gone.
+            self._lease = None
+            raise
+        is_applied, revision = True, response.header.revision
+        if not response.succeeded:
+            outcomes = response.responses[1].response_range.kvs
+            if not outcomes or outcomes[0].mod_revision < sequencer.revision:
+                self._idle_sequencers, self._lease = [], None
+                raise UnavailableError("the store was erased or rolled back since the last write")
+            is_applied, revision = not outcomes[0].value, outcomes[0].mod_revision
+        self._idle_sequencers.append(sequencer._replace(revision=revision))
+        return revision if is_applied else None
+
+    async def _take_sequencer(self) -> _Sequencer:
+        now = time.monotonic()
+        while self._idle_sequencers:
+            if (sequencer := self._idle_sequencers.pop()).lease.replacement_time > now:
+                return sequencer
+        if self._lease is None or self._lease.replacement_time <= now:
+            body = await self._gateway.call("/v3/lease/grant", {"TTL": SEQUENCER_LEASE_SECONDS})
+            lease_id = msgspec.json.decode(body, type=_LeaseResponse).lease_id
+            self._lease = _Lease(lease_id, now + SEQUENCER_LEASE_SECONDS / 2)
+        return _Sequencer(RESERVED_PREFIX + secrets.token_bytes(12), ABSENT, self._lease)
+
+    async def delete_range(self, start: str, end: str) -> None:
+        if start < end:
+            deletion = {"key": start.encode() or b"\0", "range_end": end.encode()}
+            await self._apply_once([], [{"request_delete_range": deletion}])
+
+
+@contextlib.asynccontextmanager
+async def open_store(config: NodeConfig) -> AsyncIterator[EtcdStore]:
+    """Open the store of the node's organization. No connection is made until the first request."""
+    async with open_gateway(config) as gateway:
+        yield EtcdStore(gateway)

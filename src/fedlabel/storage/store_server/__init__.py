@@ -1,0 +1,1 @@
+"""A store member: the installation and supervision of etcd."""

@@ -1,0 +1,72 @@
+"""Return free database pages to the file system, and clear the alarm of an exceeded quota."""
+
+import asyncio
+import logging
+import time
+
+import msgspec
+
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.gateway import Gateway
+from fedlabel.storage.store_server.process import QUOTA_VARIABLE, get_own_member, get_quota_bytes
+
+_CHECK_INTERVAL_SECONDS = 2
+_DEFRAGMENT_TIMEOUT_SECONDS = 300
+_MIN_FREE_BYTES = 256 * 2**20
+
+logger = logging.getLogger(__name__)
+
+
+class _Header(msgspec.Struct):
+    member_id: str
+    revision: int
+
+
+class _Status(msgspec.Struct, rename="camel"):
+    header: _Header
+    db_size: int
+    db_size_in_use: int
+    errors: tuple[str, ...] = ()
+
+
+def _is_own_time_slot(config: NodeConfig) -> bool:
+    """Defragmentation blocks a member, so members take turns, with an idle slot in between."""
+    slot_index = int(time.time() / _DEFRAGMENT_TIMEOUT_SECONDS) % (2 * len(config.store_members))
+    return slot_index == 2 * config.store_members.index(get_own_member(config))
+
+
+async def _maintain_once(config: NodeConfig, gateway: Gateway) -> None:
+    async def call(method: str, request: object) -> bytes:
+        url = get_own_member(config).client_address.url
+        return await gateway.call_member(url, f"/v3/{method}", request, _DEFRAGMENT_TIMEOUT_SECONDS)
+
+    status = msgspec.json.decode(await call("maintenance/status", {}), type=_Status, strict=False)
+    member_id = status.header.member_id
+    if not any("NOSPACE" in error and member_id in error for error in status.errors):
+        free_bytes = status.db_size - status.db_size_in_use
+        if free_bytes > max(_MIN_FREE_BYTES, status.db_size_in_use) and _is_own_time_slot(config):
+            await call("maintenance/defragment", {})
+    elif status.db_size_in_use < 0.8 * get_quota_bytes():
+        await call("maintenance/defragment", {})
+        alarm = {"action": "DEACTIVATE", "memberID": member_id, "alarm": "NOSPACE"}
+        await call("maintenance/alarm", alarm)
+        logger.warning("defragmented the store and cleared its quota alarm")
+    else:
+        logger.error(
+            "the store uses %d bytes of its quota of %d and refuses writes; "
+            "if this message repeats, raise %s on every member",
+            *(status.db_size_in_use, get_quota_bytes(), QUOTA_VARIABLE),
+        )
+        await call("kv/compaction", {"revision": status.header.revision, "physical": True})
+        await call("maintenance/defragment", {})
+
+
+async def run_maintenance(config: NodeConfig, gateway: Gateway) -> None:
+    """Maintain the member of `config` until cancelled."""
+    while True:
+        await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+        try:
+            await _maintain_once(config, gateway)
+        except UnavailableError as error:
+            logger.debug("postponed store maintenance: %s", error)

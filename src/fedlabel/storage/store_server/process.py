@@ -1,0 +1,108 @@
+"""The etcd child process of a store member."""
+
+import asyncio
+import contextlib
+import ctypes
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
+
+from fedlabel.storage.node.config import Address, NodeConfig, StoreMember
+from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS
+from fedlabel.storage.store_server.install import find_etcd
+
+QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
+ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
+_PR_SET_PDEATHSIG = 1
+_GO_THREAD_COUNT = 4 if (os.cpu_count() or 1) >= 16 else 2
+"""More threads cost CPU time, but a large request then delays fewer small ones."""
+_GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": str(_GO_THREAD_COUNT)}
+
+
+def get_quota_bytes() -> int:
+    return int(os.environ.get(QUOTA_VARIABLE, 8 * 2**30))
+
+
+def get_etcd_directory(config: NodeConfig) -> Path:
+    return config.data_directory / "etcd"
+
+
+def get_own_member(config: NodeConfig) -> StoreMember:
+    return next(member for member in config.store_members if member.name == config.name)
+
+
+def _resolve_url(address: Address) -> str:
+    """etcd listens only on IP addresses, not on host names."""
+    results = socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    return Address(str(min(results)[4][0]), address.port).url
+
+
+def build_etcd_command(config: NodeConfig, extra_flags: Mapping[str, object]) -> list[str]:
+    assert config.peer_listen_address is not None
+    own_member = get_own_member(config)
+    flags: dict[str, object] = {
+        "name": config.name,
+        "data-dir": get_etcd_directory(config),
+        "listen-client-urls": _resolve_url(config.listen_address),
+        "listen-peer-urls": _resolve_url(config.peer_listen_address),
+        "advertise-client-urls": own_member.client_address.url,
+        "initial-advertise-peer-urls": own_member.peer_address.url,
+        "initial-cluster": ",".join(
+            f"{member.name}={member.peer_address.url}" for member in config.store_members
+        ),
+        "heartbeat-interval": 50,
+        "election-timeout": os.environ.get(ELECTION_TIMEOUT_VARIABLE, 400),
+        "pre-vote": "true",
+        # The check delays a replacement by 5 s. The supervisor proves the quorum itself.
+        "strict-reconfig-check": "false",
+        "quota-backend-bytes": get_quota_bytes(),
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "1m",
+        "snapshot-count": 1000,  # etcd keeps this many entries, plus 5,000, in memory.
+        "max-snapshots": 2,
+        "max-wals": 2,
+        "max-txn-ops": 2 * MAX_TRANSACTION_OPERATIONS,  # The client adds a few operations.
+        "logger": "zap",
+        "log-level": "error",
+        # Peers are authenticated by the organization's authority, not by their source address.
+        "experimental-peer-skip-client-san-verification": "true",
+    }
+    for prefix in ("", "peer-"):
+        flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = config.tls.identity_file
+        flags[f"{prefix}trusted-ca-file"] = config.tls.ca_file
+        flags[f"{prefix}client-cert-auth"] = "true"
+    flags.update(extra_flags)
+    return [str(find_etcd()), *(f"--{name}={value}" for name, value in flags.items())]
+
+
+@contextlib.asynccontextmanager
+async def start_etcd(
+    config: NodeConfig, extra_flags: Mapping[str, object]
+) -> AsyncIterator[subprocess.Popen[bytes]]:
+    """Run etcd until the block ends or, on Linux, until this process is killed."""
+    parent_pid = os.getpid()
+    libc = ctypes.CDLL(None)
+
+    def request_parent_death_signal() -> None:
+        if sys.platform == "linux":
+            libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent_pid:
+            os._exit(1)
+
+    # etcd refuses to start if an ETCD_* variable duplicates a flag.
+    environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+    process = subprocess.Popen(
+        build_etcd_command(config, extra_flags),
+        stdin=subprocess.DEVNULL,
+        env=_GO_ENVIRONMENT | environment,
+        preexec_fn=request_parent_death_signal,
+    )
+    try:
+        yield process
+    finally:
+        process.kill()  # Safe, and a graceful stop waits seconds for peers that are stopping too.
+        await asyncio.to_thread(process.wait)

@@ -1,0 +1,187 @@
+"""A store member: run etcd, and start it only when its vote cannot lose acknowledged writes.
+
+`fedlabel.storage.store_server.admission` holds the rule and the argument for it.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import shutil
+import time
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.node.config import NodeConfig, StoreMember
+from fedlabel.storage.node.tls import create_internal_server_context
+from fedlabel.storage.store.gateway import Gateway, open_gateway
+from fedlabel.storage.store_server import admission
+from fedlabel.storage.store_server.admission import Action, MemberStatus
+from fedlabel.storage.store_server.maintenance import run_maintenance
+from fedlabel.storage.store_server.membership import Membership
+from fedlabel.storage.store_server.process import get_etcd_directory, start_etcd
+from fedlabel.storage.store_server.wal import read_log_position
+
+STATUS_PATH = "/v1/status"
+_POLL_SECONDS = 0.1
+_PROBE_TIMEOUT_SECONDS = 2.0
+_REFUSAL_LOG_SECONDS = 5.0
+_STABLE_SECONDS = 30.0
+_MAX_FAILURE_COUNT = 2
+
+logger = logging.getLogger(__name__)
+
+
+class _Supervisor:
+    def __init__(self, config: NodeConfig, gateway: Gateway) -> None:
+        self._config = config
+        self._gateway = gateway
+        self._membership = Membership(config, gateway)
+        self._etcd_directory = get_etcd_directory(config)
+        self._learner_marker = config.data_directory / "learner"
+        """Exists while `_etcd_directory` belongs to an unfinished replacement."""
+        self._status: MemberStatus | None = None
+        self._failure_count = 0
+
+    async def _read_status(self, *, is_voting: bool) -> MemberStatus:
+        position = None
+        if not self._learner_marker.exists():
+            position = await asyncio.to_thread(read_log_position, self._etcd_directory)
+        is_failing = self._failure_count >= _MAX_FAILURE_COUNT
+        return MemberStatus(self._config.name, position, is_voting, is_failing)
+
+    async def handle_status(self, _: web.Request) -> web.Response:
+        status = self._status
+        if status is None:
+            raise web.HTTPServiceUnavailable
+        if status.is_voting and status.is_unused:
+            status = await self._read_status(is_voting=True)
+        return web.json_response(body=msgspec.json.encode(status))
+
+    async def _fetch_status(self, member: StoreMember) -> MemberStatus | None:
+        url = member.control_address.url
+        try:
+            body = await self._gateway.call_member(url, STATUS_PATH, {}, _PROBE_TIMEOUT_SECONDS)
+        except UnavailableError:
+            return None
+        return msgspec.json.decode(body, type=MemberStatus)
+
+    async def _fetch_peer_statuses(self) -> admission.PeerStatuses:
+        peers = [peer for peer in self._config.store_members if peer.name != self._config.name]
+        statuses = await asyncio.gather(*map(self._fetch_status, peers))
+        return {peer.name: status for peer, status in zip(peers, statuses, strict=True)}
+
+    async def _wait_for_quorum(self) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await self._membership.commit_barrier()
+
+    async def _wait_for_admission(self) -> Action:
+        self._status = None
+        own = self._status = await self._read_status(is_voting=False)
+        await asyncio.sleep(_POLL_SECONDS * min(self._failure_count, 10))
+        override_path = self._config.data_directory / admission.OVERRIDE_FILE_NAME
+        log_time = time.monotonic() + _REFUSAL_LOG_SECONDS
+        quorum = asyncio.create_task(self._wait_for_quorum())
+        try:
+            while not quorum.done():
+                peers = await self._fetch_peer_statuses()
+                action = admission.choose_action_without_quorum(own, peers)
+                if override_path.exists():
+                    override_path.unlink()
+                    action = admission.choose_action_with_override(own, peers)
+                if action:
+                    return action
+                if time.monotonic() > log_time:
+                    logger.error("not starting etcd: %s", admission.explain_refusal(own, peers))
+                    log_time += 12 * _REFUSAL_LOG_SECONDS
+                await asyncio.wait([quorum], timeout=_POLL_SECONDS)
+            quorum.result()
+            override_path.unlink(missing_ok=True)
+            return admission.choose_action_with_quorum(own)
+        finally:
+            quorum.cancel()
+
+    def _set_learner_marker(self, is_learner: bool) -> None:
+        if is_learner:
+            self._learner_marker.touch()
+        else:
+            self._learner_marker.unlink(missing_ok=True)
+        descriptor = os.open(self._config.data_directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    async def _prepare_start(self, action: Action) -> dict[str, object]:
+        """Return the etcd flags for `action`."""
+        if action is Action.REPLACE:
+            await self._membership.remove_member()
+            self._set_learner_marker(True)
+            self._status = MemberStatus(self._config.name, None)
+            shutil.rmtree(self._etcd_directory, ignore_errors=True)
+            return await self._membership.add_learner()
+        assert self._status is not None
+        if self._status.position is None:
+            # Usually the remains of an interrupted first start, but no quorum has confirmed that.
+            with contextlib.suppress(FileNotFoundError):
+                self._etcd_directory.rename(f"{self._etcd_directory}-unreadable-{time.time_ns()}")
+            self._set_learner_marker(False)
+        self._status = msgspec.structs.replace(self._status, is_voting=True)
+        return {"force-new-cluster": "true"} if action is Action.FORCE_NEW_CLUSTER else {}
+
+    async def _run_etcd(self, action: Action) -> None:
+        """Return when etcd has exited."""
+        async with start_etcd(self._config, await self._prepare_start(action)) as process:
+            if action is Action.REPLACE:
+                await self._membership.promote_learner(lambda: process.poll() is None)
+                self._set_learner_marker(False)
+                self._failure_count = 0
+                self._status = MemberStatus(self._config.name, None, is_voting=True)
+                logger.info("caught up and became a voting member")
+            start_time = time.monotonic()
+            await asyncio.to_thread(process.wait)
+        logger.error("etcd exited with status %d", process.returncode)
+        is_stable = time.monotonic() - start_time > _STABLE_SECONDS
+        self._failure_count = 1 if is_stable else self._failure_count + 1
+
+    async def supervise_etcd(self) -> None:
+        while True:
+            try:
+                action = await self._wait_for_admission()
+                logger.info("starting etcd: %s", action)
+                await self._run_etcd(action)
+            except (UnavailableError, OSError) as error:
+                logger.error("cannot start etcd: %s", error)
+                await asyncio.sleep(_POLL_SECONDS)
+
+
+@contextlib.asynccontextmanager
+async def _serve_status(config: NodeConfig, supervisor: _Supervisor) -> AsyncIterator[None]:
+    application = web.Application()
+    application.router.add_post(STATUS_PATH, supervisor.handle_status)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=_POLL_SECONDS)
+    await runner.setup()
+    address = config.control_listen_address
+    assert address is not None
+    context = create_internal_server_context(config.tls)
+    try:
+        await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+async def run_store_member(config: NodeConfig) -> None:
+    """Run until cancelled."""
+    async with open_gateway(config) as gateway:
+        supervisor = _Supervisor(config, gateway)
+        async with _serve_status(config, supervisor):
+            maintenance = asyncio.create_task(run_maintenance(config, gateway))
+            try:
+                await supervisor.supervise_etcd()
+            finally:
+                maintenance.cancel()

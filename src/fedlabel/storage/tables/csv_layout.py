@@ -1,0 +1,92 @@
+"""Inference of a CSV file's header line, delimiter and numeric columns from its first lines."""
+
+import csv
+import io
+import itertools
+import re
+from collections.abc import Collection
+from typing import NamedTuple
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.tables.chunk import normalize_name, select_columns
+from fedlabel.storage.tables.numbers import NumberFormat, detect_number_format, is_number
+
+ZERO_FRACTION = r"[.,]0+$"
+
+_DELIMITERS = ",;\t|"
+_MAX_TITLE_LINE_COUNT = 50
+_SAMPLE_ROW_COUNT = 200
+_MISSING_VALUES = {"", "na", "n/a", "#n/a", "null", "none", "-"}
+
+
+class CsvLayout(NamedTuple):
+    delimiter: str
+    header_line: int
+    field_count: int
+    column_indices: dict[str, int]
+    numeric_columns: frozenset[str]
+    integer_columns: frozenset[str]
+    """Text columns such as `7.0`, which is how pandas writes integers if one is missing."""
+    number_format: NumberFormat
+
+
+def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
+    """Analyze the start of a file. The `text_columns` are never numeric, and mark the header."""
+    lines = io.StringIO(sample, newline=None).readlines()
+    header_index, delimiter = _find_header(lines[:_MAX_TITLE_LINE_COUNT], text_columns)
+    header = _split_line(lines[header_index], delimiter)
+    column_indices = select_columns(header)
+    reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter)
+    rows = {
+        line: row
+        for line, row in enumerate(itertools.islice(reader, _SAMPLE_ROW_COUNT), header_index + 2)
+        if len(row) == len(header)
+    }
+    numeric_indices = {
+        name: index
+        for name, index in column_indices.items()
+        if name not in text_columns and _is_numeric([row[index] for row in rows.values()])
+    }
+    integer_columns = [
+        name
+        for name, index in column_indices.items()
+        if name in text_columns and _has_only_zero_fractions([row[index] for row in rows.values()])
+    ]
+    cells = ((line, row[index]) for line, row in rows.items() for index in numeric_indices.values())
+    return CsvLayout(
+        delimiter,
+        header_index + 1,
+        len(header),
+        column_indices,
+        frozenset(numeric_indices),
+        frozenset(integer_columns),
+        detect_number_format(cells, delimiter),
+    )
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+
+
+def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, str]:
+    """Return the line index and delimiter that give the most known names, then the most names."""
+
+    def rank_candidate(candidate: tuple[int, str]) -> tuple[int, int]:
+        fields = _split_line(lines[candidate[0]], candidate[1])
+        names = {normalize_name(field) for field in fields if not is_number(field)} - {""}
+        return len(names.intersection(text_columns)), len(names)
+
+    candidates = itertools.product(range(len(lines)), _DELIMITERS)
+    header = max(candidates, key=rank_candidate, default=None)
+    if header is None or not lines[header[0]].strip():
+        raise InvalidInputError("the file is empty; expected Parquet, or CSV with a header line")
+    return header
+
+
+def _has_only_zero_fractions(cells: list[str]) -> bool:
+    return any(cells) and all(re.match(r"-?\d+" + ZERO_FRACTION, cell) for cell in cells if cell)
+
+
+def _is_numeric(cells: list[str]) -> bool:
+    present = [cell for cell in cells if cell.strip().lower() not in _MISSING_VALUES]
+    return bool(present) and 3 * sum(map(is_number, present)) >= len(present)

@@ -1,0 +1,114 @@
+"""Conversion of the `captured_at` column to Unix time. A time without an offset is UTC."""
+
+import contextlib
+import math
+from datetime import UTC, datetime
+
+import dateutil.parser
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.tables.features import is_numeric_type
+from fedlabel.storage.tables.numbers import NumberFormat, parse_numbers
+from fedlabel.storage.tables.texts import convert_to_texts
+from fedlabel.storage.tables.validation import RowErrors
+
+_YEAR_LAST_DATE = r"^(?P<first>\d{1,2})(?P<separator>[./-])(?P<second>\d{1,2})[./-]\d{2,4}"
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_MAX_UNIX_SECONDS = 1e11
+_SPREADSHEET_DAY_OF_EPOCH = 25_569
+_SPREADSHEET_DAY_RANGE = (36_526, 73_051)  # The years 2000 to 2099.
+
+
+class TimeParser:
+    """Parses the chunks of one file, which must agree on the order of day and month."""
+
+    def __init__(self) -> None:
+        self._is_day_first: bool | None = None
+
+    def extract_times(
+        self, column: pa.Array, row_numbers: np.ndarray, errors: RowErrors
+    ) -> np.ndarray:
+        """Return float64 seconds, with NaN for an empty value."""
+        if is_numeric_type(column.type):
+            return _convert_numbers(np.asarray(column.cast(pa.float64(), safe=False)))
+        if pa.types.is_timestamp(column.type) or pa.types.is_date(column.type):
+            return _convert_timestamps(column, None)
+        texts = convert_to_texts(column, "captured_at")
+        for time_zone in ("UTC", None):
+            with contextlib.suppress(pa.ArrowInvalid):
+                return _convert_timestamps(texts, time_zone)
+        times = self._parse_texts(texts, row_numbers)
+        errors.reject_rows(
+            np.isnan(times) & np.asarray(texts.is_valid()),
+            lambda row: (
+                f"captured_at {texts[row].as_py()[:60]!r} is not a time; "
+                "write it like 2027-03-01T08:30:00Z"
+            ),
+        )
+        return times
+
+    def _parse_texts(self, texts: pa.Array, row_numbers: np.ndarray) -> np.ndarray:
+        texts = pc.replace_substring_regex(texts, r"^(20\d\d)([01]\d)([0-3]\d)$", r"\1-\2-\3")
+        numbers = parse_numbers(pc.replace_substring(texts, ",", "."), NumberFormat())
+        times = _convert_numbers(np.asarray(numbers))
+        dates = pc.extract_regex(texts, _YEAR_LAST_DATE)
+        if self._is_day_first is None:
+            self._is_day_first = _detect_day_first(texts, dates, row_numbers)
+        for index in np.flatnonzero(np.isnan(times) & np.asarray(texts.is_valid())):
+            times[index] = self._parse_text(texts[index].as_py(), dates[index].as_py())
+        return times
+
+    def _parse_text(self, text: str, year_last_date: dict[str, str] | None) -> float:
+        is_day_first = bool(year_last_date and self._is_day_first)
+        try:
+            time = dateutil.parser.parse(
+                text, default=_EPOCH, dayfirst=is_day_first, tzinfos=_get_utc_offset
+            )
+            seconds = time.timestamp()
+        except (ValueError, OverflowError):
+            return math.nan
+        # dateutil swaps day and month if the requested order is impossible.
+        day_field = "first" if is_day_first else "second"
+        is_swapped = year_last_date and int(year_last_date[day_field]) != time.day
+        return math.nan if is_swapped or time.year == _EPOCH.year else seconds
+
+
+def _get_utc_offset(zone_name: str | None, offset_seconds: int | None) -> int:
+    if zone_name and offset_seconds is None:
+        raise ValueError(f"time zone abbreviation {zone_name!r} is ambiguous")
+    return offset_seconds or 0
+
+
+def _detect_day_first(texts: pa.Array, dates: pa.Array, row_numbers: np.ndarray) -> bool | None:
+    ambiguous_index = None
+    for index, date in enumerate(dates.to_pylist()):
+        if date is None or int(date["first"]) == int(date["second"]):
+            continue
+        if int(date["second"]) > 12:
+            return False
+        if int(date["first"]) > 12 or date["separator"] == ".":
+            return True
+        ambiguous_index = index if ambiguous_index is None else ambiguous_index
+    if ambiguous_index is None:
+        return None
+    raise InvalidInputError(
+        f"row {row_numbers[ambiguous_index]}: captured_at {texts[ambiguous_index].as_py()!r} is "
+        "ambiguous, because the day or the month may come first; write dates as YYYY-MM-DD"
+    )
+
+
+def _convert_timestamps(column: pa.Array, time_zone: str | None) -> np.ndarray:
+    microseconds = column.cast(pa.timestamp("us", time_zone), safe=False).cast(pa.int64())
+    return np.asarray(microseconds, np.float64) / 1e6
+
+
+def _convert_numbers(values: np.ndarray) -> np.ndarray:
+    """Read Unix time in s, ms, us or ns, or a spreadsheet's day number, by magnitude."""
+    for _ in range(3):
+        values = np.where(np.abs(values) >= _MAX_UNIX_SECONDS, values / 1000, values)
+    values = np.where(np.abs(values) < _MAX_UNIX_SECONDS, values, np.nan)
+    is_day_number = (_SPREADSHEET_DAY_RANGE[0] <= values) & (values < _SPREADSHEET_DAY_RANGE[1])
+    return np.where(is_day_number, np.round((values - _SPREADSHEET_DAY_OF_EPOCH) * 86_400), values)

@@ -1,0 +1,1 @@
+"""Simulation, fault testing, statistical audits and benchmarks."""

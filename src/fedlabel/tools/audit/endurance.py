@@ -1,0 +1,98 @@
+"""Many simulated rounds on a small pool, with retries, while every site's log is audited."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+from tqdm import trange
+
+from fedlabel.core.accounting import compute_epsilon
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.services.coordinator.rounds import RoundSummary
+from fedlabel.services.protocol.messages import Reply, Request, StepRequest
+from fedlabel.services.site.state import SiteState
+from fedlabel.tools.audit.alliance import StaffedAlliance, create_member, draw_ordinary_frames
+from fedlabel.tools.audit.replay import LogAuditor
+from fedlabel.tools.simulation.in_process import derive_masking_key
+
+_ROUNDS_PER_DAY = 48
+_INITIAL_FRAMES_PER_SITE = 5000
+_ARRIVALS_PER_SITE_AND_ROUND = 30
+_MAX_REPLIES_BEFORE_CRASH = 15
+
+
+class EnduranceResult(msgspec.Struct, frozen=True):
+    round_count: int
+    retried_round_count: int
+    epsilon_spent: float
+    """Recomputed from the logs: the largest spend on each purpose, added up, at the worst site."""
+    daily_assignment_counts: list[int]
+    violations: list[str]
+
+
+class _CoordinatorCrashError(Exception):
+    pass
+
+
+class _RetryingAlliance(StaffedAlliance):
+    """Its coordinator can crash after a site has answered, and then sends the step again."""
+
+    def __init__(self, seed: int) -> None:
+        super().__init__([create_member(index, 40) for index in range(3)], PrivacySettings(), seed)
+        self.replies_before_crash = self.retried_round_count = 0
+        self.violations: list[str] = []
+        self._last_messages: dict[str, tuple[int, bytes]] = {}
+
+    async def call(self, site_name: str, request: Request) -> Reply:
+        reply = await super().call(site_name, request)
+        if isinstance(request, StepRequest):
+            index, message = request.entry.index, reply.vector.tobytes()
+            last_index, last_message = self._last_messages.get(site_name, (None, b""))
+            if index == last_index and message != last_message:
+                self.violations.append(f"{site_name} sent two different messages for entry {index}")
+            self._last_messages[site_name] = index, message
+            self.replies_before_crash -= 1
+            if self.replies_before_crash == 0:
+                raise _CoordinatorCrashError
+        return reply
+
+    async def run_round(self, is_scheduled: bool = True) -> RoundSummary:
+        try:
+            return await super().run_round(is_scheduled)
+        except* _CoordinatorCrashError:
+            self.retried_round_count += 1
+        return await super().run_round(is_scheduled)
+
+
+def audit_endurance(day_count: int, retry_rate: float, seed: int) -> EnduranceResult:
+    return asyncio.run(_run_days(day_count, retry_rate, seed))
+
+
+async def _run_days(day_count: int, retry_rate: float, seed: int) -> EnduranceResult:
+    alliance, generator = _RetryingAlliance(seed), np.random.default_rng(seed)
+    sites = list(alliance.sites.values())
+    auditors = [LogAuditor(SiteState(), derive_masking_key(site.name)) for site in sites]
+    daily_counts = [0] * day_count
+    for index in trange(day_count * _ROUNDS_PER_DAY, disable=None):
+        frame_count = _ARRIVALS_PER_SITE_AND_ROUND if index else _INITIAL_FRAMES_PER_SITE
+        for site in sites:
+            site.pool.ingest(draw_ordinary_frames(frame_count, generator))
+        crash_position = int(generator.integers(1, _MAX_REPLIES_BEFORE_CRASH))
+        alliance.replies_before_crash = crash_position if generator.random() < retry_rate else 0
+        logs = [site.participant.log for site in sites]
+        start_indexes = [log.record_count for log in logs]
+        await alliance.run_period()
+        for auditor, log, start_index in zip(auditors, logs, start_indexes, strict=True):
+            async for record in log.read_records(start_index, log.record_count):
+                auditor.check_record(record)
+        days = [log.state.budget_day for log in logs]
+        if days[0].day == alliance.driver.log.state.budget.day:
+            daily_counts[index // _ROUNDS_PER_DAY] = sum(day.assigned_count for day in days)
+    charge = max(sum(auditor.charges.get_max_charges().values()) for auditor in auditors)
+    return EnduranceResult(
+        day_count * _ROUNDS_PER_DAY,
+        alliance.retried_round_count,
+        compute_epsilon(charge, alliance.federation.privacy),
+        daily_counts,
+        alliance.violations + [text for auditor in auditors for text in auditor.list_violations()],
+    )

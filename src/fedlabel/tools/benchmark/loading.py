@@ -1,0 +1,142 @@
+"""Fills a cluster's pools in parallel.
+
+The initial load uses the product's code without HTTP. Its result is what uploads and compaction
+would leave: merged segments on both replicas of each shard, listed in the site's manifest.
+"""
+
+import asyncio
+import io
+import math
+import multiprocessing
+import tempfile
+from collections.abc import Callable, Mapping
+from concurrent.futures import Executor, ProcessPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.worker.manifest import (
+    Manifest,
+    ManifestStore,
+    SegmentEntry,
+    describe_segment,
+)
+from fedlabel.services.worker.storage import get_segment_path
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool.container import write_synced
+from fedlabel.storage.pool.merge import MAX_MERGED_BYTES, merge_segments
+from fedlabel.storage.pool.probe import probe_segments
+from fedlabel.storage.pool.segment import open_segment
+from fedlabel.storage.pool.upload import Upload
+from fedlabel.storage.store.interface import Store
+from fedlabel.tools.benchmark.workload import Workload, generate_batch
+
+_BATCH_VALUES = 2**24
+_MAX_BATCH_ROWS = 2**18
+_FUTURE_EPOCHS = 1000
+"""Workers do not delete an unlisted file of a future epoch, however long loading takes."""
+
+
+def open_manifests(cluster: LocalCluster, site_name: str, store: Store) -> ManifestStore:
+    return ManifestStore(store, lambda: cluster.find_nodes(Role.WORKER, site_name))
+
+
+async def load_frames(
+    cluster: LocalCluster,
+    stores: Mapping[str, Store],
+    workload: Workload,
+    report_progress: Callable[[str], None],
+) -> None:
+    first_frame = 0
+    frame_counts = workload.list_site_frame_counts()
+    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+        for (site_name, store), frame_count in zip(stores.items(), frame_counts, strict=True):
+            report_progress(f"Loading {frame_count:,} frames into {site_name}")
+            frames = range(first_frame, first_frame + frame_count)
+            manifests = open_manifests(cluster, site_name, store)
+            await _load_site(executor, cluster, manifests, workload, frames)
+            first_frame = frames.stop
+
+
+def upload_arrivals(cluster: LocalCluster, workload: Workload, day: int) -> None:
+    """Upload the new frames of `day` > 0 over HTTP. In a unit's lifetime, they replace the pool."""
+    first_frame = day * workload.frame_count
+    frame_counts = workload.list_site_frame_counts()
+    for site_name, frame_count in zip(cluster.federation.site_names, frame_counts, strict=True):
+        row_count = math.ceil(frame_count / cluster.federation.privacy.unit_lifetime_days)
+        batch = generate_batch(workload, first_frame, row_count)
+        features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), workload.feature_count)
+        columns = {"frame_id": batch.frame_ids, "features": features}
+        if batch.group_ids is not None:
+            columns["group_id"] = batch.group_ids
+        file = io.BytesIO()
+        pq.write_table(pa.table(columns), file)
+        with cluster.create_site_client(site_name) as client:
+            client.upload_frames(file.getvalue())
+        first_frame += row_count
+
+
+async def _load_site(
+    executor: Executor,
+    cluster: LocalCluster,
+    manifests: ManifestStore,
+    workload: Workload,
+    frames: range,
+) -> None:
+    submit = asyncio.get_running_loop().run_in_executor
+    manifest = await manifests.read()
+    batch_rows = min(_MAX_BATCH_ROWS, _BATCH_VALUES // workload.feature_count)
+    batches = [frames[start : start + batch_rows] for start in range(0, len(frames), batch_rows)]
+
+    async def install_shard(index: int, paths: list[Path]) -> list[SegmentEntry]:
+        replicas = manifest.shards[index].replicas
+        directories = [cluster.configs[name].data_directory for name in replicas]
+        # Outputs of 30% to 60% of the maximum are too large for further merges.
+        count = math.ceil(sum(path.stat().st_size for path in paths) / (0.6 * MAX_MERGED_BYTES))
+        return await asyncio.gather(
+            *(
+                submit(executor, _install_segment, paths[start::count], manifest, directories)
+                for start in range(count)
+            )
+        )
+
+    with tempfile.TemporaryDirectory(dir=cluster.directory) as staging_name:
+        staging, shards = Path(staging_name), range(manifest.shard_count)
+        await asyncio.gather(
+            *(
+                submit(executor, _stage_batch, workload, batch, len(shards), staging)
+                for batch in batches
+            )
+        )
+        entries = await asyncio.gather(
+            *(install_shard(index, sorted(staging.glob(f"{index}-*"))) for index in shards)
+        )
+    await manifests.update(
+        lambda current: (
+            current if current.sequence else current.add_upload(dict(enumerate(entries)), 0)
+        )
+    )
+
+
+def _stage_batch(workload: Workload, frames: range, shard_count: int, directory: Path) -> None:
+    upload = Upload(generate_batch(workload, frames.start, len(frames)), shard_count)
+    results = [probe_segments([], upload.get_probe(index)) for index in range(shard_count)]
+    for index, segment in upload.build_segments(results, sequence=1).items():
+        (directory / f"{index}-{frames.start}").write_bytes(segment.buffer)
+
+
+def _install_segment(
+    staged_paths: list[Path], manifest: Manifest, data_directories: list[Path]
+) -> SegmentEntry:
+    segment = merge_segments([open_segment(path) for path in staged_paths], min_sequence=0)
+    for path in staged_paths:
+        path.unlink()
+    entry = describe_segment(segment, manifest.epoch + _FUTURE_EPOCHS)
+    for directory in data_directories:
+        path = get_segment_path(directory, manifest.get_file_name(entry))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("wb") as file:
+            write_synced(file, [segment.buffer])
+    return entry

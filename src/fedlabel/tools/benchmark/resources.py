@@ -1,0 +1,101 @@
+"""The memory, descriptors and CPU time of a local cluster's processes."""
+
+import contextlib
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+import msgspec
+import psutil
+
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.storage.node.config import STORE_ROLES, Role
+from fedlabel.storage.store.interface import Store, iterate_items
+
+_IDLE_WINDOW_SECONDS = 1.5
+_IDLE_CORES_PER_WORKER = 0.02
+_IDLE_TIMEOUT_SECONDS = 120.0
+
+
+class RoleUsage(msgspec.Struct):
+    """Totals over the processes of one role, etcd included."""
+
+    resident_bytes: int = 0
+    """Includes mapped files, and counts a shared page once for each process."""
+    anonymous_bytes: int = 0
+    descriptor_count: int = 0
+    socket_count: int = 0
+    """The TCP sockets among the descriptors."""
+    cpu_seconds: float = 0.0
+    max_database_bytes: int = 0
+    """The largest etcd database file, which is what the store's quota limits."""
+
+
+class KeyUsage(msgspec.Struct):
+    key_count: int = 0
+    byte_count: int = 0
+    """Keys and values, without the store's own overhead."""
+
+
+async def measure_store_contents(store: Store) -> dict[str, KeyUsage]:
+    """Return the live contents of `store`, by the first two parts of their keys."""
+    contents: defaultdict[str, KeyUsage] = defaultdict(KeyUsage)
+    async for item in iterate_items(store, "", page_size=128):
+        usage = contents["/".join(item.key.split("/")[:2])]
+        usage.key_count += 1
+        usage.byte_count += len(item.key) + len(item.value)
+    return contents
+
+
+def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Process]]:
+    roles = {cluster.get_pid(name): config.role for name, config in cluster.configs.items()}
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if role := roles.get(process.pid) or roles.get(process.ppid()):
+                yield role, process
+
+
+def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
+    usage = {role: RoleUsage() for role in Role}
+    socket_counts = Counter(connection.pid for connection in psutil.net_connections("tcp"))
+    for role, process in _iterate_processes(cluster):
+        memory, cpu_times = process.memory_info(), process.cpu_times()
+        usage[role].resident_bytes += memory.rss
+        usage[role].anonymous_bytes += memory.rss - memory.shared
+        usage[role].descriptor_count += process.num_fds()
+        usage[role].socket_count += socket_counts[process.pid]
+        usage[role].cpu_seconds += cpu_times.user + cpu_times.system
+    for config in cluster.configs.values():
+        paths = config.data_directory.glob("**/snap/db") if config.role in STORE_ROLES else ()
+        for path in paths:
+            role_usage = usage[config.role]
+            role_usage.max_database_bytes = max(role_usage.max_database_bytes, path.stat().st_size)
+    return usage
+
+
+def format_usage(usage: dict[Role, RoleUsage]) -> str:
+    roles = usage.values()
+    return (
+        f"{sum(role.anonymous_bytes for role in roles) / 1e6:.0f} MB of anonymous memory, "
+        f"{sum(role.descriptor_count for role in roles)} descriptors "
+        f"({sum(role.socket_count for role in roles)} sockets), "
+        f"alliance store {usage[Role.ALLIANCE_STORE].max_database_bytes / 1e6:.1f} MB, "
+        f"largest site store {usage[Role.SITE_STORE].max_database_bytes / 1e6:.1f} MB"
+    )
+
+
+def _measure_worker_cpu_seconds(cluster: LocalCluster) -> float:
+    workers = (process for role, process in _iterate_processes(cluster) if role == Role.WORKER)
+    return float(sum(sum(process.cpu_times()[:2]) for process in workers))
+
+
+def wait_for_idle_workers(cluster: LocalCluster) -> None:
+    """Wait for the background work that follows a load: verifying and encoding second replicas."""
+    worker_count = len(cluster.find_nodes(Role.WORKER))
+    idle_cpu_seconds = _IDLE_WINDOW_SECONDS * _IDLE_CORES_PER_WORKER * worker_count
+    deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        start_seconds = _measure_worker_cpu_seconds(cluster)
+        time.sleep(_IDLE_WINDOW_SECONDS)
+        if _measure_worker_cpu_seconds(cluster) - start_seconds < idle_cpu_seconds:
+            return

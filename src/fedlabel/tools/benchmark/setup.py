@@ -1,0 +1,119 @@
+"""Creates the temporary cluster of a benchmark."""
+
+import contextlib
+import tempfile
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedlabel.core.federation import SECONDS_PER_DAY, PrivacySettings, TimingSettings
+from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.interface import Store
+from fedlabel.tools.benchmark.workload import CLASSES, Workload
+from fedlabel.tools.faults.network import Network, move_listeners
+from fedlabel.tools.faults.proxy import Rule
+
+START_TIME = 20_000 * SECONDS_PER_DAY
+_FRAMES_PER_WORKER = 11_000_000
+EXPERTS_PER_SITE = 3
+
+
+@dataclass(frozen=True)
+class BenchmarkSettings:
+    round_count: int = 10
+    warmup_round_count: int = 4
+    """The first rounds learn the encoder and encode the pool. They are reported separately."""
+    kill_roles: tuple[Role, ...] = ()
+    """Each timed round loses a node of the next of these roles."""
+    kill_fraction: float | None = None
+    """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
+    workers_per_site: int | None = None
+    has_reply_delays: bool = True
+    has_arrivals: bool = False
+    """Each day a thirtieth of the frame count is uploaded, and frames expire after 30 days."""
+    round_trip_ms: float = 0.0
+    """Added between the sites and the coordinators."""
+    directory: Path | None = None
+    cache_directory: Path | None = None
+
+
+def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
+    frames_per_worker = _FRAMES_PER_WORKER * 64 / max(64, workload.feature_count)
+    sites = [
+        SiteSpec(
+            f"site_{index}",
+            worker_count=settings.workers_per_site
+            or max(2, round(frame_count / frames_per_worker)),
+            expert_count=EXPERTS_PER_SITE,
+        )
+        for index, frame_count in enumerate(workload.list_site_frame_counts())
+    ]
+    # A generous deadline makes a slow scan show as time, not as partial coverage.
+    timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=500)
+    if not settings.has_reply_delays:
+        timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
+    privacy = PrivacySettings()
+    if not settings.has_arrivals:
+        # The pool must not expire before the end of the run.
+        round_count = settings.warmup_round_count + settings.round_count
+        run_days = round_count * timing.round_seconds / SECONDS_PER_DAY
+        privacy = replace(privacy, unit_lifetime_days=max(privacy.unit_lifetime_days, run_days))
+    return ClusterSpec(
+        CLASSES,
+        workload.feature_count,
+        sites,
+        {"timing": timing, "privacy": privacy},
+        record_transcript=not (settings.kill_roles or settings.has_arrivals),
+    )
+
+
+@contextlib.contextmanager
+def _delay_site_links(cluster: LocalCluster, one_way_seconds: float) -> Iterator[None]:
+    coordinators = [cluster.configs[name] for name in cluster.find_nodes(Role.COORDINATOR)]
+    addresses = [config.peer_listen_address for config in coordinators]
+    ports = frozenset(address.port for address in addresses if address)
+    move_listeners(cluster)
+    network = Network(cluster)
+    with network.run_proxies(), network.apply_rules(Rule(ports, delay_seconds=one_way_seconds)):
+        yield
+
+
+@contextlib.contextmanager
+def open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[LocalCluster]:
+    with contextlib.ExitStack() as stack:
+
+        def create_directory(parent: Path | None) -> Path:
+            temporary = tempfile.TemporaryDirectory(prefix="fedlabel-", dir=parent)
+            return Path(stack.enter_context(temporary)).resolve()
+
+        spec = _create_spec(workload, settings)
+        cluster = LocalCluster.create(create_directory(settings.directory), spec)
+        for name in cluster.find_nodes(Role.WORKER) if settings.cache_directory else ():
+            link = cluster.configs[name].data_directory / CACHE_DIRECTORY_NAME
+            link.parent.mkdir(parents=True, exist_ok=True)
+            link.symlink_to(create_directory(settings.cache_directory))
+        if settings.round_trip_ms:
+            stack.enter_context(_delay_site_links(cluster, settings.round_trip_ms / 2000))
+        cluster.set_clock(ClockSetting(fixed_time=START_TIME))
+        yield stack.enter_context(cluster)
+
+
+@contextlib.asynccontextmanager
+async def open_stores(cluster: LocalCluster) -> AsyncIterator[tuple[Store, dict[str, Store]]]:
+    """Yield the alliance store, and the site stores from the largest site to the smallest."""
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def connect_store(node_names: list[str]) -> Store:
+            return await stack.enter_async_context(open_store(cluster.configs[node_names[0]]))
+
+        site_stores = {
+            name: await connect_store(cluster.find_nodes(Role.SITE_SERVER, name))
+            for name in cluster.federation.site_names
+        }
+        yield await connect_store(cluster.find_nodes(Role.COORDINATOR)), site_stores

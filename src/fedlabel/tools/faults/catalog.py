@@ -1,0 +1,124 @@
+"""The kinds of fault that a run draws from."""
+
+import math
+import random
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
+from functools import partial
+from typing import NamedTuple
+
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.storage.node.config import STORE_ROLES, Role
+from fedlabel.tools.faults import injection
+
+NodeChooser = Callable[[LocalCluster, random.Random], list[str]]
+
+
+class FaultKind(NamedTuple):
+    choose_nodes: NodeChooser
+    inject_fault: Callable[[injection.Target], AbstractContextManager[None]]
+    min_seconds: float = 0.2
+    requires_progress: bool = False
+    """The fault lasts until a whole round has run under it, within the scoring deadline."""
+    is_site_cut_off: bool = False
+    can_overlap: bool = False
+
+
+def _create_node_chooser(*roles: Role) -> NodeChooser:
+    def choose_node(cluster: LocalCluster, generator: random.Random) -> list[str]:
+        return [generator.choice(cluster.find_nodes(generator.choice(sorted(roles))))]
+
+    return choose_node
+
+
+def _choose_site(cluster: LocalCluster, generator: random.Random) -> list[str]:
+    return cluster.find_nodes(site=generator.choice(cluster.description.sites).name)
+
+
+def _choose_organization(cluster: LocalCluster, generator: random.Random) -> list[str]:
+    if generator.random() < 0.3:
+        return cluster.find_nodes(Role.COORDINATOR) + cluster.find_nodes(Role.ALLIANCE_STORE)
+    return _choose_site(cluster, generator)
+
+
+def _choose_workers(cluster: LocalCluster, generator: random.Random) -> list[str]:
+    """Return 5% of all workers, rounded up."""
+    workers = cluster.find_nodes(Role.WORKER)
+    return generator.sample(workers, math.ceil(len(workers) / 20))
+
+
+def _choose_everything(cluster: LocalCluster, _: random.Random) -> list[str]:
+    return cluster.find_nodes()
+
+
+_choose_node = _create_node_chooser(*Role)
+_choose_member = _create_node_chooser(*STORE_ROLES)
+_choose_worker = _create_node_chooser(Role.WORKER)
+_choose_server = _create_node_chooser(Role.SITE_SERVER)
+_choose_coordinator = _create_node_chooser(Role.COORDINATOR)
+_erase_disk = partial(injection.replace_disk, is_old=False)
+_roll_back_disk = partial(injection.replace_disk, is_old=True)
+_create_overlapping_kind = partial(FaultKind, can_overlap=True)
+_create_single_node_kind = partial(
+    FaultKind, min_seconds=2.0, requires_progress=True, can_overlap=True
+)
+_create_cut_off_kind = partial(
+    FaultKind, _choose_site, min_seconds=6.0, is_site_cut_off=True, can_overlap=True
+)
+
+FAULT_KINDS = {
+    "kill-coordinator": _create_single_node_kind(_choose_coordinator, injection.kill_nodes),
+    "kill-site-server": _create_single_node_kind(_choose_server, injection.kill_nodes),
+    "kill-store": _create_single_node_kind(_choose_member, injection.kill_nodes),
+    "kill-worker": _create_single_node_kind(_choose_workers, injection.kill_nodes),
+    "kill-organization": _create_overlapping_kind(_choose_organization, injection.kill_nodes),
+    "kill-everything": FaultKind(_choose_everything, injection.kill_nodes),
+    "pause-coordinator": _create_single_node_kind(_choose_coordinator, injection.pause_nodes),
+    "pause-site-server": _create_single_node_kind(_choose_server, injection.pause_nodes),
+    "pause-store": _create_single_node_kind(_choose_member, injection.pause_nodes),
+    "pause-worker": _create_single_node_kind(_choose_worker, injection.pause_nodes),
+    "slow-site": FaultKind(_choose_site, injection.throttle_nodes, requires_progress=True),
+    "partition-node": _create_single_node_kind(_choose_node, injection.partition_nodes),
+    "partition-node-one-way": _create_single_node_kind(_choose_node, injection.partition_one_way),
+    "partition-site": _create_cut_off_kind(injection.partition_nodes),
+    "partition-site-one-way": _create_cut_off_kind(injection.partition_one_way),
+    "lost-replies": _create_overlapping_kind(_choose_organization, injection.lose_replies, 3.0),
+    "duplicate-requests": _create_overlapping_kind(_choose_node, injection.delay_requests, 6.0),
+    "latency": _create_overlapping_kind(_choose_organization, injection.add_latency, 2.0),
+    "empty-store-disk": FaultKind(_choose_member, _erase_disk),
+    "old-store-disk": FaultKind(_choose_member, _roll_back_disk),
+    "empty-store-disk-restart": FaultKind(_choose_member, partial(_erase_disk, restarts_site=True)),
+    "old-store-disk-restart": FaultKind(
+        _choose_member, partial(_roll_back_disk, restarts_site=True)
+    ),
+    "empty-worker-disk": FaultKind(_choose_worker, _erase_disk),
+    "old-worker-disk": FaultKind(_choose_worker, _roll_back_disk),
+    "full-disk": FaultKind(_choose_node, injection.fill_disk, 2.0, requires_progress=True),
+    "full-organization-disk": FaultKind(_choose_organization, injection.fill_disk),
+    "corrupt-segments": FaultKind(_choose_worker, injection.corrupt_segments),
+    "wrong-node-clock": FaultKind(
+        _create_node_chooser(Role.SITE_SERVER, Role.COORDINATOR),
+        injection.skew_clocks,
+        requires_progress=True,
+    ),
+    "wrong-organization-clock": FaultKind(
+        _choose_organization, injection.skew_clocks, requires_progress=True
+    ),
+    "midnight": FaultKind(_choose_site, injection.change_date),
+    "new-year": FaultKind(_choose_site, partial(injection.change_date, is_new_year=True)),
+    "simultaneous-ticks": FaultKind(
+        _choose_coordinator, injection.send_simultaneous_ticks, requires_progress=True
+    ),
+}
+OVERLAP = "overlap"
+"""Three faults at once, drawn from the kinds that can overlap."""
+FAULT_NAMES = (*FAULT_KINDS, OVERLAP)
+
+
+def plan_faults(names: Sequence[str], fault_count: int, seed: int) -> list[str]:
+    """Return `fault_count` names, as consecutive random permutations of `names`."""
+    generator = random.Random(seed)
+    plan: list[str] = []
+    while len(plan) < fault_count:
+        plan += generator.sample(names, len(names))
+    return plan[:fault_count]

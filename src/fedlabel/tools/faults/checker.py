@@ -1,0 +1,47 @@
+"""Checks a recorded history and the stored records against the five promises."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from fedlabel.tools.faults.checks.assignments import check_assignments
+from fedlabel.tools.faults.checks.availability import check_availability
+from fedlabel.tools.faults.checks.durability import check_durability
+from fedlabel.tools.faults.checks.models import check_models
+from fedlabel.tools.faults.checks.privacy import check_privacy
+from fedlabel.tools.faults.checks.replay import replay_entries
+from fedlabel.tools.faults.evidence import Evidence
+from fedlabel.tools.faults.history import Event, Stall, UnexpectedError, select_events
+
+_CHECKS = {
+    "P1": check_durability,
+    "P2": check_assignments,
+    "P3": check_privacy,
+    "P4": check_models,
+    "P5": check_availability,
+}
+
+
+class Violation(msgspec.Struct, frozen=True):
+    promise: str
+    """P1 to P5, "progress" or "API"."""
+    message: str
+
+
+def check_client_failures(history: Sequence[Event]) -> list[Violation]:
+    """Return the violations that need no stored record."""
+    return [
+        Violation("progress", f"timed out waiting until {stall.condition}")
+        for stall in select_events(history, Stall)
+    ] + [Violation("API", error.message) for error in select_events(history, UnexpectedError)]
+
+
+def check_promises(evidence: Evidence, history: Sequence[Event]) -> list[Violation]:
+    transitions = list(replay_entries(evidence.entries))
+    if not transitions:
+        return [Violation("progress", "no round was opened, so there is nothing to check")]
+    return check_client_failures(history) + [
+        Violation(promise, message)
+        for promise, check in _CHECKS.items()
+        for message in dict.fromkeys(check(evidence, transitions, history))
+    ]

@@ -1,0 +1,86 @@
+"""P2: no frame is sent to an expert twice, and a day's assignments stay within the budget."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.services.protocol.entries import Closing
+from fedlabel.tools.faults.checks.replay import Transition
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.history import Claim, Event, LabelSave, select_events
+
+
+def check_assignments(
+    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
+) -> Iterator[str]:
+    yield from _check_deliveries(evidence, history)
+    for name, site in evidence.sites.items():
+        yield from _check_releases(name, site, transitions)
+    budget = transitions[-1].after.get_federation().daily_label_budget
+    for day, count in count_daily_assignments(evidence).items():
+        if count > budget:
+            yield f"day {day} has {count} assignments, but the budget is {budget}"
+
+
+def count_daily_assignments(evidence: Evidence) -> Counter[int]:
+    counts = Counter[int]()
+    for site in evidence.sites.values():
+        replaced = {item.assignment_id: item for item in site.replaced_assignments}
+        days = (item.budget_day for item in (replaced | site.assignments).values())
+        counts.update(day for day in days if day is not None)
+    return counts
+
+
+def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
+    saves = sorted(select_events(history, LabelSave), key=lambda save: -save.end_time)
+    first_save_times = {
+        (save.site, save.assignment_id): save.end_time for save in saves if save.is_acknowledged
+    }
+    stored_claims = {
+        (name, item.assignment_id, item.frame.frame_id, item.expert)
+        for name, site in evidence.sites.items()
+        for item in site.list_all_assignments()
+    }
+    first_claims: dict[tuple[str, object], Claim] = {}
+    for claim in select_events(history, Claim):
+        if claim.assignment_id is None:
+            continue
+        name = f"frame {claim.frame_id} at {claim.site}"
+        for identity in {claim.frame_id, claim.features or claim.frame_id}:
+            first = first_claims.setdefault((claim.site, identity), claim)
+            if (first.expert, first.assignment_id) != (claim.expert, claim.assignment_id):
+                yield f"{name} was sent twice, to {first.expert} and to {claim.expert}"
+        if (
+            first_save_times.get((claim.site, claim.assignment_id), claim.end_time)
+            < claim.start_time
+        ):
+            yield f"{name} was sent again after its label had been saved"
+        if (claim.site, claim.assignment_id, claim.frame_id, claim.expert) not in stored_claims:
+            yield f"{name} was sent to {claim.expert} without a matching stored assignment"
+
+
+def _check_releases(
+    name: str, site: SiteEvidence, transitions: Sequence[Transition]
+) -> Iterator[str]:
+    """The assignments must be exactly the picks of the committed reservations, on their day."""
+    records = site.index_entry_records()
+    released, group_counts = {}, Counter[str]()
+    for _, entry, _, round_index in transitions:
+        reservation = records.get(entry.index - 1)
+        if entry.action == Closing("committed", True) and reservation and reservation.contribution:
+            for frame in reservation.contribution.picks:
+                released[frame.frame_id, round_index, entry.time // SECONDS_PER_DAY] = entry.index
+                group_counts[frame.group_id or frame.frame_id] += 1
+    assigned = {
+        (item.frame.frame_id, item.round_index, item.budget_day)
+        for item in site.list_all_assignments()
+        if item.round_index is not None and item.budget_day is not None
+    }
+    for group, count in group_counts.items():
+        if count > 1:
+            yield f"{name} picked unit {group} {count} times"
+    for frame_id, round_index, day in released.keys() - assigned:
+        if not site.may_lack_entry(released[frame_id, round_index, day]):
+            yield f"{name} lost frame {frame_id}, which round {round_index} released"
+    for frame_id, round_index, day in assigned - released.keys():
+        yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"

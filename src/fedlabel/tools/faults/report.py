@@ -1,0 +1,130 @@
+"""The result of a fault run: its violations, how much it exercised, and what each fault cost."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.services.protocol.entries import Closing
+from fedlabel.tools.faults import history as events
+from fedlabel.tools.faults.checker import Violation, check_client_failures, check_promises
+from fedlabel.tools.faults.checks.assignments import count_daily_assignments
+from fedlabel.tools.faults.evidence import Evidence
+from fedlabel.tools.faults.history import Event, Fault, Operation, select_events
+
+_MAX_PRINTED_VIOLATION_COUNT = 20
+_LATE_LABEL_ROUND_COUNT = 3
+
+
+class FaultCost(msgspec.Struct, frozen=True):
+    """The longest operations that overlapped any fault of one kind, with all their retries."""
+
+    fault_count: int
+    max_round_seconds: float
+    max_labeling_seconds: float
+    """Of a claim or a save at the site that was hit, or at any site if no site was hit."""
+    saved_label_count: int
+
+
+class FaultReport(msgspec.Struct, frozen=True):
+    violations: list[Violation]
+    counts: dict[str, int]
+    costs: dict[str, FaultCost]
+
+
+def _list_rounds(history: Sequence[Event]) -> dict[int, Operation]:
+    """Return each round's interval, from its first request to its last answer."""
+    rounds: dict[int, Operation] = {}
+    for read in select_events(history, events.RoundRead):
+        start_time = rounds.get(read.round_index, read).start_time
+        rounds[read.round_index] = Operation(start_time, read.end_time)
+    return rounds
+
+
+def _find_max_seconds(operations: Iterable[Operation], fault: Fault) -> float:
+    durations = (
+        item.end_time - item.start_time
+        for item in operations
+        if item.start_time < fault.end_time and item.end_time > fault.start_time
+    )
+    return round(max(durations, default=0.0), 2)
+
+
+def _measure_costs(history: Sequence[Event]) -> dict[str, FaultCost]:
+    rounds = _list_rounds(history).values()
+    labeling = [item for item in history if isinstance(item, events.Claim | events.LabelSave)]
+    costs: dict[str, FaultCost] = {}
+    for fault in select_events(history, Fault):
+        local = [item for item in labeling if fault.site in (None, item.site)]
+        saved_count = sum(
+            fault.start_time < save.start_time and save.end_time < fault.end_time
+            for save in select_events(local, events.LabelSave)
+        )
+        cost = costs.get(fault.kind, FaultCost(0, 0.0, 0.0, 0))
+        costs[fault.kind] = FaultCost(
+            cost.fault_count + 1,
+            max(cost.max_round_seconds, _find_max_seconds(rounds, fault)),
+            max(cost.max_labeling_seconds, _find_max_seconds(local, fault)),
+            cost.saved_label_count + saved_count,
+        )
+    return dict(sorted(costs.items()))
+
+
+def _count_late_labels(evidence: Evidence, history: Sequence[Event]) -> int:
+    """Count the published labels saved three or more versions after the one that picked them."""
+    rounds, late_labels = _list_rounds(history), set()
+    for save in select_events(history, events.LabelSave):
+        item = evidence.sites[save.site].assignments.get(save.assignment_id)
+        if item and item.first_model_version and item.round_index is not None:
+            later_round = rounds.get(item.round_index + _LATE_LABEL_ROUND_COUNT)
+            if later_round and later_round.end_time < save.start_time:
+                late_labels.add((save.site, save.assignment_id))
+    return len(late_labels)
+
+
+def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, int]:
+    saves = select_events(history, events.LabelSave)
+    messages = Counter(select_events(history, events.SentMessage))
+    days = [entry.time // SECONDS_PER_DAY for entry in evidence.entries]
+    return {
+        "faults": len(select_events(history, Fault)),
+        "rounds": len(_list_rounds(history)),
+        "rounds_with_picks": sum(
+            entry.action == Closing("committed", releases_picks=True) for entry in evidence.entries
+        ),
+        "midnights_within_rounds": sum(
+            not entry.opening and days[entry.index] != days[entry.index - 1]
+            for entry in evidence.entries
+        ),
+        "labels": len({(save.site, save.assignment_id) for save in saves}),
+        "late_labels": _count_late_labels(evidence, history),
+        "uploads": len(
+            {(item.site, item.batch_id) for item in select_events(history, events.Upload)}
+        ),
+        "model_reads": len(select_events(history, events.ModelRead)),
+        "messages": len(messages),
+        "resent_messages": messages.total() - len(messages),
+        "max_daily_assignments": max(count_daily_assignments(evidence).values(), default=0),
+    }
+
+
+def create_report(evidence: Evidence | None, history: Sequence[Event]) -> FaultReport:
+    """`evidence` is `None` after a stall, which `history` records as a violation."""
+    if evidence is None:
+        return FaultReport(check_client_failures(history), {}, _measure_costs(history))
+    counts = _count_coverage(evidence, history)
+    return FaultReport(check_promises(evidence, history), counts, _measure_costs(history))
+
+
+def format_report(report: FaultReport) -> str:
+    lines = [f"{'fault':26} count  longest round  longest claim or save  labels saved"]
+    lines += [
+        f"{name:26} {cost.fault_count:5} {cost.max_round_seconds:12.2f} s "
+        f"{cost.max_labeling_seconds:20.2f} s {cost.saved_label_count:13}"
+        for name, cost in report.costs.items()
+    ]
+    lines += ["", *(f"{name.replace('_', ' ')}: {count}" for name, count in report.counts.items())]
+    lines += ["", f"violations: {len(report.violations)}"]
+    violations = report.violations[:_MAX_PRINTED_VIOLATION_COUNT]
+    return "\n".join(lines + [f"{item.promise}: {item.message}" for item in violations])

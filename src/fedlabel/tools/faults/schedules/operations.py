@@ -1,0 +1,118 @@
+"""What operators do during a schedule: membership changes, site restores and alliance rebuilds."""
+
+import asyncio
+import copy
+import random
+
+from fedlabel.core.federation import MIN_SITE_COUNT, Federation
+from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
+from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
+from fedlabel.operations.deployment.membership import add_member, remove_member
+from fedlabel.services.site.restore import mark_restored
+from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.store.interface import iterate_items
+from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.history import RosterChange, SiteRestore
+from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
+from fedlabel.tools.faults.schedules.variants import Variant
+from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessSite
+
+_OPERATOR_REACTION_SECONDS = 60
+_POLL_SECONDS = 1
+_MAX_DELAY_SECONDS = (0.1, 0.5, 2.0)
+"""A round takes from 0.2 s to several seconds, so each delay first draws its scale."""
+
+
+class Operator:
+    """`MemoryStore` never suspends, so a restore or a rebuild is atomic, as with stopped nodes."""
+
+    def __init__(self, nodes: SimulatedNodes, seed: int, variant: Variant) -> None:
+        self.evidence = Evidence()
+        """What the stores held before an operation replaced their content."""
+        self._nodes = nodes
+        self._alliance = nodes.alliance
+        self._random = random.Random(seed)
+        self._variant = variant
+        self._backups: dict[str, list[tuple[float, MemoryStore]]] = {}
+        self._install_federation(nodes.alliance.federation)
+
+    async def run_operation(self, round_task: asyncio.Task[None]) -> None:
+        """Act during `round_task` or just after it, and then wait for its end."""
+        operation = self._random.choice(self._variant.operations)
+        site_names = self._alliance.federation.site_names
+        site_name = self._random.choice(site_names)
+        await self._wait_random_delay()
+        if operation == "restore":
+            await self._restore_site(self._alliance.sites[site_name])
+        elif operation == "rebuild":
+            await self._rebuild_alliance_store()
+        elif operation == "join" or len(site_names) == MIN_SITE_COUNT:
+            self._add_site(f"joining-{len(self._alliance.sites)}")
+        else:
+            await self._remove_site(site_name, is_evicted=operation == "evict")
+        await round_task
+
+    async def _wait_random_delay(self) -> None:
+        await asyncio.sleep(self._random.uniform(0, self._random.choice(_MAX_DELAY_SECONDS)))
+
+    def _install_federation(self, federation: Federation) -> None:
+        self._alliance.federation = federation
+        self._nodes.history.append(RosterChange(federation.site_names))
+        for name in federation.site_names:
+            self.evidence.sites.setdefault(name, SiteEvidence())
+
+    def _add_site(self, name: str) -> None:
+        self._alliance.sites[name] = InProcessSite(name, self._alliance)
+        member = self._variant.create_member(name)
+        self._install_federation(add_member(self._alliance.federation, member))
+        self._nodes.restart_organization(name)
+
+    async def _remove_site(self, name: str, is_evicted: bool) -> None:
+        if is_evicted:
+            self._nodes.cut_off_sites.add(name)
+            self.evidence.sites[name].is_evicted = True
+            await self._wait_random_delay()
+        self._install_federation(
+            remove_member(self._alliance.federation, name, is_evicted=is_evicted)
+        )
+
+    async def _restore_site(self, site: InProcessSite) -> None:
+        """Take a backup, and later restore that one or an earlier one."""
+        loop, backups = asyncio.get_running_loop(), self._backups.setdefault(site.name, [])
+        backups.append((loop.time(), copy.deepcopy(site.store)))
+        await self._wait_random_delay()
+        backup_time, backup = self._random.choice(backups)
+        self._nodes.restart_organization(site.name)
+        self._nodes.history.append(SiteRestore(backup_time, loop.time(), site.name))
+        await self.evidence.sites[site.name].record_restore(site.store, backup)
+        await delete_prefix(site.store, "")
+        await write_in_order(site.store, [item async for item in iterate_items(backup, "")])
+        await mark_restored(site.store, await site.pool.get_sequence(), self._alliance.time)
+        self._nodes.start_task(self._reinstall_federation(site))
+
+    async def _reinstall_federation(self, site: InProcessSite) -> None:
+        """As in the runbook: approve the federation in force again, if the backup preceded it."""
+        await asyncio.sleep(_OPERATOR_REACTION_SECONDS)
+        state = await open_site_log(site.store).refresh()
+        in_force, installed = state.public.federation, self._alliance.federation
+        if in_force and set(in_force.site_names) - set(installed.site_names):
+            site.federation = in_force
+            while not (await open_site_log(site.store).refresh()).is_federation_approved:
+                await asyncio.sleep(_POLL_SECONDS)
+            site.federation = None
+
+    async def _rebuild_alliance_store(self) -> None:
+        alliance = self._alliance
+        checkpoints = [
+            await read_checkpoint(site.store, name)
+            for name, site in alliance.sites.items()
+            if name not in alliance.federation.evicted_sites
+        ]
+        if entry_count := max(item.state.next_index for item in checkpoints):
+            for organization in [COORDINATOR_NAME, *(item.site for item in checkpoints)]:
+                self._nodes.restart_organization(organization)
+            await self.evidence.read_logs(alliance.store, {})
+            del self.evidence.entries[entry_count:]
+            await delete_prefix(alliance.store, "")
+            await rebuild_alliance_store(alliance.store, alliance.federation, checkpoints)

@@ -1,0 +1,152 @@
+"""The simulated clients of a schedule: rounds, uploads, experts and a model reader."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
+from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
+from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.storage.tables.frames import FrameBatch
+from fedlabel.tools.faults.history import (
+    Claim,
+    LabelSave,
+    ModelRead,
+    RoundRead,
+    SiteRestore,
+    select_events,
+)
+from fedlabel.tools.faults.schedules.injection import Incarnation
+from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
+from fedlabel.tools.faults.schedules.variants import Variant
+from fedlabel.tools.simulation.in_process import COORDINATOR_NAME
+
+_RETRY_SECONDS = 0.1
+_POLL_SECONDS = 0.15
+_UPLOAD_INTERVAL_SECONDS = 0.7
+
+T = TypeVar("T")
+
+
+class Workload:
+    def __init__(self, nodes: SimulatedNodes, seed: int, variant: Variant) -> None:
+        self._variant = variant
+        self._nodes = nodes
+        self._generator = np.random.default_rng(seed)
+        self._frame_count = 0
+
+    def upload_frames(self, site_name: str, row_count: int) -> None:
+        alliance = self._nodes.alliance
+        frame_ids = pa.array([f"frame-{self._frame_count + row}" for row in range(row_count)])
+        self._frame_count += row_count
+        shape = row_count, alliance.federation.feature_count
+        features = self._generator.standard_normal(shape, np.float32)
+        alliance.sites[site_name].pool.ingest(FrameBatch(frame_ids, features))
+
+    async def run_uploader(self) -> None:
+        while True:
+            await asyncio.sleep(_UPLOAD_INTERVAL_SECONDS)
+            self.upload_frames(
+                self._nodes.injector.random.choice(list(self._nodes.alliance.sites)), 20
+            )
+
+    async def run_round(self) -> None:
+        """A rebuilt alliance store lacks a round that no site had seen, so it is started again."""
+        if "rebuild" in self._variant.operations:
+            with contextlib.suppress(NotFoundError):
+                await self._start_and_await_round()
+                return
+        await self._start_and_await_round()
+
+    async def _start_and_await_round(self) -> None:
+        """Tick twice at once, as two coordinators do, and wait until the round is delivered."""
+        alliance = self._nodes.alliance
+        tick = int(alliance.time // alliance.federation.timing.round_seconds)
+
+        async def start_round(node: Incarnation) -> RoundSummary:
+            summary = await RoundRegistry(node).start_round(tick)
+            if self._nodes.injector.random.random() < 0.75:
+                self._nodes.drivers[node].wake()
+            return summary
+
+        summary, _ = await asyncio.gather(
+            self._read_round(start_round), self._read_round(start_round)
+        )
+        round_index = summary.round_index
+        while not summary.is_delivered:
+            await asyncio.sleep(_POLL_SECONDS)
+            summary = await self._read_round(
+                lambda node: RoundRegistry(node).get_round(round_index)
+            )
+
+    async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
+        while not stop_event.is_set():
+            if self._variant.is_staffed(site_name, self._nodes.alliance.time):
+                await self._label_frame(site_name, expert)
+            await asyncio.sleep(self._nodes.injector.random.uniform(0, 2 * _POLL_SECONDS))
+
+    async def run_model_reader(self) -> None:
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            times, lineages = await self._call_until_answered(
+                COORDINATOR_NAME, lambda node: ModelRegistry(node).list_lineages(limit=1)
+            )
+            self._nodes.history += [
+                ModelRead(*times, COORDINATOR_NAME, item.version, tuple(item.rounds), item.sites)
+                for item in lineages or [Lineage()]
+                if "rebuild" not in self._variant.operations or await self._is_served(item.version)
+            ]
+
+    async def _is_served(self, version: int) -> bool:
+        """Clients get models from sites. A version that no site has is lost with its store."""
+        sites = self._nodes.alliance.sites.values()
+        return max([await site.models.get_latest_version() or 0 for site in sites]) >= version
+
+    async def _label_frame(self, site_name: str, expert: str) -> None:
+        times, assignment = await self._call_until_answered(
+            site_name, lambda node: LabelingQueue(node).claim(expert)
+        )
+        if assignment is None:
+            return
+        assignment_id, frame = assignment.assignment_id, assignment.frame
+        features, label = tuple(frame.features.tolist()), int(frame.features[0] > 1)
+        self._nodes.history.append(
+            Claim(*times, site_name, expert, assignment_id, frame.frame_id, features)
+        )
+        try:
+            times, _ = await self._call_until_answered(
+                site_name, lambda node: LabelingQueue(node).save_label(assignment_id, expert, label)
+            )
+        except FedlabelError:
+            restores = select_events(self._nodes.history, SiteRestore)
+            if not any(item.site == site_name and item.end_time >= times[0] for item in restores):
+                raise
+        else:
+            self._nodes.history.append(LabelSave(*times, site_name, assignment_id, label))
+
+    async def _read_round(
+        self, call: Callable[[Incarnation], Awaitable[RoundSummary]]
+    ) -> RoundSummary:
+        times, summary = await self._call_until_answered(COORDINATOR_NAME, call)
+        self._nodes.history.append(RoundRead(*times, summary.round_index, summary.state))
+        return summary
+
+    async def _call_until_answered(
+        self, organization: str, call: Callable[[Incarnation], Awaitable[T]]
+    ) -> tuple[tuple[float, float], T]:
+        """Retry `call` on random replicas. Return its start and end time, and its result."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while True:
+            try:
+                result = await call(self._nodes.choose_replica(organization))
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
+            else:
+                return (start_time, loop.time()), result

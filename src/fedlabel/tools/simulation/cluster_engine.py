@@ -1,0 +1,120 @@
+"""The real engine: a temporary local cluster, driven through its HTTP APIs."""
+
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import msgspec
+
+from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.tables.frames import IngestResult
+from fedlabel.tools.simulation.engine import (
+    AssignmentRow,
+    LabelRow,
+    PrivacyRow,
+    SimulationOptions,
+    T,
+)
+from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite
+
+
+class _SiteHandle:
+    def __init__(
+        self, cluster: LocalCluster, site: ScenarioSite, classes: tuple[str, ...], stack: ExitStack
+    ) -> None:
+        self._classes = classes
+        self._operator = stack.enter_context(cluster.create_site_client(site.name))
+        self._experts = [
+            stack.enter_context(cluster.create_site_client(site.name, expert_index))
+            for expert_index in range(site.expert_count)
+        ]
+
+    def upload_frames(self, path: Path) -> IngestResult:
+        return msgspec.convert(self._operator.upload_frames(path), IngestResult)
+
+    def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
+        client = self._experts[expert_index]
+        assignment = client.claim_assignment()
+        if assignment is None:
+            return None
+        frame_id = str(assignment["frame_id"])
+        client.save_label(assignment["assignment_id"], self._classes[get_label(frame_id)])
+        return frame_id
+
+    def list_assignments(self) -> list[AssignmentRow]:
+        return msgspec.convert(self._operator.list_assignments(), list[AssignmentRow])
+
+    def list_labels(self) -> list[LabelRow]:
+        return [
+            msgspec.convert(item | {"label": self._classes.index(item["label"])}, LabelRow)
+            for item in self._operator.list_labels()
+        ]
+
+    def get_privacy(self) -> PrivacyRow:
+        return msgspec.convert(self._operator.get_privacy(), PrivacyRow)
+
+    def get_latest_version(self) -> int:
+        return int(self._operator.get_model()["version"])
+
+    def download_model(self, version: int) -> bytes:
+        return self._operator.download_model(version)
+
+
+class ClusterEngine:
+    def __init__(self, cluster: LocalCluster, scenario: Scenario, stack: ExitStack) -> None:
+        self._cluster = cluster
+        self._coordinator = stack.enter_context(cluster.create_coordinator_client())
+        self.sites = [
+            _SiteHandle(cluster, site, scenario.classes, stack) for site in scenario.sites
+        ]
+        self._executor = stack.enter_context(ThreadPoolExecutor(len(self.sites)))
+
+    def set_time(self, time: float) -> None:
+        self._cluster.set_clock(ClockSetting(fixed_time=time))
+
+    def run_round(self) -> None:
+        self._coordinator.run_round(scheduled=True)
+
+    def map_sites(self, function: Callable[[int], T]) -> list[T]:
+        return list(self._executor.map(function, range(len(self.sites))))
+
+
+@contextmanager
+def open_cluster_engine(
+    scenario: Scenario, options: SimulationOptions, transcript_path: Path
+) -> Iterator[ClusterEngine]:
+    """Start a cluster under `TMPDIR`. On any exit, stop its processes and delete its data."""
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedlabel-")))
+        cluster = LocalCluster.create(directory, _create_spec(scenario, options))
+        cluster.set_clock(ClockSetting(fixed_time=scenario.get_round_time(0)))
+        stack.callback(_copy_transcripts, cluster, transcript_path)
+        yield ClusterEngine(stack.enter_context(cluster), scenario, stack)
+
+
+def _create_spec(scenario: Scenario, options: SimulationOptions) -> ClusterSpec:
+    sites = [
+        SiteSpec(
+            site.name,
+            expert_count=site.expert_count,
+            daily_label_capacity=scenario.get_daily_capacity(site),
+            shifts=site.convert_shifts(),
+        )
+        for site in scenario.sites
+    ]
+    fields = options.create_federation_fields(scenario)
+    return ClusterSpec(
+        scenario.classes, scenario.feature_count, sites, fields, record_transcript=True
+    )
+
+
+def _copy_transcripts(cluster: LocalCluster, transcript_path: Path) -> None:
+    with transcript_path.open("wb") as output:
+        for config in cluster.configs.values():
+            if config.transcript_file and config.transcript_file.exists():
+                with config.transcript_file.open("rb") as transcript:
+                    shutil.copyfileobj(transcript, output)

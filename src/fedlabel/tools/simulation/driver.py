@@ -1,0 +1,105 @@
+"""The simulation loop: uploads, a round, and then labeling until the next round."""
+
+import functools
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.learning.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
+from fedlabel.storage.tables.frames import IngestResult
+from fedlabel.tools.simulation.engine import Engine, SimulationOptions
+from fedlabel.tools.simulation.experts import ExpertTeam, LabelOracle
+from fedlabel.tools.simulation.result import (
+    MODEL_DIRECTORY_NAME,
+    SimulationResult,
+    SiteResult,
+    write_tables,
+)
+from fedlabel.tools.simulation.scenario import Truth, load_scenario, name_file_in_errors
+
+
+class Simulation:
+    """One run of the scenario in `scenario_directory`."""
+
+    def __init__(self, scenario_directory: Path, options: SimulationOptions) -> None:
+        self.scenario = scenario = load_scenario(scenario_directory)
+        self.options = options
+        self.round_count = options.round_count or scenario.round_count
+        self._directory = scenario_directory
+        self._truth = Truth(scenario_directory, len(scenario.classes))
+        self._oracle = LabelOracle(scenario, self._truth, options.seed)
+        daily_limit = scenario.max_labels_per_expert_per_day
+        self._teams = [ExpertTeam(site, daily_limit) for site in scenario.sites]
+        self._ingestion = [IngestResult()] * len(scenario.sites)
+        self._round_seconds: list[float] = []
+        self._labeling_rounds: dict[str, int] = {}
+
+    @property
+    def label_count(self) -> int:
+        return len(self._labeling_rounds)
+
+    def run_rounds(self, engine: Engine, on_round: Callable[[int], None] = lambda _: None) -> None:
+        """Run all rounds. `on_round` gets each round's index after its labeling period."""
+        for round_index in range(self.round_count):
+            engine.set_time(self.scenario.get_round_time(round_index))
+            engine.map_sites(functools.partial(self._upload_arrivals, engine, round_index))
+            start_time = time.perf_counter()
+            engine.run_round()
+            self._round_seconds.append(time.perf_counter() - start_time)
+            engine.map_sites(functools.partial(self._label_frames, engine, round_index))
+            on_round(round_index)
+
+    def save_result(self, engine: Engine, output_directory: Path) -> SimulationResult:
+        """Write the assignments, the labels and every model version to `output_directory`."""
+        result = SimulationResult(
+            self.scenario,
+            self.options,
+            output_directory,
+            engine.map_sites(functools.partial(self._collect_site, engine)),
+            self._round_seconds,
+            engine.sites[0].get_latest_version(),
+            self._labeling_rounds,
+        )
+        model_directory = output_directory / MODEL_DIRECTORY_NAME
+        model_directory.mkdir(parents=True, exist_ok=True)
+        for stale_path in model_directory.glob("*.onnx"):
+            if stale_path.stem.isdigit():
+                stale_path.unlink()
+        for version in range(1, result.version_count + 1):
+            content = engine.sites[0].download_model(version)
+            content = add_metadata(content, FEATURE_NAMES_KEY, self.scenario.feature_names)
+            result.get_model_path(version).write_bytes(content)
+        write_tables(result, self._truth.id_type)
+        return result
+
+    def _upload_arrivals(self, engine: Engine, round_index: int, site_index: int) -> None:
+        site_number = self.scenario.sites[site_index].site
+        for arrival in self.scenario.arrival_schedule:
+            if arrival.round_index == round_index and arrival.site == site_number:
+                with name_file_in_errors(self._directory / arrival.path) as path:
+                    result = engine.sites[site_index].upload_frames(path)
+                    if result.rejections and not result.accepted_count + result.duplicate_count:
+                        reason = result.rejections[0].reason
+                        raise InvalidInputError(f"every row is invalid; the first: {reason}")
+                self._ingestion[site_index] += result
+
+    def _label_frames(self, engine: Engine, round_index: int, site_index: int) -> None:
+        site, team = engine.sites[site_index], self._teams[site_index]
+        start_time = self.scenario.get_round_time(round_index)
+        for expert_index in team.iterate_turns(start_time, self.scenario.round_seconds):
+            frame_id = site.label_next_frame(expert_index, self._oracle.get_label)
+            if frame_id is None:
+                return
+            team.record_label(expert_index)
+            self._labeling_rounds[frame_id] = round_index
+
+    def _collect_site(self, engine: Engine, site_index: int) -> SiteResult:
+        site = engine.sites[site_index]
+        return SiteResult(
+            self.scenario.sites[site_index],
+            self._ingestion[site_index],
+            sorted(site.list_assignments(), key=lambda row: row.round_index),
+            site.list_labels(),
+            site.get_privacy(),
+        )

@@ -1,0 +1,92 @@
+"""What the simulation driver needs from an alliance, on a cluster or in one process."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from datetime import date
+from pathlib import Path
+from typing import Any, Protocol, TypeVar
+
+import msgspec
+
+from fedlabel.core.federation import Allocation, PrivacySettings, TimingSettings
+from fedlabel.storage.tables.frames import IngestResult
+from fedlabel.tools.simulation.scenario import Scenario
+
+T = TypeVar("T")
+
+DEFAULT_PRIVACY = PrivacySettings()
+
+
+@dataclass(frozen=True)
+class SimulationOptions:
+    engine: str = "cluster"
+    round_count: int | None = None
+    """`None` means the scenario's `round_count`."""
+    seed: int = 0
+    """Seeds the experts' mistakes, and the noise of the in-process engine only."""
+    strategy: str = "default"
+    allocation: Allocation = "global"
+    privacy: PrivacySettings = DEFAULT_PRIVACY
+
+    def create_federation_fields(self, scenario: Scenario) -> dict[str, Any]:
+        """Return the fields of `Federation` that both engines share, apart from the data shape."""
+        return {
+            "feature_names": scenario.feature_names,
+            "daily_label_budget": scenario.daily_label_budget,
+            "strategy": self.strategy,
+            "allocation": self.allocation,
+            "privacy": self.privacy,
+            "timing": TimingSettings(round_seconds=scenario.round_seconds, manual_rounds=True),
+        }
+
+
+class AssignmentRow(msgspec.Struct, frozen=True):
+    frame_id: str
+    round_index: int
+    budget_day: date
+
+
+class LabelRow(msgspec.Struct, frozen=True):
+    frame_id: str
+    label: int
+    first_model_version: int | None
+
+
+class PrivacyRow(msgspec.Struct, frozen=True):
+    epsilon_spent: float
+    exhausted_unit_count: int
+
+
+class SiteHandle(Protocol):
+    """The actions of one site's operator and experts."""
+
+    def upload_frames(self, path: Path) -> IngestResult: ...
+
+    def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
+        """Claim and label a frame. Return its id, or `None` if the queue is empty."""
+
+    def list_assignments(self) -> list[AssignmentRow]: ...
+
+    def list_labels(self) -> list[LabelRow]: ...
+
+    def get_privacy(self) -> PrivacyRow: ...
+
+    def get_latest_version(self) -> int:
+        """Return the latest version. Versions count from 1, which the first round publishes."""
+
+    def download_model(self, version: int) -> bytes:
+        """Return `version` in ONNX format."""
+
+
+class Engine(Protocol):
+    @property
+    def sites(self) -> Sequence[SiteHandle]:
+        """In the order of the scenario's sites."""
+
+    def set_time(self, time: float) -> None: ...
+
+    def run_round(self) -> None:
+        """Run the scheduled round of the current time, until every site has applied its end."""
+
+    def map_sites(self, function: Callable[[int], T]) -> list[T]:
+        """Call `function` with each site index, concurrently if the engine supports it."""

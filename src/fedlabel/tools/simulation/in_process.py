@@ -1,0 +1,107 @@
+"""A whole alliance in one event loop: the cluster's protocol code on in-memory stores and pools."""
+
+import hashlib
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedlabel.core.federation import Federation
+from fedlabel.core.masks import MaskingKey
+from fedlabel.core.noise import NoiseSource, SeededNoise
+from fedlabel.services.coordinator.driver import RoundDriver
+from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
+from fedlabel.services.protocol.messages import Reply, Request, SiteLink
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.contributions import run_inline
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.participant import Participant
+from fedlabel.storage.pool.interface import Pool
+from fedlabel.storage.pool.memory import MemoryPool
+from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.memory import MemoryStore
+
+COORDINATOR_NAME = "coordinator"
+
+
+@dataclass(frozen=True)
+class Wrappers:
+    """Interposes on what the protocol code uses. A string argument is the owner's name."""
+
+    wrap_pool: Callable[[str, Pool], Pool] = lambda _, pool: pool
+    wrap_noise: Callable[[str, NoiseSource], NoiseSource] = lambda _, noise: noise
+    wrap_link: Callable[[SiteLink], SiteLink] = lambda link: link
+
+
+NO_WRAPPERS = Wrappers()
+
+
+def derive_masking_key(site_name: str) -> MaskingKey:
+    """Return the reproducible, and therefore not secret, key of an in-process site."""
+    return MaskingKey.from_bytes(hashlib.sha256(site_name.encode()).digest())
+
+
+class InProcessSite:
+    """`pool` bypasses the wrappers, and `participant` uses them."""
+
+    def __init__(self, name: str, alliance: "InProcessAlliance") -> None:
+        self.name = name
+        self.store = MemoryStore()
+        self.pool = MemoryPool(alliance.federation.feature_count)
+        self.queue = LabelingQueue(self.store)
+        self.models = ModelRegistry(self.store)
+        self.clock_offset_seconds = 0.0
+        self.federation: Federation | None = None
+        """The site's own federation file, if it differs from the alliance's."""
+        seed = int.from_bytes(hashlib.sha256(f"{alliance.seed}/{name}".encode()).digest()[:8])
+        self._noise = alliance.wrappers.wrap_noise(name, SeededNoise(seed))
+        self._alliance = alliance
+        self.participant = self.create_participant()
+
+    def create_participant(self, store: Store | None = None) -> Participant:
+        """Return a new replica, which reaches the site's store through `store` if given."""
+        alliance = self._alliance
+        return Participant(
+            self.name,
+            lambda: self.federation or alliance.federation,
+            store or self.store,
+            alliance.wrappers.wrap_pool(self.name, self.pool),
+            derive_masking_key(self.name),
+            self._noise,
+            lambda: alliance.time + self.clock_offset_seconds,
+            run_inline,
+        )
+
+
+class InProcessAlliance:
+    """The members of `federation` must have the keys of `derive_masking_key`.
+
+    Callers may assign `federation` and `time`. Reply delays in `federation` take real time.
+    """
+
+    def __init__(
+        self, federation: Federation, time: float, seed: int = 0, wrappers: Wrappers = NO_WRAPPERS
+    ) -> None:
+        self.federation = federation
+        self.time = time
+        self.seed = seed
+        self.wrappers = wrappers
+        self.sites = {name: InProcessSite(name, self) for name in federation.site_names}
+        self.store = MemoryStore()
+        self.rounds = RoundRegistry(self.store)
+        self.driver = self.create_driver()
+
+    def create_driver(self) -> RoundDriver:
+        """Return a new coordinator replica. Assign it to `driver` to simulate a restart."""
+        return RoundDriver(lambda: self.federation, self.store, self.wrappers.wrap_link(self))
+
+    async def call(self, site_name: str, request: Request) -> Reply:
+        """Implement `SiteLink`."""
+        return await self.sites[site_name].participant.handle(request)
+
+    async def run_round(self, is_scheduled: bool = True) -> RoundSummary:
+        """Run a round at `time`, and then the sites' compaction and expiry."""
+        tick = int(self.time // self.federation.timing.round_seconds)
+        started = await self.rounds.start_round(tick if is_scheduled else None)
+        await self.driver.run_round()
+        for site in self.sites.values():
+            await site.participant.follow_log()
+        return await self.rounds.get_round(started.round_index)

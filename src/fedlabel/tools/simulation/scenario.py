@@ -1,0 +1,159 @@
+"""The scenario directory: `scenario.json`, frame files, the true labels and a test set."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import astuple, replace
+
+from fedlabel.core.federation import Shift
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
+from fedlabel.storage.tables.frames import read_frame_batches
+from fedlabel.storage.tables.labeled import read_table
+from fedlabel.storage.tables.source import read_chunks
+from fedlabel.storage.tables.texts import convert_to_texts
+
+SCENARIO_FILE_NAME = "scenario.json"
+TRUTH_FILE_NAME = "truth.parquet"
+TEST_FILE_NAME = "test.parquet"
+DEFAULT_START_TIME = datetime(2027, 3, 1, tzinfo=UTC)
+
+_Count = Annotated[int, msgspec.Meta(ge=0)]
+_PositiveCount = Annotated[int, msgspec.Meta(ge=1)]
+
+
+class ScenarioShift(Shift, frozen=True, forbid_unknown_fields=False):
+    """A `Shift` whose unknown fields are ignored, as in the rest of `scenario.json`."""
+
+
+class ScenarioSite(msgspec.Struct, frozen=True):
+    """A site without `shifts` labels all day."""
+
+    site: int
+    name: str
+    expert_count: _Count
+    shifts: tuple[ScenarioShift, ...] = ()
+
+    def convert_shifts(self) -> tuple[Shift, ...]:
+        """Return `shifts` for a federation: structs of different types never compare equal."""
+        return tuple(Shift(*astuple(shift)) for shift in self.shifts)
+
+
+class Arrival(msgspec.Struct, frozen=True):
+    """The frame file at `path` is uploaded to `site` before round `round_index`."""
+
+    round_index: _Count
+    site: int
+    path: str
+
+
+class Scenario(msgspec.Struct, frozen=True, kw_only=True):
+    """The content of `scenario.json`. Unknown fields are ignored."""
+
+    format_version: Literal[1] = 1
+    classes: tuple[str, ...]
+    feature_count: _PositiveCount
+    feature_names: tuple[str, ...] = ()
+    """By default, the named feature columns of the first frame file."""
+    start_time: datetime = DEFAULT_START_TIME
+    round_seconds: _PositiveCount = 1800
+    round_count: _PositiveCount = 48
+    daily_label_budget: _PositiveCount = 2000
+    max_labels_per_expert_per_day: _Count = 40
+    label_error_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    sites: tuple[ScenarioSite, ...]
+    arrival_schedule: tuple[Arrival, ...]
+
+    def get_round_time(self, round_index: int) -> float:
+        """Return the Unix time at which round `round_index` starts."""
+        start_time = self.start_time.replace(tzinfo=self.start_time.tzinfo or UTC)
+        return start_time.timestamp() + round_index * self.round_seconds
+
+    def get_daily_capacity(self, site: ScenarioSite) -> int:
+        return site.expert_count * self.max_labels_per_expert_per_day
+
+
+class LabeledSet(NamedTuple):
+    """Float32 features and their class indices."""
+
+    features: np.ndarray
+    labels: np.ndarray
+
+
+class Truth:
+    """The true class of every frame. Only simulated experts may look one up."""
+
+    def __init__(self, directory: Path, class_count: int) -> None:
+        with name_file_in_errors(directory / TRUTH_FILE_NAME) as path:
+            chunks = list(read_chunks(path, ()))
+            frame_ids = pa.concat_arrays([chunk.get_column("frame_id") for chunk in chunks])
+            labels = pa.concat_arrays([chunk.get_column("label") for chunk in chunks])
+            id_texts = convert_to_texts(frame_ids, "frame_id").to_pylist()
+            class_indices = _convert_labels(labels, class_count).tolist()
+        self.id_type = frame_ids.type
+        self._labels: dict[str, int] = dict(zip(id_texts, class_indices, strict=True))
+
+    def get_label(self, frame_id: str) -> int:
+        if frame_id not in self._labels:
+            raise InvalidInputError(f"{TRUTH_FILE_NAME} has no row for frame_id {frame_id!r}")
+        return self._labels[frame_id]
+
+
+@contextmanager
+def name_file_in_errors(path: Path) -> Iterator[Path]:
+    """Prefix the message of an input error with `path`."""
+    try:
+        yield path
+    except (InvalidInputError, msgspec.DecodeError, UnicodeDecodeError, pa.ArrowInvalid) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+def load_scenario(directory: Path) -> Scenario:
+    """Read and validate `scenario.json` in `directory`."""
+    with name_file_in_errors(directory / SCENARIO_FILE_NAME) as path:
+        if not path.is_file():
+            raise InvalidInputError("no such file; create a scenario with `fedlabel scenario`")
+        scenario = msgspec.json.decode(path.read_text("utf-8-sig"), type=Scenario, strict=False)
+        site_numbers = [site.site for site in scenario.sites]
+        if len(set(site_numbers)) != len(site_numbers):
+            raise InvalidInputError(f"site numbers must be unique, not {site_numbers}")
+        for arrival in scenario.arrival_schedule:
+            if arrival.site not in site_numbers:
+                raise InvalidInputError(f"arrival_schedule names the unknown site {arrival.site}")
+            if not (directory / arrival.path).is_file():
+                raise InvalidInputError(f"arrival_schedule names the missing file {arrival.path!r}")
+    if scenario.feature_names or not scenario.arrival_schedule:
+        return scenario
+    with name_file_in_errors(directory / scenario.arrival_schedule[0].path) as path:
+        batches = read_frame_batches(path, scenario.feature_count)
+        return replace(scenario, feature_names=next(map(list_unnumbered_names, batches), ()))
+
+
+def load_test_set(directory: Path, scenario: Scenario) -> LabeledSet | None:
+    if not (directory / TEST_FILE_NAME).exists():
+        return None
+    with name_file_in_errors(directory / TEST_FILE_NAME) as path:
+        batch, labels = read_table(path, feature_count=scenario.feature_count)
+        batch = FeatureOrder(scenario.feature_names).align_batch(batch)
+        return LabeledSet(batch.features, _convert_labels(labels, len(scenario.classes)))
+
+
+def _convert_labels(column: pa.Array, class_count: int) -> np.ndarray:
+    try:
+        labels = np.asarray(column.cast(pa.int64()))
+    except pa.ArrowException as error:
+        raise InvalidInputError(
+            f"column 'label' must hold integer indices into classes: {error}"
+        ) from error
+    is_valid = (labels >= 0) & (labels < class_count)
+    if not is_valid.all():
+        raise InvalidInputError(
+            f"label {labels[~is_valid][0]} is not an index into the {class_count} classes"
+        )
+    return labels
