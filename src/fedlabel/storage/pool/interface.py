@@ -10,6 +10,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.scorer import Scorer
 
 
@@ -21,27 +22,23 @@ class PoolView(msgspec.Struct, frozen=True):
 
 
 class ScanRequest(msgspec.Struct, frozen=True):
-    """Equal requests give equal ranking keys on any replica.
-
-    A unit's key and its presence depend only on the unit's own
-    frames and on this request.
-    """
+    """A unit's stratum and score depend only on its own frames and `scorer`, on any replica."""
 
     view: PoolView
     scorer: Scorer
-    salt: int
-    """A uint64 that seeds the tie-breaking hash, the score jitter and the keep decision."""
     excluded_units: np.ndarray
-    """Sorted uint64 hashes of assigned and exhausted units."""
-    keep_probability: float
+    """Sorted uint64 hashes of assigned, imported and exhausted units."""
     deadline_seconds: float
 
 
 class Candidates(msgspec.Struct, frozen=True):
-    """Distinct uint64 unit hashes and their uint64 ranking keys, by descending key."""
+    """Distinct uint64 unit hashes in ascending order, with uint8 strata and float32 scores."""
 
     units: np.ndarray
-    keys: np.ndarray
+    strata: np.ndarray
+    scores: np.ndarray
+    features: np.ndarray | None = None
+    """If requested, the float32 raw features of each unit's best frame."""
 
 
 class Frame(msgspec.Struct, frozen=True):
@@ -56,17 +53,20 @@ class Frame(msgspec.Struct, frozen=True):
 
 
 class Scan(Protocol):
-    """The ranking keys of one round. No shard is added after the scan has returned."""
+    """The strata and scores under one scorer. No shard is added after the scan has returned."""
 
     @property
     def coverage(self) -> float:
         """The fraction of the shards that were scored by the deadline."""
 
     async def count_bins(self, edges: np.ndarray) -> np.ndarray:
-        """Return int64 counts of keys in `[edges[i], edges[i + 1])`. The last bin is unbounded."""
+        """Return the int64 count of stratum s's scores in each `[edges[s, i], edges[s, i + 1])`.
 
-    async def list_candidates(self, min_key: int, limit: int | None = None) -> Candidates:
-        """Return every unit whose key is at least `min_key`, or the best `limit` of them."""
+        The last bin of a stratum is unbounded.
+        """
+
+    async def list_candidates(self, tails: Tails, salt: int, has_features: bool) -> Candidates:
+        """Return the units of `tails`. The uint64 `salt` seeds the sampling hash."""
 
     async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
         """Return the best frame of each of `units`, omitting those with no reachable replica."""

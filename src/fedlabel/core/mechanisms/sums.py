@@ -1,0 +1,123 @@
+"""The Gaussian sums that a learner may ask for.
+
+Vectors are in noise units: a sum has noise of standard deviation 1 from the honest sites alone, so
+a unit that adds the vector v pays rho = |v|^2 / 2. No unit pays more than the query's `rho`.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from fedlabel.core.accounting import MAX_STEP_CHARGE, charge_to_rho, rho_to_charge
+from fedlabel.core.contribution import OuterProduct, sum_contributions
+from fedlabel.core.federation import Federation
+from fedlabel.core.noise import NoiseSource
+from fedlabel.core.refusals import require
+
+MAX_VECTOR_LENGTH = 2**17
+
+
+class Tails(msgspec.Struct, frozen=True):
+    """A sample of the best units of each stratum.
+
+    A unit of stratum s belongs to it if its score is at least the float32 `min_scores[s]`, and a
+    secret hash of the unit and the round, scaled to [0, 1), is below the float64 `rates[s]`.
+    """
+
+    min_scores: np.ndarray
+    rates: np.ndarray
+
+
+class _GaussianSum(msgspec.Struct, frozen=True):
+    name: str
+    rho: float
+
+    @property
+    def charge(self) -> int:
+        return rho_to_charge(self.rho)
+
+    def get_length(self) -> int:
+        return 1
+
+    def validate(self) -> None:
+        require(0 < self.rho <= charge_to_rho(MAX_STEP_CHARGE), f"rho {self.rho} is out of range")
+        length = self.get_length()
+        require(1 <= length <= MAX_VECTOR_LENGTH, f"the vector length {length} is out of range")
+
+    def draw_noise(self, source: NoiseSource, federation: Federation) -> np.ndarray:
+        return source.draw_gaussian(self.get_length(), federation.honest_site_count)
+
+
+class _CountSum(_GaussianSum, frozen=True):
+    def compute_vector(self, counts: np.ndarray) -> np.ndarray:
+        """A unit is in at most one of `counts`, and adds sqrt(2 rho) there."""
+        return counts.astype(np.int64).ravel() * math.isqrt(self.charge)
+
+
+class _ClippedSum(_GaussianSum, frozen=True):
+    length: int
+
+    def get_length(self) -> int:
+        return self.length
+
+    def compute_vector(
+        self, blocks: Sequence[OuterProduct], remaining_charges: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Clip each unit to `rho` and to what it has left. Return the sum and the exact charges."""
+        return sum_contributions(blocks, np.minimum(remaining_charges, self.charge))
+
+
+class CountQuery(_CountSum, frozen=True, tag="count"):
+    """Counts the units of the cohorts that can pay `rho`, from `first_round_index` on."""
+
+    first_round_index: int = 0
+
+
+class SampleQuery(_ClippedSum, frozen=True, tag="sample"):
+    """Sums over a sample of the same units as `CountQuery`. All pay `rho`, sampled or not."""
+
+    sample_rate: float
+    first_round_index: int = 0
+
+
+class HistogramQuery(_CountSum, frozen=True, tag="histogram"):
+    """Counts the same units as `CountQuery` by stratum and score. All of them pay `rho`.
+
+    Its cohorts are also those that `Tails` reads, until the next `HistogramQuery`.
+    """
+
+    edges: np.ndarray
+    """Float32 `[stratum_count, bin_count]` ascending lower edges. The last bins are unbounded."""
+    first_round_index: int = 0
+
+    def get_length(self) -> int:
+        return self.edges.size
+
+
+class TailHistogramQuery(_CountSum, frozen=True, tag="tail_histogram"):
+    """Like `HistogramQuery`, over those units of `tails` that can pay `rho`. Only they pay."""
+
+    edges: np.ndarray
+    tails: Tails
+
+    def get_length(self) -> int:
+        return self.edges.size
+
+
+class TailQuery(_ClippedSum, frozen=True, tag="tail"):
+    """Sums over the best frame of each unit of `tails`. Each pays for its own vector."""
+
+    tails: Tails
+
+
+class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
+    """Sums over the active labels of closed batches. Each pays for its own vector."""
+
+    first_retained_version: int = 0
+    """When the round publishes, labels that entered an earlier version are retired for good."""
+
+
+CohortQuery = CountQuery | SampleQuery | HistogramQuery
+LearnerQuery = CohortQuery | TailHistogramQuery | TailQuery | LabelQuery

@@ -1,0 +1,142 @@
+"""The interface between the round protocol and a learning algorithm.
+
+A learner is a deterministic state machine over opened private sums. The coordinator runs it, and
+each site repeats every transition and plan, and compares the result within a floating-point
+tolerance. So they must not depend on eigenvector signs, on ties or on unseeded randomness.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery, SampleQuery, TailQuery, Tails
+from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.scorer import Scorer
+
+LearnerState = dict[str, np.ndarray]
+"""Public and immutable. A transition stores and sends only the arrays that it replaced."""
+
+
+class LearnerSettings(NamedTuple):
+    feature_count: int
+    class_count: int
+    statistics_rho: float
+    """Each unit's lifetime budget for `CountQuery`, `SampleQuery` and `HistogramQuery`."""
+    tail_rho: float
+    """The same for `TailHistogramQuery` and `TailQuery`."""
+    training_rho: float
+    """The same for `LabelQuery`. A label also gets what its unit has left of `tail_rho`."""
+    noise_std: float
+    """Of an opened sum, with the noise of all sites: sqrt(sites / honest sites)."""
+    unit_lifetime_days: float = 30.0
+    strategy: str = "default"
+    options: Mapping[str, float] = {}
+    """The hyperparameters that the federation file sets."""
+
+
+class PickLimits(NamedTuple):
+    """What the daily budget and the sites' calendars allow this round to add to the batch."""
+
+    max_count: int = 0
+    site_capacities: np.ndarray = np.full(1, np.inf)
+    """The expected number of further picks that each site can safely finish by the deadline."""
+    site_shares: np.ndarray = np.zeros(1)
+    """Each site's usual share of the picks."""
+
+    def compute_exclusive_limit(self, pick_count: float) -> float:
+        """Return how many of `pick_count` picks may be of one defect that a single site holds."""
+        spare_counts = self.site_capacities - self.site_shares * pick_count
+        return float(min(pick_count, (spare_counts / (1.000001 - self.site_shares)).min()))
+
+
+class RoundContext(NamedTuple):
+    """Public facts about the current round."""
+
+    round_index: int
+    query_index: int
+    """The number of learner queries that this round has completed."""
+    age_days: float
+    """The time since the first round, on the clock by which units expire."""
+    admission_round_index: int
+    """The last round that admitted uploads: the first of each day, or every manual round."""
+    statistics_rho_left: float
+    """Of the oldest units that the last `HistogramQuery` counted."""
+    is_training_round: bool
+    """If true, a batch has closed, and the learner must plan at least one `LabelQuery`.
+
+    If false, it must plan none. An aborted training round is followed by another one.
+    """
+    version: int
+    """The model version that the current or next training round publishes."""
+    new_label_estimate: float
+    """In a training round, the expected size of the closed batch, without imports."""
+    assigned_estimate: float
+    """The expected number of all picks that earlier rounds have released."""
+    pick_limits: PickLimits
+
+
+class PickPlan(NamedTuple):
+    """Each unit of `tails` is picked with the probability that the learner computes for it."""
+
+    tails: Tails
+    expected_count: float
+    tail_counts: np.ndarray
+    """The estimated number of units above each of `tails.min_scores`, before sampling."""
+
+
+class UnitBatch(NamedTuple):
+    """One frame of each of some units of one site. It may have no rows."""
+
+    features: np.ndarray
+    """Raw float32 features, `[row_count, feature_count]`."""
+    strata: np.ndarray
+    scores: np.ndarray
+    """For a `SampleQuery`, `strata` and `scores` are zero."""
+
+
+class LabelBatch(NamedTuple):
+    """One site's active labels. It may have no rows."""
+
+    features: np.ndarray
+    labels: np.ndarray
+    versions: np.ndarray
+    """The version that each label entered, or is about to enter with its full effect."""
+    remaining_rho: np.ndarray
+
+
+class Learner(Protocol):
+    """Row i of a result may depend only on row i of the input, `state` and `query`."""
+
+    version: int
+    """Changes with any change of behaviour. Rounds wait until all members have the same."""
+
+    def update_state(self, state: LearnerState) -> LearnerState:
+        """Return the arrays that the settings change. `state` is empty in the first round."""
+
+    def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
+        """Return the round's next query, or `None` if it has no more."""
+
+    def apply_sum(
+        self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
+    ) -> LearnerState:
+        """Return only the arrays that the opened float64 `total` changes or adds."""
+
+    def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
+        """Called after the last query of a round whose `pick_limits.max_count` is positive."""
+
+    def create_scorer(self, state: LearnerState) -> Scorer:
+        """Return the strata of histograms and tails. Each new scorer costs a scan of the pool."""
+
+    def compute_pool_vectors(
+        self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
+    ) -> list[OuterProduct]: ...
+
+    def compute_label_vectors(
+        self, state: LearnerState, query: LabelQuery, batch: LabelBatch
+    ) -> list[OuterProduct]: ...
+
+    def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray: ...
+
+    def export_classifier(self, state: LearnerState) -> Classifier: ...
