@@ -93,7 +93,8 @@ class UnitBatch(NamedTuple):
     """Raw float32 features, `[row_count, feature_count]`."""
     strata: np.ndarray
     scores: np.ndarray
-    """For a `SampleQuery`, `strata` and `scores` are zero."""
+    remaining_rho: np.ndarray
+    """What each unit has left of `tail_rho`. For a `SampleQuery`, all but `features` are zero."""
 
 
 class LabelBatch(NamedTuple):
