@@ -1,6 +1,7 @@
 """The public settings that all members review and pin."""
 
 import math
+import re
 from typing import Literal
 
 import msgspec
@@ -97,6 +98,30 @@ class TimingSettings(_Settings, frozen=True):
         _check_range("step_reply_seconds", self.step_reply_seconds, 0, 600)
 
 
+class ExtractorSettings(_Settings, frozen=True):
+    """The ONNX model and the preprocessing with which every site computes features from images."""
+
+    sha256: str
+    image_size: tuple[int, int] = (224, 224)
+    """The width and height of the model's input."""
+    channel_means: tuple[float, float, float] = (0.485, 0.456, 0.406)
+    channel_deviations: tuple[float, float, float] = (0.229, 0.224, 0.225)
+    value_range: tuple[float, float] | None = None
+    """The radiometric values that become 0 and 1. The default is each image's own range."""
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch("[0-9a-f]{64}", self.sha256):
+            raise InvalidInputError(f"sha256 must be 64 hexadecimal digits, not {self.sha256!r}")
+        for length in self.image_size:
+            _check_range("image_size", length, 1, 2048)
+        for mean, deviation in zip(self.channel_means, self.channel_deviations, strict=True):
+            _check_range("channel_means", mean, -1, 1)
+            _check_range("channel_deviations", deviation, 1e-3, 10)
+        if self.value_range is not None:
+            low, high = self.value_range
+            _check_range("the width of value_range", high - low, 1e-6, 1e12)
+
+
 class CoordinatorSettings(_Settings, frozen=True):
     """Where sites connect with mutual TLS, and the authority that they trust there."""
 
@@ -123,6 +148,8 @@ class Federation(_Settings, frozen=True):
     coordinator: CoordinatorSettings = CoordinatorSettings()
     evicted_sites: tuple[str, ...] = ()
     """Former members that are permanently unreachable, and leave without a final training round."""
+    extractor: ExtractorSettings | None = None
+    """It can be set later, but not changed."""
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:
@@ -153,6 +180,8 @@ class Federation(_Settings, frozen=True):
         """Return whether this federation keeps the settings that the first round fixed."""
         if previous is None:
             return True
+        if previous.extractor not in (None, self.extractor):
+            return False
         return previous.feature_names in ((), self.feature_names) and all(
             getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS
         )
