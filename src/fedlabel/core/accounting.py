@@ -18,31 +18,30 @@ NOISE_STD = 2**24
 MAX_STEP_CHARGE = 2**59
 """With `MAX_UNIT_COUNT` contributions of this charge, a sum and its noise still fit in int64."""
 MAX_UNIT_COUNT = 2**33
-PAD_DELTA_SHARE = 0.2
-"""The part of delta that covers the pads. The rest covers the conversion from Renyi DP."""
+BUDGET_DELTA_SHARE = 0.15
+BARRIER_DELTA_SHARE = 0.05
+"""The rest of delta covers the conversion from Renyi DP."""
 
 _CHARGE_PER_RHO = 2 * NOISE_STD**2
 _ORDERS = 1 + np.geomspace(1e-2, 1e5, 2000)
 
 
 class Purpose(enum.StrEnum):
-    """Each purpose has its own budget, so none can use up that of another."""
+    """Each purpose has its own budget. Only a label may use what its unit has left of `TAILS`."""
 
     STATISTICS = "statistics"
-    BROAD_SEARCH = "broad_search"
-    NARROW_SEARCH = "narrow_search"
+    TAILS = "tails"
     BUDGET = "budget"
-    CAPACITY = "capacity"
+    BARRIER = "barrier"
     TRAINING = "training"
 
 
 BUDGET_PERCENTAGES = {
-    Purpose.STATISTICS: 10,
-    Purpose.BROAD_SEARCH: 2,
-    Purpose.NARROW_SEARCH: 7,
+    Purpose.STATISTICS: 12,
+    Purpose.TAILS: 22,
     Purpose.BUDGET: 4,
-    Purpose.CAPACITY: 2,
-    Purpose.TRAINING: 75,
+    Purpose.BARRIER: 5,
+    Purpose.TRAINING: 57,
 }
 
 
@@ -58,7 +57,7 @@ def charge_to_rho(charge: int) -> float:
 @functools.cache
 def _compute_epsilon_offsets(settings: PrivacySettings) -> np.ndarray:
     """Return epsilon minus the Renyi divergence at each order (Canonne, Kamath, Steinke 2020)."""
-    delta = settings.delta * (1 - PAD_DELTA_SHARE)
+    delta = settings.delta * (1 - BUDGET_DELTA_SHARE - BARRIER_DELTA_SHARE)
     offsets: np.ndarray = np.log1p(-1 / _ORDERS) - np.log(delta * _ORDERS) / (_ORDERS - 1)
     return offsets
 

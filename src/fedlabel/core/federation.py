@@ -1,21 +1,25 @@
 """The public settings that all members review and pin."""
 
+import datetime
 import math
 import re
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
+from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
 
 SECONDS_PER_DAY = 86_400
 MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 32
-MAX_FEATURE_COUNT = 512
+MAX_FEATURE_COUNT = 4096
 MAX_CLASS_COUNT = 64
-FIXED_SETTINGS = ("classes", "feature_count", "learner", "allocation", "privacy")
+FIXED_SETTINGS = ("feature_count", "learner", "allocation", "privacy")
 
 Allocation = Literal["global", "site-quota"]
+Weekday = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
+WEEKDAYS: tuple[Weekday, ...] = get_args(Weekday)
 
 
 def _check_range(name: str, value: float, minimum: float, maximum: float) -> None:
@@ -33,20 +37,25 @@ class _Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Shift(_Settings, frozen=True):
-    """A daily period in which `expert_count` experts label."""
+    """A period in which `expert_count` experts label. It starts on each of `weekdays`."""
 
-    start_hour_utc: float
-    duration_hours: float
-    expert_count: int
+    start_hour_utc: float | None = None
+    duration_hours: float = 8.0
+    expert_count: int = 1
+    start_hour: float | None = None
+    """In the site's `time_zone`. It replaces `start_hour_utc`."""
+    weekdays: tuple[Weekday, ...] = WEEKDAYS
 
     def __post_init__(self) -> None:
-        _check_range("start_hour_utc", self.start_hour_utc, 0, 24)
+        if (self.start_hour is None) == (self.start_hour_utc is None):
+            raise InvalidInputError("a shift must set either start_hour or start_hour_utc")
+        _check_range("a shift's start hour", self.start_hour or self.start_hour_utc or 0, 0, 24)
         _check_range("duration_hours", self.duration_hours, 0.01, 24)
         _check_range("expert_count", self.expert_count, 0, 100_000)
 
 
 class Member(_Settings, frozen=True):
-    """One site. No `shifts` means all day, and no `daily_label_capacity` means no limit."""
+    """One site and its calendar. Without `shifts`, it labels for 8 unknown hours of each day."""
 
     name: str
     masking_key: str
@@ -55,11 +64,24 @@ class Member(_Settings, frozen=True):
     """The site's certificate authority in PEM."""
     expert_count: int = 1
     daily_label_capacity: int | None = None
+    """The labels of a full working day. The default is 40 for each expert."""
     shifts: tuple[Shift, ...] = ()
+    time_zone: str = "UTC"
+    closed_weekdays: tuple[Weekday, ...] = ()
+    closed_dates: tuple[datetime.date, ...] = ()
+    monthly_frame_count: int | None = None
+    """The approximate volume. The default is the mean of the sites that declare one."""
 
     def __post_init__(self) -> None:
         _check_range("expert_count", self.expert_count, 0, 100_000)
         _check_range("daily_label_capacity", self.daily_label_capacity or 0, 0, 1e9)
+        _check_range("monthly_frame_count", self.monthly_frame_count or 0, 0, 1e12)
+        _check_range("the number of shifts", len(self.shifts), 0, 200)
+
+    @property
+    def has_experts(self) -> bool:
+        """A site without experts has no eligible units, in any query over the pool."""
+        return self.expert_count > 0 and self.daily_label_capacity != 0
 
 
 class PrivacySettings(_Settings, frozen=True):
@@ -69,9 +91,6 @@ class PrivacySettings(_Settings, frozen=True):
     delta: float = 1e-6
     max_colluder_count: int = 2
     unit_lifetime_days: float = 30.0
-    shift_defence: bool = True
-    capacity_defence: bool = True
-    """Both defences are described in `fedlabel.services.protocol.shifts`."""
 
     def __post_init__(self) -> None:
         _check_range("epsilon", self.epsilon, 0.1, 1000)
@@ -85,6 +104,9 @@ class TimingSettings(_Settings, frozen=True):
 
     round_seconds: int = 1800
     manual_rounds: bool = False
+    """Rounds run on request, with no deadlines and no timing protection. For trials only."""
+    admission_days: int = 1
+    """Uploads enter the pool together, at intervals of this many UTC days. 7 hides weekends."""
     scoring_deadline_seconds: float = 60.0
     pool_reply_seconds: float = 0.5
     """A step that reads the pool is answered after this time, doubled as often as needed."""
@@ -93,9 +115,13 @@ class TimingSettings(_Settings, frozen=True):
 
     def __post_init__(self) -> None:
         _check_range("round_seconds", self.round_seconds, 1, SECONDS_PER_DAY)
+        _check_range("admission_days", self.admission_days, 1, 28)
         _check_range("scoring_deadline_seconds", self.scoring_deadline_seconds, 0.01, 86_400)
         _check_range("pool_reply_seconds", self.pool_reply_seconds, 0, 600)
         _check_range("step_reply_seconds", self.step_reply_seconds, 0, 600)
+
+    def get_admission_period(self, time: float) -> int:
+        return int(time // (self.admission_days * SECONDS_PER_DAY))
 
 
 class ExtractorSettings(_Settings, frozen=True):
@@ -138,6 +164,8 @@ class Federation(_Settings, frozen=True):
     feature_names: tuple[str, ...] = ()
     """The model's inputs, for files with named columns. They can be set later, but not changed."""
     daily_label_budget: int = 2000
+    max_exclusive_share: float = 0.025
+    """Every site has time for its usual share of a batch, plus this share of it."""
     strategy: str = "default"
     learner: str = "default"
     # "site-quota" is the baseline of published federated methods. Its local top-k is outside the
@@ -150,13 +178,22 @@ class Federation(_Settings, frozen=True):
     """Former members that are permanently unreachable, and leave without a final training round."""
     extractor: ExtractorSettings | None = None
     """It can be set later, but not changed."""
-    format_version: Literal[1] = 1
+    suspended_sites: tuple[str, ...] = ()
+    """Members that take no part in rounds for now, and keep their data and their ledger."""
+    former_class_names: dict[str, str] = {}
+    """The current name of each renamed class."""
+    learner_options: dict[str, float] = {}
+    format_version: Literal[2] = 2
+
+    def __hash__(self) -> int:
+        return hash((self.classes, self.members))
 
     def __post_init__(self) -> None:
         _check_range("the number of sites", len(self.members), MIN_SITE_COUNT, MAX_SITE_COUNT)
         _check_range("the number of classes", len(self.classes), 2, MAX_CLASS_COUNT)
         _check_range("feature_count", self.feature_count, 1, MAX_FEATURE_COUNT)
         _check_range("daily_label_budget", self.daily_label_budget, 1, 1_000_000)
+        _check_range("max_exclusive_share", self.max_exclusive_share, 0.001, 1)
         _check_unique("class names", list(self.classes))
         _check_unique("feature_names", list(self.feature_names))
         if len(self.feature_names) not in (0, self.feature_count):
@@ -164,6 +201,14 @@ class Federation(_Settings, frozen=True):
                 f"feature_names has {len(self.feature_names)} names, "
                 f"but feature_count is {self.feature_count}"
             )
+        if not set(self.suspended_sites) <= set(self.site_names):
+            raise InvalidInputError(f"suspended_sites {self.suspended_sites} must be members")
+        active_count = len(self.members) - len(set(self.suspended_sites))
+        _check_range("the number of active sites", active_count, MIN_SITE_COUNT, MAX_SITE_COUNT)
+        if not set(self.evicted_sites).isdisjoint(self.site_names):
+            raise InvalidInputError(f"evicted_sites {self.evicted_sites} must not be members")
+        if not set(self.former_class_names.values()) <= set(self.classes):
+            raise InvalidInputError("former_class_names must map to names in classes")
         _check_unique("site names", list(self.site_names))
         _check_unique("masking keys", [member.masking_key for member in self.members])
 
@@ -177,14 +222,21 @@ class Federation(_Settings, frozen=True):
         return max(2, len(self.members) - self.privacy.max_colluder_count)
 
     def can_replace(self, previous: "Federation | None") -> bool:
-        """Return whether this federation keeps the settings that the first round fixed."""
+        """Return whether the fixed settings are kept. Classes may be renamed or appended."""
         if previous is None:
             return True
-        if previous.extractor not in (None, self.extractor):
-            return False
-        return previous.feature_names in ((), self.feature_names) and all(
-            getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS
+        classes = tuple(self.former_class_names.get(name, name) for name in previous.classes)
+        return (
+            self.classes[: len(classes)] in (classes, previous.classes)
+            and previous.extractor in (None, self.extractor)
+            and previous.feature_names in ((), self.feature_names)
+            and all(getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS)
         )
+
+    def select_active(self, leaving_members: tuple[Member, ...] = ()) -> "Federation":
+        """Return the federation of a round: with `leaving_members`, and no suspended site."""
+        members = tuple(site for site in self.members if site.name not in self.suspended_sites)
+        return replace(self, members=members + leaving_members, suspended_sites=())
 
     def get_member(self, name: str) -> Member:
         for member in self.members:

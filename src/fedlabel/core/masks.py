@@ -6,6 +6,7 @@ The site with the smaller public key adds the key stream modulo 2^64, and the ot
 
 import base64
 import hashlib
+import hmac
 from collections.abc import Iterable, Sequence
 from typing import Self
 
@@ -18,6 +19,8 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from fedlabel.core.federation import MIN_SITE_COUNT
 from fedlabel.errors import FormatError, InvalidInputError
 
+_TAG_BYTES = 16
+_TAG_CONTEXT = b"fedlabel reply tag v2"
 _KEY_CONTEXT = b"fedlabel pairwise mask v1"
 _NONCE = bytes(16)
 """Constant, because a derived key masks one vector only."""
@@ -29,6 +32,7 @@ class MaskingKey:
     def __init__(self, private_key: X25519PrivateKey) -> None:
         self._private_key = private_key
         self._shared_secrets: dict[str, bytes] = {}
+        self._tag_keys: dict[str, bytes] = {}
         self.public_key = base64.b64encode(private_key.public_key().public_bytes_raw()).decode()
 
     @classmethod
@@ -68,8 +72,17 @@ class MaskingKey:
                 masked -= self._derive_mask(peer_key, context, masked.nbytes)
         return masked
 
+    def compute_tag(self, peer_key: str, message: bytes) -> bytes:
+        """Return an HMAC of `message` that only this site and the owner of `peer_key` can make."""
+        if peer_key not in self._tag_keys:
+            self._tag_keys[peer_key] = self._derive_key(peer_key, _TAG_CONTEXT)
+        return hmac.digest(self._tag_keys[peer_key], message, "sha256")[:_TAG_BYTES]
+
+    def _derive_key(self, peer_key: str, context: bytes) -> bytes:
+        return HKDF(SHA256(), 32, salt=None, info=context).derive(self._get_shared_secret(peer_key))
+
     def _derive_mask(self, peer_key: str, context: bytes, byte_count: int) -> np.ndarray:
-        key = HKDF(SHA256(), 32, salt=None, info=context).derive(self._get_shared_secret(peer_key))
+        key = self._derive_key(peer_key, context)
         encryptor = Cipher(algorithms.ChaCha20(key, _NONCE), mode=None).encryptor()
         return np.frombuffer(encryptor.update(bytes(byte_count)), "<u8")
 

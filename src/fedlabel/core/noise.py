@@ -2,6 +2,7 @@
 
 import functools
 import math
+import secrets
 import threading
 from collections.abc import Callable
 from typing import Protocol
@@ -22,8 +23,11 @@ class NoiseSource(Protocol):
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
         """Return `count` int64 values of variance at least NOISE_STD^2 / `honest_site_count`."""
 
-    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
-        """Return a non-negative share of a pad; see `fedlabel.core.one_sided_noise`."""
+    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
+        """Return a non-negative share; see `fedlabel.core.one_sided_noise`."""
+
+    def draw_uniform(self) -> int:
+        """Return a uniformly distributed int64."""
 
 
 def compute_share_std(honest_site_count: int) -> int:
@@ -96,28 +100,15 @@ class ExactNoise:
                 self._reservoirs[honest_site_count] = _Reservoir(sampler)
         return self._reservoirs[honest_site_count].take_samples(count)
 
-    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
+    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
         # A discrete Laplace variable conditioned on being non-negative is geometric.
-        scale = 1 / math.log1p(1 / compute_geometric_mean(pad_level, honest_site_count))
+        scale = 1 / math.log1p(1 / compute_geometric_mean(noise_level, honest_site_count))
         draw_laplace = _create_sampler(scale, is_gaussian=False)
-        draw_count = count_geometric_draws(pad_level, honest_site_count)
+        draw_count = count_geometric_draws(noise_level, honest_site_count)
         draws: list[int] = []
         while len(draws) < draw_count:
             draws.extend(int(value) for value in draw_laplace(3 * draw_count) if value >= 0)
         return sum(draws[:draw_count])
 
-
-class SeededNoise:
-    """Fast, reproducible floating-point noise. It gives no privacy: for simulations only."""
-
-    def __init__(self, seed: int) -> None:
-        self._generator = np.random.default_rng(seed)
-
-    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
-        samples = self._generator.normal(0, compute_share_std(honest_site_count), count)
-        return samples.round().astype(np.int64)
-
-    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
-        success_probability = 1 / (1 + compute_geometric_mean(pad_level, honest_site_count))
-        draw_count = count_geometric_draws(pad_level, honest_site_count)
-        return int(self._generator.negative_binomial(draw_count, success_probability))
+    def draw_uniform(self) -> int:
+        return secrets.randbits(64) - 2**63

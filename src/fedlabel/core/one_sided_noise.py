@@ -1,7 +1,7 @@
 """Non-negative noise for the count that enforces the daily label budget, and its privacy charge.
 
 Each site adds a sum of geometric variables, so the total of the honest sites is negative binomial.
-A pad level selects the mean of that total from a geometric sequence. The alternatives are compared
+A noise level selects the mean of that total from a geometric sequence. The alternatives are compared
 in journal/budget-pads.md.
 """
 
@@ -11,7 +11,7 @@ import math
 import numpy as np
 
 from fedlabel.core.accounting import (
-    PAD_DELTA_SHARE,
+    BUDGET_DELTA_SHARE,
     Purpose,
     charge_to_rho,
     compute_budgets,
@@ -19,9 +19,8 @@ from fedlabel.core.accounting import (
     rho_to_charge,
 )
 from fedlabel.core.federation import Federation, PrivacySettings
-from fedlabel.errors import InvalidInputError
 
-MAX_PAD_LEVEL = 120
+MAX_NOISE_LEVEL = 120
 _LEVELS_PER_DOUBLING = 12
 _MIN_HONEST_MEAN = 9
 _MIN_HONEST_SHAPE = 20
@@ -30,63 +29,61 @@ _DIVERGENCE_MARGIN = 1e-9
 
 
 @functools.cache
-def count_geometric_draws(pad_level: int, honest_site_count: int) -> int:
-    """Return the number of geometric variables in one site's share of a pad.
+def count_geometric_draws(noise_level: int, honest_site_count: int) -> int:
+    """Return the number of geometric variables in one site's share.
 
     For a given mean, fewer variables have more variance and cost less rho, but their total is 0
     more often and costs more delta. This is about the count at which the default cap's two costs
-    are equal. `compute_pad_charge` is valid for any count.
+    are equal. `compute_count_charge` is valid for any count.
     """
-    mean = _compute_honest_mean(pad_level)
-    max_log_probability = -min(0.95 * mean, 17 + 1.8 * math.log(mean / 18))
+    mean = _compute_honest_mean(noise_level)
+    max_log_probability = -min(0.95 * mean, 18.2 + 1.8 * math.log(mean / 18))
     shape = honest_site_count * math.ceil(_MIN_HONEST_SHAPE / honest_site_count)
     while -shape * math.log1p(mean / shape) > max_log_probability:
         shape += honest_site_count
     return shape // honest_site_count
 
 
-def compute_geometric_mean(pad_level: int, honest_site_count: int) -> float:
-    """Return the expected value of one geometric variable at `pad_level`."""
-    shape = honest_site_count * count_geometric_draws(pad_level, honest_site_count)
-    return _compute_honest_mean(pad_level) / shape
+def compute_geometric_mean(noise_level: int, honest_site_count: int) -> float:
+    """Return the expected value of one geometric variable at `noise_level`."""
+    shape = honest_site_count * count_geometric_draws(noise_level, honest_site_count)
+    return _compute_honest_mean(noise_level) / shape
 
 
-def compute_pad_mean(pad_level: int, federation: Federation) -> float:
+def compute_noise_mean(noise_level: int, federation: Federation) -> float:
     """Return the expected total of all sites' shares."""
-    return _compute_honest_mean(pad_level) * len(federation.members) / federation.honest_site_count
+    return _compute_honest_mean(noise_level) * len(federation.members) / federation.honest_site_count
 
 
-def compute_pad_variance(pad_level: int, federation: Federation) -> float:
+def compute_noise_variance(noise_level: int, federation: Federation) -> float:
     """Return the variance of the total of all sites' shares."""
-    geometric_mean = compute_geometric_mean(pad_level, federation.honest_site_count)
-    return compute_pad_mean(pad_level, federation) * (1 + geometric_mean)
+    geometric_mean = compute_geometric_mean(noise_level, federation.honest_site_count)
+    return compute_noise_mean(noise_level, federation) * (1 + geometric_mean)
 
 
 @functools.cache
-def compute_pad_charge(pad_level: int, honest_site_count: int, settings: PrivacySettings) -> int:
-    """Return what a unit pays for being counted once under a pad of `pad_level`.
+def compute_count_charge(noise_level: int, honest_site_count: int, settings: PrivacySettings) -> int:
+    """Return what a unit pays for being counted once under noise of `noise_level`.
 
-    Pads are paid from the `BUDGET` share, or from `NARROW_SEARCH` if the pick is refused. A charge
-    that is a fraction f of both together also pays for the fraction f of the pads' delta, so those
+    Counts are paid from the `BUDGET` share, or from `TAILS` if the pick is refused. A charge
+    that is a fraction f of both together also pays for the fraction f of their delta, so those
     two budgets bound delta as well as rho.
     """
     order, _ = compute_renyi_cap(settings)
-    shape = honest_site_count * count_geometric_draws(pad_level, honest_site_count)
-    mean = compute_geometric_mean(pad_level, honest_site_count)
+    shape = honest_site_count * count_geometric_draws(noise_level, honest_site_count)
+    mean = compute_geometric_mean(noise_level, honest_site_count)
     deltas, divergences = _compute_divergences(shape, mean, order)
     budgets = compute_budgets(settings)
-    budget_rho = charge_to_rho(budgets[Purpose.BUDGET] + budgets[Purpose.NARROW_SEARCH])
-    delta_rhos = budget_rho * deltas / (settings.delta * PAD_DELTA_SHARE)
+    budget_rho = charge_to_rho(budgets[Purpose.BUDGET] + budgets[Purpose.TAILS])
+    delta_rhos = budget_rho * deltas / (settings.delta * BUDGET_DELTA_SHARE)
     rho = float(np.maximum((divergences + _DIVERGENCE_MARGIN) / order, delta_rhos).min())
     # Rounding up to 10 significant bits makes the result equal across math libraries.
     mantissa, exponent = math.frexp(rho)
     return rho_to_charge(math.ldexp(math.ceil(mantissa * 1024), exponent - 10))
 
 
-def _compute_honest_mean(pad_level: int) -> float:
-    if not 0 <= pad_level <= MAX_PAD_LEVEL:
-        raise InvalidInputError(f"pad_level must be between 0 and {MAX_PAD_LEVEL}, not {pad_level}")
-    return _MIN_HONEST_MEAN * math.pow(2, pad_level / _LEVELS_PER_DOUBLING)
+def _compute_honest_mean(noise_level: int) -> float:
+    return _MIN_HONEST_MEAN * math.pow(2, noise_level / _LEVELS_PER_DOUBLING)
 
 
 def _compute_divergences(shape: int, mean: float, order: float) -> tuple[np.ndarray, np.ndarray]:

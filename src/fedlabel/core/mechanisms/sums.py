@@ -29,6 +29,16 @@ class Tails(msgspec.Struct, frozen=True):
     min_scores: np.ndarray
     rates: np.ndarray
 
+    def validate(self) -> None:
+        is_valid = self.rates.ndim == 1 and self.rates.shape == self.min_scores.shape
+        is_valid = is_valid and bool(np.all((self.rates >= 0) & ~np.isnan(self.min_scores)))
+        require(is_valid, "tails must have one score and one non-negative rate for each stratum")
+
+
+def _validate_edges(edges: np.ndarray) -> None:
+    """Overlapping bins would count a unit more than once."""
+    require(edges.ndim == 2 and np.all(edges[:, 1:] >= edges[:, :-1]), "edges must be ascending")
+
 
 class _GaussianSum(msgspec.Struct, frozen=True):
     name: str
@@ -95,6 +105,10 @@ class HistogramQuery(_CountSum, frozen=True, tag="histogram"):
     def get_length(self) -> int:
         return self.edges.size
 
+    def validate(self) -> None:
+        super().validate()
+        _validate_edges(self.edges)
+
 
 class TailHistogramQuery(_CountSum, frozen=True, tag="tail_histogram"):
     """Like `HistogramQuery`, over those units of `tails` that can pay `rho`. Only they pay."""
@@ -105,11 +119,30 @@ class TailHistogramQuery(_CountSum, frozen=True, tag="tail_histogram"):
     def get_length(self) -> int:
         return self.edges.size
 
+    def validate(self) -> None:
+        super().validate()
+        _validate_edges(self.edges)
+        self.tails.validate()
+
+    def count_units(
+        self, strata: np.ndarray, scores: np.ndarray, remaining_charges: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the vector, and the charge of each unit. A unit below all edges pays nothing."""
+        bins = np.count_nonzero(self.edges[strata] <= scores[:, None], axis=1) - 1
+        is_counted = (bins >= 0) & (remaining_charges >= self.charge)
+        cells = np.ravel_multi_index((strata[is_counted], bins[is_counted]), self.edges.shape)
+        counts = np.bincount(cells, minlength=self.edges.size)
+        return self.compute_vector(counts), is_counted * self.charge
+
 
 class TailQuery(_ClippedSum, frozen=True, tag="tail"):
     """Sums over the best frame of each unit of `tails`. Each pays for its own vector."""
 
     tails: Tails
+
+    def validate(self) -> None:
+        super().validate()
+        self.tails.validate()
 
 
 class LabelQuery(_ClippedSum, frozen=True, tag="labels"):

@@ -1,0 +1,98 @@
+"""The immutable tables of a site's ledger. Units are uint64 hashes, and charges are int64."""
+
+from typing import Self
+
+import msgspec
+import numpy as np
+from msgspec.structs import astuple, replace
+
+
+class _Table(msgspec.Struct, frozen=True):
+    """One row for each unit, sorted by unit."""
+
+    units: np.ndarray = np.zeros(0, np.uint64)
+    charges: np.ndarray = np.zeros(0, np.int64)
+
+    def find_rows(self, units: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return the position of each of `units`, and whether it has a row there."""
+        rows = np.searchsorted(self.units, units)
+        return rows, rows != np.searchsorted(self.units, units, side="right")
+
+    def get_values(self, column: np.ndarray, units: np.ndarray) -> np.ndarray:
+        """Return the value of `column` for each of `units`, or zero if it has no row."""
+        rows, is_found = self.find_rows(units)
+        values = np.zeros(len(units), column.dtype)
+        values[is_found] = column[rows[is_found]]
+        return values
+
+    def add_rows(self, new: Self) -> Self:
+        """Insert the rows of `new` whose unit has none."""
+        rows, is_found = self.find_rows(new.units)
+        pairs = zip(astuple(self), astuple(new.select_rows(~is_found)), strict=True)
+        return type(self)(*(np.insert(old, rows[~is_found], added) for old, added in pairs))
+
+    def add_charges(self, units: np.ndarray, charges: np.ndarray) -> Self:
+        """Each of `units` must have a row."""
+        totals = self.charges.copy()
+        np.add.at(totals, self.find_rows(units)[0], charges)
+        return replace(self, charges=totals)
+
+    def select_rows(self, mask: np.ndarray) -> Self:
+        return self if mask.all() else type(self)(*(column[mask] for column in astuple(self)))
+
+
+class UnitAccounts(_Table, frozen=True):
+    """The units that were assigned, or that paid for `Purpose.TAILS`."""
+
+    is_assigned: np.ndarray = np.zeros(0, np.bool_)
+    round_indexes: np.ndarray = np.zeros(0, np.int64)
+    """The round that added the row. The unit's cohort is that round or an earlier one."""
+
+    def add_step(
+        self, round_index: int, units: np.ndarray, charges: np.ndarray, is_assigned: bool = False
+    ) -> "UnitAccounts":
+        zeros = np.zeros(len(units), np.int64)
+        table = self.add_rows(UnitAccounts(np.sort(units), zeros, zeros > 0, zeros + round_index))
+        table.is_assigned[table.find_rows(units)[0]] |= is_assigned
+        return table.add_charges(units, charges)
+
+
+class LabelAccounts(_Table, frozen=True):
+    """Labels that training still uses. `charges` covers training alone."""
+
+    limits: np.ndarray = np.zeros(0, np.int64)
+    labels: np.ndarray = np.zeros(0, np.int64)
+    versions: np.ndarray = np.zeros(0, np.int64)
+    """The model version that the label, or its last correction, entered."""
+
+    def add_labels(self, new: "LabelAccounts") -> "LabelAccounts":
+        """A corrected label keeps its charge and its limit."""
+        table = self.add_rows(new)
+        rows, _ = table.find_rows(new.units)
+        table.labels[rows], table.versions[rows] = new.labels, new.versions
+        return table
+
+
+class PinnedSequences(msgspec.Struct, frozen=True):
+    """The last upload that each cohort admitted. It maps cohorts to units."""
+
+    round_indexes: np.ndarray = np.array([-1], np.int64)
+    sequences: np.ndarray = np.array([0], np.int64)
+
+    def add_round(
+        self, round_index: int, sequence: int, first_round_index: int
+    ) -> "PinnedSequences":
+        """Pin `sequence`, and keep only what cohorts from `first_round_index` need."""
+        start = int(np.searchsorted(self.round_indexes, first_round_index)) - 1
+        return PinnedSequences(
+            np.append(self.round_indexes[start:], round_index),
+            np.append(self.sequences[start:], max(sequence, self.get_last_sequence())),
+        )
+
+    def get_first_sequence(self, round_index: int) -> int:
+        """Return the lowest sequence of the unexpired cohorts from `round_index` on."""
+        row = max(0, int(np.searchsorted(self.round_indexes, round_index)) - 1)
+        return int(self.sequences[row]) + 1
+
+    def get_last_sequence(self) -> int:
+        return int(self.sequences[-1])

@@ -1,0 +1,96 @@
+"""The public state of the open batch, and of the daily label budget."""
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import Forecast
+
+_MAX_TEST_INTERVAL_SECONDS = 4 * 3600
+_MAX_EARLY_SECONDS = 60
+"""A round that starts this much before a test's time runs it, so that jitter costs no round."""
+_RETAINED_DAY_COUNT = 400
+
+
+class Release(msgspec.Struct, frozen=True):
+    time: int
+    forecast: Forecast
+
+
+class Batch(msgspec.Struct, frozen=True):
+    """Picks whose labels enter the sums together. The first round trains, as if one had closed."""
+
+    first_round_index: int = 0
+    opened_at: int = 0
+    deadline: int = 0
+    """The time of the first test. From then on, the barrier does not wait for open claims."""
+    next_test_time: int = 0
+    is_timed: bool = False
+    is_closed: bool = True
+    releases: tuple[Release, ...] = ()
+
+    def find_due_test(
+        self, time: int, is_round_timed: bool, timing: TimingSettings
+    ) -> BarrierQuery | None:
+        """Return the only test that a round at `time` may run: that of the last public time."""
+        if not (self.is_timed and is_round_timed):
+            return BarrierQuery(time, is_timed=False)
+        late_seconds = time + min(_MAX_EARLY_SECONDS, timing.round_seconds // 2)
+        late_seconds -= self.next_test_time
+        if late_seconds < 0:
+            return None
+        skipped_seconds = late_seconds - late_seconds % self._compute_test_interval(timing)
+        return BarrierQuery(self.next_test_time + skipped_seconds, is_timed=True)
+
+    def apply_test(self, query: BarrierQuery, total: int, timing: TimingSettings) -> "Batch":
+        next_test_time = max(self.deadline, query.test_time + self._compute_test_interval(timing))
+        return replace(self, is_closed=total == 0, next_test_time=next_test_time)
+
+    def shift_times(self, seconds: int) -> "Batch":
+        """Follow a correction of all clocks."""
+        return replace(
+            self,
+            opened_at=self.opened_at + seconds,
+            deadline=self.deadline + seconds,
+            next_test_time=self.next_test_time + seconds,
+            releases=tuple(replace(item, time=item.time + seconds) for item in self.releases),
+        )
+
+    def _compute_test_interval(self, timing: TimingSettings) -> int:
+        seconds = min((self.deadline - self.opened_at) // 2, _MAX_TEST_INTERVAL_SECONDS)
+        return max(1, seconds // timing.round_seconds) * timing.round_seconds
+
+
+class OpenedCount(msgspec.Struct, frozen=True):
+    forecast: Forecast
+    noise_level: int
+    total: int
+    is_released: bool
+
+
+class Budget(msgspec.Struct, frozen=True):
+    """A period in which the sites count their picks. Each UTC day starts a new one."""
+
+    period_index: int = 0
+    day: int = 0
+    carried_bound: int = 0
+    """An upper bound on the day's picks before this period."""
+    upper_bound: int = 0
+    """The same for all of the day's picks."""
+    spent_charge: int = 0
+    """What the first pick of the period has paid for counts."""
+    last_count: OpenedCount | None = None
+    refusal_count: int = 0
+    """Reservations since the last release."""
+    day_bounds: tuple[tuple[int, int], ...] = ()
+    """The `upper_bound` of earlier periods' days, to which a corrected clock may return."""
+
+    def start_period(self, day: int) -> "Budget":
+        """Picks under a clock that was ahead count against that day and against the true one."""
+        bounds = dict(self.day_bounds)
+        bound = bounds.pop(day, 0) + (self.upper_bound if day <= self.day else 0)
+        if day != self.day:
+            bounds[self.day] = self.upper_bound
+        day_bounds = tuple(sorted(bounds.items())[-_RETAINED_DAY_COUNT:])
+        return Budget(self.period_index + 1, day, bound, bound, day_bounds=day_bounds)

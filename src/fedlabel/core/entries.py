@@ -1,0 +1,56 @@
+"""The entries of the alliance's public, hash-chained log."""
+
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from fedlabel.core.federation import Federation
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import FinalQuery
+from fedlabel.core.mechanisms.sums import LearnerQuery
+
+Query = LearnerQuery | BarrierQuery | FinalQuery
+
+
+class Step(msgspec.Struct, frozen=True, tag="step"):
+    """The plan of one private sum."""
+
+    query: Query
+    next_deadline: int = 0
+    """In the last step of a training round: the deadline of the batch that it opens."""
+
+
+class Commit(msgspec.Struct, frozen=True, tag="commit"):
+    """Ends a round after its final query. A training round publishes the next model version."""
+
+
+class Abort(msgspec.Struct, frozen=True, tag="abort"):
+    """Ends a round without opening the pending sum. Its charges stay."""
+
+    voids_results: bool = False
+    """Undoes the learner changes of the previous entry, which a site could not verify."""
+
+
+class Opening(msgspec.Struct, frozen=True):
+    """Begins a round, after every member has accepted it in the prepare phase."""
+
+    round_index: int
+    is_scheduled: bool
+    federation: Federation | None = None
+    """The federation file, if it has changed."""
+
+
+class Entry(msgspec.Struct, frozen=True):
+    """The result of the previous step and the next action."""
+
+    index: int
+    previous_digest: bytes
+    time: int
+    """Unix time that a majority of the sites' clocks have reached."""
+    action: Step | Commit | Abort
+    total: np.ndarray = np.zeros(0, np.int64)
+    """The opened sum of the previous step; empty if there is none."""
+    learner_changes: dict[str, np.ndarray] = {}
+    opening: Opening | None = None
+    format_version: Literal[2] = 2

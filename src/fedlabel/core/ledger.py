@@ -1,0 +1,148 @@
+"""A site's private ledger: which units a query may read, and what each has left.
+
+Each method takes the public state in which the entry's action runs.
+"""
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.accounts import LabelAccounts, PinnedSequences, UnitAccounts
+from fedlabel.core.entries import Query
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
+from fedlabel.core.state import PublicState
+
+
+class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The units that paid for a step individually. The charges of cohorts are public."""
+
+    units: np.ndarray = np.zeros(0, np.uint64)
+    charges: np.ndarray = np.zeros(0, np.int64)
+    new_labels: LabelAccounts | None = None
+    wait_slot_count: float | None = None
+
+
+def _get_budget(public: PublicState, purpose: Purpose) -> int:
+    return compute_budgets(public.get_federation().privacy)[purpose]
+
+
+class Ledger(msgspec.Struct, frozen=True):
+    pins: PinnedSequences = PinnedSequences()
+    retired_sequence: int = 0
+    """Units up to this sequence are never used again, because a restore lost their spend."""
+    units: UnitAccounts = UnitAccounts()
+    labels: LabelAccounts = LabelAccounts()
+    imported_units: np.ndarray = np.zeros(0, np.uint64)
+    reserved: Contribution = Contribution()
+    """The picks of the open round."""
+    assigned_counts: dict[int, int] = {}
+    """The picks released in the budget period with this index."""
+    wait_slot_counts: dict[int, float] = {}
+    """The barrier's noise in the batch with this first round."""
+    max_charges: dict[Purpose, int] = {}
+    """For each purpose, an upper bound on what any unit has ever spent."""
+
+    def get_sequence_range(
+        self, public: PublicState, site_name: str, query: Query
+    ) -> tuple[int, int]:
+        """Return the first and the last upload whose units `query` may read."""
+        last_sequence = self.pins.get_last_sequence()
+        if not public.get_federation().get_member(site_name).has_experts:
+            return last_sequence + 1, last_sequence
+        first_round = public.first_scan_round
+        if isinstance(query, CohortQuery):
+            first_round = public.find_first_cohort(query)
+        first_sequence = self.pins.get_first_sequence(first_round)
+        return max(first_sequence, self.retired_sequence + 1), last_sequence
+
+    def list_excluded_units(self, public: PublicState) -> np.ndarray:
+        """Return the units that have or await a label, or that cannot prepay a reservation."""
+        is_overdrawn = self.units.charges > _get_budget(public, Purpose.TAILS)
+        excluded_units = self.units.units[self.units.is_assigned | is_overdrawn]
+        return np.union1d(excluded_units, self.imported_units)
+
+    def compute_remaining_tail_charges(self, public: PublicState, units: np.ndarray) -> np.ndarray:
+        spent_charges = self.units.get_values(self.units.charges, units)
+        return np.asarray(np.maximum(0, _get_budget(public, Purpose.TAILS) - spent_charges))
+
+    def get_assigned_count(self, public: PublicState) -> int:
+        return self.assigned_counts.get(public.budget.period_index, 0)
+
+    def create_labels(
+        self, public: PublicState, units: np.ndarray, labels: np.ndarray, is_unused: np.ndarray
+    ) -> LabelAccounts:
+        """Return new accounts for the sorted `units`.
+
+        A pick is in no later tail, so it may spend the rest of its tail budget. A unit that has
+        been trained on before, and so is not `is_unused`, gets no new budget.
+        """
+        is_assigned = self.units.get_values(self.units.is_assigned, units)
+        limits = is_assigned * self.compute_remaining_tail_charges(public, units)
+        limits += _get_budget(public, Purpose.TRAINING)
+        zeros = np.zeros(len(units), np.int64)
+        versions = zeros + public.lineage.version + 1
+        return LabelAccounts(units, zeros, is_unused * limits, labels, versions)
+
+    def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
+        """If the round that has just opened has a cohort, pin the uploads up to `sequence`."""
+        first_round_index, round_index = map(int, public.cohorts.round_indexes[[0, -1]])
+        if round_index != public.round_index:
+            return self
+        pins = self.pins.add_round(round_index, sequence, first_round_index)
+        units = self.units.select_rows(self.units.round_indexes >= first_round_index)
+        return replace(self, pins=pins, units=units)
+
+    def add_step(self, public: PublicState, query: Query, paid: Contribution) -> "Ledger":
+        if isinstance(query, CohortQuery):
+            cohorts = public.cohorts.add_charge(public.find_first_cohort(query), query.charge)
+            return self.raise_max_charge(Purpose.STATISTICS, cohorts.charges.max())
+        if isinstance(query, LabelQuery):
+            labels = self.labels.add_labels(paid.new_labels) if paid.new_labels else self.labels
+            return self.set_labels(public, labels.add_charges(paid.units, paid.charges))
+        if isinstance(query, BarrierQuery) and paid.wait_slot_count is not None:
+            waits = {public.batch.first_round_index: paid.wait_slot_count}
+            return replace(self, wait_slot_counts=waits)
+        if not isinstance(query, ReservationQuery):
+            return self._charge_tails(public, paid)
+        charge = public.budget.spent_charge + query.compute_charge(public.get_federation())
+        is_charged = bool(self.get_assigned_count(public) or len(paid.units))
+        return replace(self, reserved=paid).raise_max_charge(Purpose.BUDGET, charge * is_charged)
+
+    def close_round(self, public: PublicState, is_committed: bool) -> "Ledger":
+        current, picks = public.get_round(), self.reserved
+        ledger = replace(self, reserved=Contribution())
+        if is_committed and public.batch.is_closed:
+            is_retained = self.labels.versions >= current.first_retained_version
+            ledger = replace(ledger, labels=self.labels.select_rows(is_retained))
+        if not (current.released and len(picks.units)):
+            # A refused pick pays for its count from its tail budget, which keeps its count budget
+            # whole for a later day. If it overdraws, it is never picked again, so its unused count
+            # budget covers the excess.
+            return ledger._charge_tails(public, picks)
+        count = self.get_assigned_count(public) + len(picks.units)
+        units = self.units.add_step(public.round_index, picks.units, 0 * picks.charges, True)
+        ledger = replace(ledger, units=units, assigned_counts={public.budget.period_index: count})
+        return ledger.raise_max_charge(Purpose.BARRIER, _get_budget(public, Purpose.BARRIER))
+
+    def set_labels(self, public: PublicState, labels: LabelAccounts) -> "Ledger":
+        """What a label spends beyond the training budget is reported under `Purpose.TAILS`."""
+        budget = _get_budget(public, Purpose.TRAINING)
+        unspent = (labels.limits - labels.charges)[labels.charges > budget]
+        tail_charge = (_get_budget(public, Purpose.TAILS) - unspent).max(initial=0)
+        ledger = replace(self, labels=labels).raise_max_charge(Purpose.TAILS, tail_charge)
+        return ledger.raise_max_charge(Purpose.TRAINING, min(budget, labels.charges.max(initial=0)))
+
+    def raise_max_charge(self, purpose: Purpose, charge: int) -> "Ledger":
+        if charge <= self.max_charges.get(purpose, 0):
+            return self
+        return replace(self, max_charges=self.max_charges | {purpose: int(charge)})
+
+    def _charge_tails(self, public: PublicState, paid: Contribution) -> "Ledger":
+        if not len(paid.units):
+            return self
+        units = self.units.add_step(public.round_index, paid.units, paid.charges)
+        charge = min(units.charges.max(), _get_budget(public, Purpose.TAILS))
+        return replace(self, units=units).raise_max_charge(Purpose.TAILS, charge)

@@ -1,0 +1,123 @@
+"""Every message between the coordinator and a site. A site sends only a `SiteMessage`.
+
+Apart from answers to calls, the traffic is constant: the coordinator sends a `Ping` at fixed
+intervals, the site echoes it, and the coordinator confirms the latest model version.
+"""
+
+import functools
+import hashlib
+from typing import Literal, Protocol
+
+import msgspec
+import numpy as np
+
+from fedlabel.core import codec
+from fedlabel.core.entries import Entry, Opening
+from fedlabel.core.refusals import Refusal
+from fedlabel.core.state import PublicState
+
+PROTOCOL_VERSION = 2
+
+Status = Literal["ok", "behind", "restored", "unavailable", "failed"] | Refusal
+
+
+class Versions(msgspec.Struct, frozen=True):
+    software: str
+    protocol: int
+    learner: int
+
+
+class Reply(msgspec.Struct, frozen=True):
+    """A site's answer to a request. `fedlabel.core.replies` creates its vector and its tags."""
+
+    status: Status
+    next_index: int
+    """The length of the site's copy of the public log."""
+    time: int
+    """The site's clock when the request arrived."""
+    vector: np.ndarray = np.zeros(0, np.uint64)
+    """Masked and noised. The plan alone determines its length."""
+    tags: dict[str, bytes] = {}
+    """For each member, a MAC with which it can verify `time` and `vector`."""
+    versions: Versions | None = None
+
+
+class Proposal(msgspec.Struct, frozen=True, dict=True):
+    """An encoded entry, and the replies of all members from which its sum and time follow."""
+
+    data: bytes
+    replies: dict[str, Reply] = {}
+
+    @functools.cached_property
+    def entry(self) -> Entry:
+        return codec.decode(self.data, Entry)
+
+    @functools.cached_property
+    def digest(self) -> bytes:
+        """The hash chain, the masks and the tags are bound to these stored bytes."""
+        return hashlib.sha256(self.data).digest()
+
+
+class StepRequest(msgspec.Struct, frozen=True, tag="step"):
+    """Asks for the site's masked vector for the step that `proposal` plans."""
+
+    versions: Versions
+    proposal: Proposal
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """For a site that joins, resumes or was restored."""
+
+    state: PublicState
+    replies: dict[str, Reply]
+    """Of other members to the same request. Their tags cover the digest of their own state."""
+
+
+class SyncRequest(msgspec.Struct, frozen=True, tag="sync"):
+    """Brings a site to the head of the log, between rounds. Its reply has no vector."""
+
+    versions: Versions
+    head_digest: bytes
+    proposals: list[Proposal] = []
+    opening: Opening | None = None
+    """In the prepare phase: the round that the site is asked to accept."""
+    snapshot: Snapshot | None = None
+
+
+Request = StepRequest | SyncRequest
+
+
+class SiteLink(Protocol):
+    async def call(self, site_name: str, request: Request) -> Reply:
+        """Deliver `request` to a server of the site, or raise `UnavailableError`."""
+
+
+class Call(msgspec.Struct, frozen=True, tag="call"):
+    call_id: int
+    request: Request
+
+
+class Answer(msgspec.Struct, frozen=True, tag="answer"):
+    call_id: int
+    reply: Reply
+
+
+class Ping(msgspec.Struct, frozen=True, tag="ping"):
+    sequence: int
+    is_paused: bool
+    """Whether scheduled rounds are paused, for display at the site."""
+
+
+class Pong(msgspec.Struct, frozen=True, tag="pong"):
+    sequence: int
+
+
+class VersionConfirmation(msgspec.Struct, frozen=True, tag="version"):
+    """The latest version, read from the alliance store after pong `sequence` had arrived."""
+
+    sequence: int
+    version: int | None
+
+
+CoordinatorMessage = Call | Ping | VersionConfirmation
+SiteMessage = Answer | Pong

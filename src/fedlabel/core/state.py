@@ -1,0 +1,242 @@
+"""The public state: a pure function of the log, equal at the coordinator and at every site."""
+
+import functools
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.batches import Batch, Budget, OpenedCount, Release
+from fedlabel.core.cohorts import Cohorts
+from fedlabel.core.entries import Abort, Entry, Opening, Query, Step
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
+from fedlabel.core.lineage import Lineage
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import Forecast, ReservationQuery
+from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery, LearnerQuery
+from fedlabel.errors import ConflictError
+
+_ReplacedArrays = dict[str, np.ndarray | None]
+"""Earlier values of learner arrays. `None` means absent."""
+
+
+class Round(msgspec.Struct, frozen=True):
+    """The round that is open."""
+
+    time: int
+    age_seconds: int
+    is_scheduled: bool
+    is_timed: bool
+    admits_all: bool
+    """Whether uploads enter now, instead of as of the start of the admission period.
+
+    That holds for the first round, for manual rounds, and on request until the first picks.
+    """
+    due_test: BarrierQuery | None
+    """It must be the round's first step."""
+    learner_query_count: int = 0
+    has_label_step: bool = False
+    first_retained_version: int = 0
+    next_deadline: int = 0
+    released: Forecast | None = None
+    """Set once the round's reservation has been opened within the budget."""
+
+
+class PublicState(msgspec.Struct, frozen=True, dict=True):
+    next_index: int = 0
+    head_digest: bytes = b""
+    time: int = 0
+    age_seconds: int = 0
+    """Advances by at most a day in a round, so that a wrong clock cannot expire the pool."""
+    clock_jump_seconds: int = 0
+    """The change of time between the last two rounds."""
+    federation_file: Federation | None = None
+    """The content that all members have accepted."""
+    federation: Federation | None = None
+    """That of the last round. Its members are the sites that every sum needs."""
+    leaving_sites: tuple[str, ...] = ()
+    """Removed or suspended sites, which stay until their labels have been trained on."""
+    departed_sites: tuple[str, ...] = ()
+    """Leaving sites whose last training round has been committed."""
+    round_index: int = -1
+    """Of the open round, or else of the last one."""
+    round: Round | None = None
+    pending_query: Query | None = None
+    """The query whose sum the next entry opens."""
+    batch: Batch = Batch()
+    budget: Budget = Budget()
+    assigned_estimate: float = 0.0
+    cohorts: Cohorts = Cohorts()
+    admission_period: int = 0
+    first_scan_round: int = 0
+    """The oldest cohort of the last `HistogramQuery`."""
+    label_charge_bound: int = 0
+    """The sum of `charge >> 32`, rounded up, over every `LabelQuery`. It bounds lost charges."""
+    learner: dict[str, np.ndarray] = {}
+    unconfirmed_arrays: _ReplacedArrays = {}
+    """What the last entry replaced."""
+    published_arrays: _ReplacedArrays = {}
+    """What has been replaced since the latest version."""
+    lineage: Lineage = Lineage()
+    """Covers all committed rounds. Its version is that of the latest published model."""
+    published_lineage: Lineage = Lineage()
+    """`lineage` as it was when its version was published."""
+
+    @functools.cached_property
+    def digest(self) -> bytes:
+        """Compared only between members of equal versions, and never stored."""
+        return codec.compute_digest(self)
+
+    def get_federation(self) -> Federation:
+        if self.federation is None:
+            raise ConflictError("no round has been opened yet")
+        return self.federation
+
+    def get_round(self) -> Round:
+        if self.round is None:
+            raise ConflictError("no round is open")
+        return self.round
+
+    def create_batch(self, deadline: int) -> Batch:
+        """Return the empty batch that the open round would start."""
+        current = self.get_round()
+        return Batch(self.round_index, current.time, deadline, deadline, current.is_timed, False)
+
+    def revert_learner(self, replaced: _ReplacedArrays) -> dict[str, np.ndarray]:
+        arrays = self.learner | replaced
+        return {name: array for name, array in arrays.items() if array is not None}
+
+    def find_first_cohort(self, query: CohortQuery) -> int:
+        """Return the oldest cohort that contributes to `query`, which has not been charged yet."""
+        budget = compute_budgets(self.get_federation().privacy)[Purpose.STATISTICS]
+        return max(self.cohorts.find_first_round(budget - query.charge), query.first_round_index)
+
+    def resolve_roster(self, opening: Opening) -> tuple[Federation, tuple[str, ...]]:
+        """Return the federation of the round that `opening` begins, and its leaving sites."""
+        desired = opening.federation or self.federation_file or self.get_federation()
+        active, current = desired.select_active(), self.federation
+        absent_names = {*active.site_names, *desired.evicted_sites}
+        members = current.members if current else ()
+        leaving = tuple(site for site in members if site.name not in absent_names)
+        names = tuple(site.name for site in leaving)
+        if current is None or set(names) <= set(self.departed_sites):
+            return active, ()
+        if set(desired.evicted_sites).isdisjoint(current.site_names):
+            return current, names
+        return desired.select_active(leaving), names
+
+
+def apply_results(state: PublicState, entry: Entry) -> PublicState:
+    """Apply everything in `entry` that precedes its action."""
+    day, elapsed_seconds = entry.time // SECONDS_PER_DAY, entry.time - (state.time or entry.time)
+    if state.pending_query and not isinstance(entry.action, Abort):
+        state = _apply_total(state, state.pending_query, entry.total, day)
+    replaced = {name: state.learner.get(name) for name in entry.learner_changes}
+    if entry.action == Abort(voids_results=True):
+        state = replace(state, learner=state.revert_learner(state.unconfirmed_arrays))
+    state = replace(
+        state,
+        time=entry.time,
+        age_seconds=state.age_seconds + min(max(0, elapsed_seconds), SECONDS_PER_DAY),
+        pending_query=None,
+        learner=state.learner | entry.learner_changes,
+        unconfirmed_arrays=replaced,
+        published_arrays=replaced | state.published_arrays,
+        batch=state.batch.shift_times(elapsed_seconds) if elapsed_seconds < 0 else state.batch,
+        budget=state.budget if day == state.budget.day else state.budget.start_period(day),
+    )
+    if entry.opening is None:
+        return state
+    return _open_round(replace(state, clock_jump_seconds=elapsed_seconds), entry.opening)
+
+
+def apply_action(state: PublicState, entry: Entry, digest: bytes) -> PublicState:
+    """Apply the rest of `entry` to the result of `apply_results`."""
+    if isinstance(entry.action, Step):
+        state = _apply_step(state, entry.action)
+    elif isinstance(entry.action, Abort):
+        state = replace(state, round=None)
+    else:
+        state = _commit_round(state)
+    return replace(state, next_index=entry.index + 1, head_digest=digest)
+
+
+def _apply_total(state: PublicState, query: Query, total: np.ndarray, day: int) -> PublicState:
+    current, federation, budget = state.get_round(), state.get_federation(), state.budget
+    if isinstance(query, LearnerQuery):
+        current = replace(current, learner_query_count=current.learner_query_count + 1)
+    elif isinstance(query, BarrierQuery):
+        state = replace(state, batch=state.batch.apply_test(query, total.item(), federation.timing))
+    elif isinstance(query, ReservationQuery):
+        bound = total.item() + budget.carried_bound
+        is_released = day == budget.day and bound <= federation.daily_label_budget
+        count = OpenedCount(query.forecast, query.noise_level, bound, is_released)
+        budget = replace(budget, last_count=count, refusal_count=budget.refusal_count + 1)
+        if is_released:
+            budget = replace(budget, upper_bound=bound, refusal_count=0)
+            current = replace(current, released=query.forecast)
+    return replace(state, round=current, budget=budget)
+
+
+def _open_round(state: PublicState, opening: Opening) -> PublicState:
+    federation, leaving_sites = state.resolve_roster(opening)
+    timing, batch, cohorts = federation.timing, state.batch, state.cohorts
+    is_timed = opening.is_scheduled or not timing.manual_rounds
+    due_test = None if batch.is_closed else batch.find_due_test(state.time, is_timed, timing)
+    if due_test and not batch.releases:
+        batch, due_test = replace(batch, is_closed=True), None
+    period = timing.get_admission_period(state.time)
+    admits_all = not (is_timed and len(cohorts.ages))
+    admits_all |= not (opening.is_scheduled or state.assigned_estimate)
+    if admits_all or period != state.admission_period:
+        lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
+        cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)
+    if state.federation and set(state.federation.site_names) - set(federation.site_names):
+        # A site that has left no longer reports its picks.
+        state = replace(state, budget=state.budget.start_period(state.budget.day))
+    return replace(
+        state,
+        federation_file=opening.federation or state.federation_file,
+        federation=state.federation if federation == state.federation else federation,
+        leaving_sites=leaving_sites,
+        departed_sites=tuple(name for name in state.departed_sites if name in leaving_sites),
+        round_index=opening.round_index,
+        round=Round(state.time, state.age_seconds, opening.is_scheduled, is_timed, admits_all, due_test),
+        batch=batch,
+        cohorts=cohorts,
+        admission_period=period,
+    )
+
+
+def _apply_step(state: PublicState, step: Step) -> PublicState:
+    query = step.query
+    current = replace(state.get_round(), due_test=None, next_deadline=step.next_deadline)
+    if isinstance(query, CohortQuery):
+        first_round = state.find_first_cohort(query)
+        state = replace(state, cohorts=state.cohorts.add_charge(first_round, query.charge))
+        if isinstance(query, HistogramQuery):
+            state = replace(state, first_scan_round=first_round)
+    elif isinstance(query, LabelQuery):
+        version = query.first_retained_version
+        current = replace(current, has_label_step=True, first_retained_version=version)
+        state = replace(state, label_charge_bound=state.label_charge_bound - (-query.charge >> 32))
+    elif isinstance(query, ReservationQuery):
+        charge = state.budget.spent_charge + query.compute_charge(state.get_federation())
+        state = replace(state, budget=replace(state.budget, spent_charge=charge))
+    return replace(state, round=current, pending_query=query)
+
+
+def _commit_round(state: PublicState) -> PublicState:
+    current, batch = state.get_round(), state.batch
+    lineage = state.lineage.add_round(state.round_index, state.get_federation().site_names)
+    if batch.is_closed:
+        batch = state.create_batch(current.next_deadline)
+        lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
+        state = replace(state, published_lineage=lineage, published_arrays={})
+        state = replace(state, departed_sites=state.leaving_sites)
+    if forecast := current.released:
+        batch = replace(batch, releases=(*batch.releases, Release(current.time, forecast)))
+        state = replace(state, assigned_estimate=state.assigned_estimate + forecast.pick_count)
+    return replace(state, round=None, batch=batch, lineage=lineage)

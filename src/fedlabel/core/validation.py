@@ -1,0 +1,131 @@
+"""The checks by which a site enforces the privacy rules, whatever the coordinator asks."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
+from fedlabel.core.federation import Federation
+from fedlabel.core.masks import MaskingKey, open_sum
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.messages import Proposal
+from fedlabel.core.refusals import require
+from fedlabel.core.replies import compute_sync_context, list_signers
+from fedlabel.core.state import PublicState, apply_results
+
+MAX_LEARNER_QUERY_COUNT = 256
+MAX_CLOCK_SKEW_SECONDS = 300
+
+
+def compute_majority_time(site_times: Collection[int]) -> int:
+    """Return the latest time that more than half of the clocks have reached."""
+    return sorted(site_times)[(len(site_times) - 1) // 2]
+
+
+def compute_entry_time(state: PublicState, site_times: Collection[int]) -> int:
+    """Time goes back only if most clocks were corrected by more than the usual skew."""
+    time = compute_majority_time(site_times)
+    return state.time if 0 < state.time - time <= MAX_CLOCK_SKEW_SECONDS else time
+
+
+def validate_opening(
+    state: PublicState, opening: Opening, local: Federation, name: str, is_simulation: bool
+) -> None:
+    """Decide the prepare phase. The site's signed reply is its consent to the round."""
+    require(state.round is None, "the previous round is still open")
+    require(opening.round_index > state.round_index, f"round {opening.round_index} is not new")
+    desired = opening.federation or state.federation_file
+    federation, _ = state.resolve_roster(opening)
+    # A member has accepted the current roster before. A removed one need not install a new file.
+    is_accepted = desired == local or (
+        state.federation is not None
+        and name in state.federation.site_names
+        and (
+            opening.federation is None
+            or (federation == state.federation and name not in opening.federation.site_names)
+        )
+    )
+    require(
+        is_accepted and local.can_replace(state.federation),
+        "the round's federation differs from this site's file, or changes a fixed setting",
+        "unapproved_federation",
+    )
+    require(
+        federation.allocation == "global" or is_simulation,
+        "a local top-k is outside the privacy argument, so only simulations may use site quotas",
+        "unapproved_federation",
+    )
+
+
+def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
+    """Return the result of `apply_results`, or raise `RefusalError` if `entry` may not follow."""
+    require(
+        (entry.index, entry.previous_digest) == (previous.next_index, previous.head_digest),
+        f"entry {entry.index} does not extend this site's log of {previous.next_index} entries",
+        "diverged_log",
+    )
+    require((entry.opening is None) != (previous.round is None), "exactly one round must be open")
+    action, query = entry.action, previous.pending_query
+    length = query.get_length() if query and not isinstance(action, Abort) else 0
+    is_vector = (entry.total.shape, entry.total.dtype) == ((length,), np.int64)
+    require(is_vector, f"the sum must have {length} values", "invalid_sum")
+    if isinstance(action, Abort):
+        require(entry.time == previous.time, "an abort cannot change the time", "invalid_time")
+    else:
+        is_final = isinstance(query, FinalQuery)
+        require(isinstance(action, Commit) == is_final, "only a commit follows a final query")
+    if not isinstance(action, Step):
+        is_unchanged = not (entry.learner_changes or entry.opening)
+        require(is_unchanged, "the end of a round cannot change the model or the roster")
+    current = apply_results(previous, entry)
+    if isinstance(action, Step):
+        _validate_step(current, action)
+    return current
+
+
+def _validate_step(state: PublicState, step: Step) -> None:
+    query, current, federation = step.query, state.get_round(), state.get_federation()
+    query.validate()
+    test = query if isinstance(query, BarrierQuery) else None
+    require(test == current.due_test, "the barrier is tested at its public times, and at no others")
+    require(current.learner_query_count < MAX_LEARNER_QUERY_COUNT, "the round has too many queries")
+    if isinstance(query, LabelQuery):
+        require(state.batch.is_closed, "no sum may read labels while the batch is open")
+    if isinstance(query, FinalQuery) and state.batch.is_closed:
+        require(current.has_label_step, "a version must include the saved labels")
+    if isinstance(query, ReservationQuery):
+        charge = state.budget.spent_charge + query.compute_charge(federation)
+        require(
+            charge <= compute_budgets(federation.privacy)[Purpose.BUDGET],
+            f"noise_level {query.noise_level} leaves too little noise for the day's allowance",
+        )
+
+
+def verify_replies(
+    previous: PublicState, proposal: Proposal, federation: Federation, name: str, key: MaskingKey
+) -> None:
+    """Recompute the entry's sum and time from the signed replies of all members.
+
+    They include this site's own reply, so the time is also checked against its own clock.
+    """
+    entry, replies = proposal.entry, proposal.replies
+    opening = entry.opening
+    context = compute_sync_context(previous, opening) if opening else previous.head_digest
+    signers = list_signers(replies, context, federation, name, key)
+    require(
+        len(signers) == len(replies) == len(federation.members),
+        f"entry {entry.index} lacks a signed reply of every member",
+        "invalid_sum",
+    )
+    total = open_sum(reply.vector for reply in replies.values())
+    require(np.array_equal(entry.total, total), "the replies give another sum", "invalid_sum")
+    times = [reply.time for reply in replies.values()]
+    require(
+        entry.time == compute_entry_time(previous, times)
+        and (opening is None or max(times) - min(times) <= MAX_CLOCK_SKEW_SECONDS),
+        f"time {entry.time} does not follow from the members' clocks {times}",
+        "invalid_time",
+    )

@@ -1,0 +1,98 @@
+"""How many frames each site's experts label in a period, by its declared calendar."""
+
+import datetime
+import functools
+import zoneinfo
+
+import numpy as np
+
+from fedlabel.core.federation import SECONDS_PER_DAY, WEEKDAYS, Member
+from fedlabel.errors import InvalidInputError
+
+DEFAULT_LABELS_PER_EXPERT = 40
+_UNDECLARED_SHIFT_SECONDS = 8 * 3600
+_EPOCH = datetime.date(1970, 1, 1)
+
+
+def get_time_zone(member: Member) -> zoneinfo.ZoneInfo:
+    try:
+        return zoneinfo.ZoneInfo(member.time_zone)
+    except (KeyError, ValueError, OSError) as error:
+        raise InvalidInputError(
+            f"time_zone {member.time_zone!r} of site {member.name!r} is unknown; "
+            "use a name such as Europe/Berlin"
+        ) from error
+
+
+def validate_calendar(member: Member) -> None:
+    get_time_zone(member)
+    if member.has_experts and not _compute_expert_hours(member):
+        raise InvalidInputError(
+            f"site {member.name!r} has experts, but no staffed shift on any open weekday"
+        )
+
+
+def get_daily_capacity(member: Member) -> int:
+    return member.daily_label_capacity or DEFAULT_LABELS_PER_EXPERT * member.expert_count
+
+
+@functools.lru_cache(maxsize=64)
+def compute_slot_seconds(member: Member) -> float:
+    """Return the mean time between two labels of the whole team, in its staffed hours."""
+    is_staffed = np.zeros(SECONDS_PER_DAY // 60, np.bool_)
+    for shift in member.shifts:
+        hours = np.arange(len(is_staffed)) / 60 - (shift.start_hour or shift.start_hour_utc or 0)
+        is_staffed |= hours % 24 < shift.duration_hours
+    return (60 * int(is_staffed.sum()) or _UNDECLARED_SHIFT_SECONDS) / get_daily_capacity(member)
+
+
+def compute_working_days(member: Member, start_time: float, end_times: np.ndarray) -> np.ndarray:
+    """Return the share of `get_daily_capacity` that is certain to fit in each period."""
+    days = range(int(start_time // SECONDS_PER_DAY) - 2, int(end_times[-1] // SECONDS_PER_DAY) + 2)
+    periods = [period for day in days for period in _list_periods(member, day)]
+    starts, durations, weights = np.array(periods).reshape(-1, 3).T
+    overlaps = np.minimum(end_times[:, None], starts + durations) - np.maximum(start_time, starts)
+    working_days: np.ndarray = (np.maximum(overlaps, 0) / durations * weights).sum(axis=1)
+    if member.shifts:
+        return working_days
+    # The shift may be anywhere in the day, so it is assumed to come last.
+    whole_days, fractions = np.divmod(working_days + 1e-9, 1)
+    shift_fractions = 1 - (1 - fractions) * SECONDS_PER_DAY / _UNDECLARED_SHIFT_SECONDS
+    return np.asarray(whole_days + np.maximum(0, shift_fractions))
+
+
+def _compute_expert_hours(member: Member) -> float:
+    """Return those of the busiest weekday, on which the site labels its daily capacity."""
+    return max(
+        (
+            sum(s.expert_count * s.duration_hours for s in member.shifts if day in s.weekdays)
+            if member.shifts
+            else 1.0
+            for day in set(WEEKDAYS) - set(member.closed_weekdays)
+        ),
+        default=0.0,
+    )
+
+
+@functools.lru_cache(maxsize=2048)
+def _list_periods(member: Member, day: int) -> list[tuple[float, float, float]]:
+    """Return the start, the duration and the share of a working day of each shift of a date."""
+    date, zone = _EPOCH + datetime.timedelta(day), get_time_zone(member)
+
+    def find_start(hour: float, time_zone: datetime.tzinfo) -> datetime.datetime:
+        midnight = datetime.datetime.combine(date, datetime.time(), time_zone)
+        return (midnight + datetime.timedelta(hours=hour)).astimezone(zone)
+
+    periods = [] if member.shifts else [(find_start(0, zone), 24.0, 1.0)]
+    for shift in member.shifts:
+        hour = shift.start_hour or shift.start_hour_utc or 0
+        start = find_start(hour, datetime.UTC if shift.start_hour is None else zone)
+        if WEEKDAYS[start.weekday()] in shift.weekdays:
+            weight = shift.expert_count * shift.duration_hours / _compute_expert_hours(member)
+            periods.append((start, shift.duration_hours, weight))
+    return [
+        (start.timestamp(), hours * 3600, weight)
+        for start, hours, weight in periods
+        if WEEKDAYS[start.weekday()] not in member.closed_weekdays
+        and start.date() not in member.closed_dates
+    ]

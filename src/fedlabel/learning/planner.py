@@ -1,0 +1,136 @@
+"""Decides the next entry of the public log. Each site repeats the coordinator's decision."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from fedlabel.core.accounting import NOISE_STD, Purpose, charge_to_rho, compute_budgets
+from fedlabel.core.batches import Batch
+from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.core.mechanisms.reservation import (
+    ConfirmationQuery,
+    FinalQuery,
+    Forecast,
+    ReservationQuery,
+)
+from fedlabel.core.mechanisms.sums import LearnerQuery
+from fedlabel.core.refusals import require
+from fedlabel.core.state import PublicState, apply_results
+from fedlabel.learning import batching, pacing
+from fedlabel.learning.interface import LearnerState, PickLimits, RoundContext
+from fedlabel.learning.settings import get_learner
+
+_TOLERANCE = 1e-4
+"""Relative to the largest magnitude in an array. It absorbs differences between BLAS builds."""
+
+
+def plan_abort(state: PublicState, voids_results: bool) -> Entry:
+    return Entry(state.next_index, state.head_digest, state.time, Abort(voids_results))
+
+
+def plan_entry(state: PublicState, time: int, total: np.ndarray, opening: Opening | None) -> Entry:
+    """Return the entry that opens `total`, or a round, and plans the next action."""
+    entry = Entry(state.next_index, state.head_digest, time, Commit(), total, {}, opening)
+    if isinstance(state.pending_query, FinalQuery):
+        return entry
+    entry = replace(entry, learner_changes=_compute_learner_changes(state, entry))
+    return replace(entry, action=_plan_step(apply_results(state, entry)))
+
+
+def verify_plan(previous: PublicState, current: PublicState, entry: Entry) -> None:
+    """Raise `RefusalError` unless `plan_entry` gives this step. `current` has its results."""
+    require(
+        _is_close(entry.learner_changes, _compute_learner_changes(previous, entry)),
+        f"the model in entry {entry.index} does not follow from the opened sum",
+        "invalid_model",
+    )
+    is_planned = _is_close(entry.action, _plan_step(current))
+    require(is_planned, f"the step of entry {entry.index} does not follow from the public state")
+
+
+def create_context(state: PublicState) -> RoundContext:
+    current, federation, cohorts = state.get_round(), state.get_federation(), state.cohorts
+    spent_charge = cohorts.charges[cohorts.round_indexes >= state.first_scan_round].max(initial=0)
+    remaining_charge = compute_budgets(federation.privacy)[Purpose.STATISTICS] - int(spent_charge)
+    # A leaving site's last training round must not leave it a new queue.
+    limits = PickLimits()
+    if not state.leaving_sites:
+        limits = batching.compute_pick_limits(
+            federation, _find_open_batch(state), state.budget, current.time, current.is_scheduled
+        )
+    return RoundContext(
+        round_index=state.round_index,
+        query_index=current.learner_query_count,
+        age_days=current.age_seconds / SECONDS_PER_DAY,
+        admission_round_index=int(cohorts.round_indexes[-1]),
+        statistics_rho_left=charge_to_rho(remaining_charge),
+        is_training_round=state.batch.is_closed,
+        version=state.lineage.version + 1,
+        new_label_estimate=sum(release.forecast.pick_count for release in state.batch.releases),
+        assigned_estimate=state.assigned_estimate,
+        pick_limits=limits,
+    )
+
+
+def _find_open_batch(state: PublicState) -> Batch:
+    """Return the batch that this round's picks join. A training round opens a new one."""
+    current, batch = state.get_round(), state.batch
+    if not batch.is_closed:
+        return replace(batch, is_timed=batch.is_timed and current.is_timed)
+    deadline = current.time + batching.UNTIMED_CLAIM_SECONDS
+    if current.is_timed:
+        deadline = batching.plan_deadline(state.get_federation(), current.time)
+    return state.create_batch(deadline)
+
+
+def _compute_learner_changes(state: PublicState, entry: Entry) -> LearnerState:
+    if entry.opening:
+        return get_learner(state.resolve_roster(entry.opening)[0]).update_state(state.learner)
+    if not isinstance(state.pending_query, LearnerQuery):
+        return {}
+    return get_learner(state.get_federation()).apply_sum(
+        state.learner, create_context(state), state.pending_query, entry.total / NOISE_STD
+    )
+
+
+def _plan_step(state: PublicState) -> Step:
+    if test := state.get_round().due_test:
+        return Step(test)
+    context = create_context(state)
+    if query := get_learner(state.get_federation()).plan_query(state.learner, context):
+        return Step(query)
+    next_deadline = _find_open_batch(state).deadline if state.batch.is_closed else 0
+    return Step(_plan_final_query(state, context), next_deadline)
+
+
+def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
+    federation, limits = state.get_federation(), context.pick_limits
+    plan = get_learner(federation).plan_picks(state.learner, context) if limits.max_count else None
+    if plan is None:
+        return ConfirmationQuery()
+    count = float(plan.expected_count)
+    assigned = pacing.estimate_assigned_count(state.budget, federation)
+    forecast = Forecast(count, max(0.0, limits.compute_exclusive_limit(count)), *assigned)
+    level = pacing.plan_noise_level(state.budget, federation, count)
+    return ReservationQuery(level, plan.tails, plan.tail_counts, forecast)
+
+
+def _is_close(actual: Any, expected: Any) -> bool:
+    """Compare floats within `_TOLERANCE`, and all other values exactly."""
+    if isinstance(expected, msgspec.Struct):
+        is_same_type = type(actual) is type(expected)
+        return is_same_type and all(map(_is_close, astuple(actual), astuple(expected)))
+    if isinstance(expected, dict):
+        has_same_keys = actual.keys() == expected.keys()
+        return has_same_keys and all(_is_close(actual[key], expected[key]) for key in expected)
+    is_array = isinstance(expected, np.ndarray)
+    if is_array and (actual.shape, actual.dtype) != (expected.shape, expected.dtype):
+        return False
+    actual, expected = np.asarray(actual), np.asarray(expected)
+    if expected.dtype.kind != "f" or actual.tobytes() == expected.tobytes():
+        return np.array_equal(actual, expected)
+    scale = np.abs(expected[np.isfinite(expected)]).max(initial=0)
+    return np.allclose(actual, expected, rtol=0, atol=_TOLERANCE * scale)
