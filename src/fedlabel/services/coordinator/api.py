@@ -16,7 +16,6 @@ from fedlabel.services.coordinator.documents import (
     create_gauges,
     describe_round,
     list_warnings,
-    summarize_model,
 )
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.links import WebSocketSiteLink
@@ -36,6 +35,7 @@ from fedlabel.services.web.endpoints import (
     endpoint,
 )
 from fedlabel.services.web.metrics import METRICS_TYPE, render_metrics
+from fedlabel.services.web.model_list import summarize_model
 from fedlabel.services.web.node_health import (
     create_health_gauges,
     list_health_warnings,
@@ -119,7 +119,8 @@ class CoordinatorApi:
             self.models.list_lineages(_RECENT_MODEL_COUNT),
             probe_nodes(self.config),
         )
-        federation, reasons = self.get_federation(), status.waiting_reasons
+        federation = self.get_federation()
+        reasons = self.link.refine_reasons(status.waiting_reasons)
         day = convert_day(status.budget_day)
         sites = [
             MemberStatus(name, self.link.is_site_connected(name), reasons.get(name))

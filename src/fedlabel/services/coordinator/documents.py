@@ -8,10 +8,11 @@ import msgspec
 from prometheus_client.core import Metric
 
 from fedlabel.services.coordinator.rounds import RoundSummary
-from fedlabel.services.protocol.lineage import Lineage
 from fedlabel.services.web.documents import Schedule, convert_day, convert_time
 from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
+from fedlabel.services.web.model_list import ModelSummary
 from fedlabel.services.web.node_health import NodeHealth
+from fedlabel.services.web.stalls import list_stall_warnings
 
 
 class Round(msgspec.Struct, frozen=True):
@@ -36,21 +37,6 @@ def describe_round(summary: RoundSummary) -> Round:
         "budget_day": convert_day(summary.budget_day),
     }
     return msgspec.convert(fields, Round)
-
-
-class ModelSummary(msgspec.Struct, frozen=True):
-    """`round_ranges` holds half-open ranges, so that its size does not grow with each round."""
-
-    version: int
-    published_at: datetime | None
-    round_ranges: tuple[tuple[int, int], ...]
-    sites: tuple[str, ...]
-    members: tuple[str, ...]
-
-
-def summarize_model(lineage: Lineage) -> ModelSummary:
-    fields = msgspec.structs.asdict(lineage) | {"published_at": convert_time(lineage.published_at)}
-    return msgspec.convert(fields, ModelSummary)
 
 
 class Budget(msgspec.Struct, frozen=True):
@@ -83,13 +69,18 @@ class CoordinatorStatus(msgspec.Struct, frozen=True):
 
 
 def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Iterator[str]:
-    for site in sites:
-        if site.waiting_reason not in (None, "pending"):
-            yield f"The round is waiting for {site.name}: {site.waiting_reason}."
-        elif not site.is_connected:
-            yield f"{site.name} is not connected. Every round waits for it."
+    reasons = {site.name: site.waiting_reason for site in sites if site.waiting_reason}
+    yield from list_stall_warnings(reasons)
+    if names := [site.name for site in sites if not site.is_connected and site.name not in reasons]:
+        yield (
+            f"Not connected: {', '.join(names)}. The next round will wait, and labeling continues. "
+            "Ask the operator there to check the site servers and their outbound connection."
+        )
     if is_federation_pending:
-        yield "The federation file has changed. It takes effect once every site has the same file."
+        yield (
+            "The federation file has changed, and rounds need the same file at every site. "
+            "Labeling continues. Ask each site's operator to install it."
+        )
 
 
 def create_gauges(status: CoordinatorStatus) -> list[Metric]:

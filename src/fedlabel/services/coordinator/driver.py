@@ -79,6 +79,10 @@ class RoundDriver:
     def active_federation(self) -> Federation | None:
         return self.log.state.federation
 
+    @property
+    def waiting_reasons(self) -> dict[str, str]:
+        return self._waiting_for
+
     def wake(self, started_round: StoredRound | None = None) -> None:
         """Make `serve` drive the round that this replica has just started."""
         self._started_round = started_round

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
 
 from aiohttp import web
 
@@ -26,6 +26,7 @@ from fedlabel.services.web.link_messages import (
     VersionConfirmation,
     iterate_messages,
 )
+from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.node.tls import identify_site
 
 MAX_CONNECTIONS_PER_SITE = 32
@@ -39,6 +40,8 @@ class _Connection:
     def __init__(self, site_name: str, server_name: str, socket: web.WebSocketResponse) -> None:
         self.site_name = site_name
         self.server_name = server_name
+        self.is_unavailable = False
+        """Whether the server's last reply had the status "unavailable"."""
         self._socket = socket
         self._receive_time = time.monotonic()
         self._call_ids = itertools.count()
@@ -83,6 +86,7 @@ class _Connection:
                 self._complete_call(call_id, None)
 
     def _complete_call(self, call_id: int, reply: Reply | None) -> None:
+        self.is_unavailable = reply is not None and reply.status == "unavailable"
         future = self._pending_replies.get(call_id)
         if future is not None and not future.done():
             future.set_result(reply)
@@ -110,11 +114,13 @@ class WebSocketSiteLink:
         get_members: Callable[[], Sequence[Member]],
         read_latest_version: Callable[[], Awaitable[int | None]],
         is_paused: Callable[[], bool],
+        get_waiting_reasons: Callable[[], Mapping[str, str]],
         check_site: Callable[[str], Coroutine[None, None, None]],
     ) -> None:
         self._get_members = get_members
         self._latest_version = CoalescedRead(read_latest_version)
         self._is_paused = is_paused
+        self._get_waiting_reasons = get_waiting_reasons
         self._check_site = check_site
         self._connections: list[_Connection] = []
         self._preferred_servers: dict[str, str] = {}
@@ -127,6 +133,15 @@ class WebSocketSiteLink:
 
     def is_site_connected(self, site_name: str) -> bool:
         return any(connection.is_responsive for connection in self._rank_connections(site_name))
+
+    def refine_reasons(self, waiting_reasons: Mapping[str, str]) -> dict[str, str]:
+        """Replace "pending" by its cause for each site at which `call` keeps failing over."""
+        reasons = dict(waiting_reasons)
+        for site_name in reasons:
+            connections = [item for item in self._rank_connections(site_name) if item.is_responsive]
+            if all(connection.is_unavailable for connection in connections):
+                reasons[site_name] = "unavailable" if connections else "unreachable"
+        return reasons
 
     async def call(self, site_name: str, request: Request) -> Reply:
         """Send `request` to the site's preferred server, and to the next one if that fails.
@@ -154,6 +169,8 @@ class WebSocketSiteLink:
                     connection, reply = attempts.pop(task), task.result()
                     if reply is not None and reply.status != "unavailable":
                         self._preferred_servers[site_name] = connection.server_name
+                        for other in self._rank_connections(site_name):
+                            other.is_unavailable = False
                         return reply
                     failed.append(connection)
         finally:
@@ -187,7 +204,8 @@ class WebSocketSiteLink:
             if (members := self._get_members()) != verified_members:
                 identify_site(tls_connection, [item for item in members if item.name == site_name])
                 verified_members = members
-            return Ping(sequence, self._is_paused())
+            reasons = self.refine_reasons(self._get_waiting_reasons())
+            return Ping(sequence, self._is_paused(), select_stalls(reasons))
 
         try:
             site_name = identify_site(tls_connection, verified_members)

@@ -18,6 +18,7 @@ from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import Address, NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
@@ -38,6 +39,7 @@ class _Coordinator:
             self._get_members,
             VersionReader(rounds, models).read_latest_version,
             lambda: self._scheduler.is_paused,
+            lambda: self._driver.waiting_reasons,
             lambda site_name: self._driver.check_site(site_name),
         )
         link: SiteLink = self._link
@@ -51,7 +53,7 @@ class _Coordinator:
         )
         common_api = CommonApi(config, get_federation, store, self._check_links)
         self._application = create_application(
-            config, "fedlabel coordinator", _PAGE_DIRECTORY, common_api, api
+            config, "fedlabel coordinator", _PAGE_DIRECTORY, common_api, api, ModelListApi(models)
         )
 
     async def serve(self, link_address: Address) -> None:

@@ -71,9 +71,10 @@ class ModelRegistry:
         lineages = await self.list_lineages(limit=1)
         return lineages[0].version if lineages else None
 
-    async def list_lineages(self, limit: int) -> list[Lineage]:
-        """Return the latest `limit` versions, newest first."""
-        items = await self._store.list_items(_LINEAGE_PREFIX, limit=limit)
+    async def list_lineages(self, limit: int, before_version: int = 0) -> list[Lineage]:
+        """Return the latest `limit` versions, newest first, below `before_version` if it is set."""
+        after = format_descending_key(_LINEAGE_PREFIX, before_version) if before_version else ""
+        items = await self._store.list_items(_LINEAGE_PREFIX, after=after, limit=limit)
         return [codec.decode(item.value, Lineage) for item in items]
 
     async def get_lineage(self, version: int) -> Lineage:

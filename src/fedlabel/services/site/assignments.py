@@ -60,6 +60,7 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     first_model_version: int | None = None
     is_retired: bool = False
     """After a restore, the label's spend and first version are unknown, so no step may use it."""
+    claimed_at: float | None = None
 
 
 def format_assignment_id(unit: int) -> str:

@@ -58,7 +58,7 @@ class LabelingQueue:
         self._claiming_keys: set[str] = set()
         self._idle_experts: set[str] = set()
 
-    async def claim(self, expert: str) -> Assignment | None:
+    async def claim(self, expert: str, now: float | None = None) -> Assignment | None:
         """Return the expert's open assignment, or else bind a queued one to the expert."""
         # An expert whose last label was saved here usually has no claim, so the read is skipped.
         is_known_idle = expert in self._idle_experts
@@ -67,7 +67,7 @@ class LabelingQueue:
             if not is_known_idle and (assignment := await self._resume_claim(expert)):
                 return assignment
             if item := await self._take_queued_item(expert):
-                if assignment := await self._commit_claim(item, expert):
+                if assignment := await self._commit_claim(item, expert, now):
                     return assignment
             elif not is_known_idle:
                 return None
@@ -91,11 +91,11 @@ class LabelingQueue:
         """Commit a comparison, because rollback detection covers only this replica's commits."""
         return await self._store.commit({item.key: item.revision}, {}) is not None
 
-    async def _commit_claim(self, item: Item, expert: str) -> Assignment | None:
+    async def _commit_claim(self, item: Item, expert: str, now: float | None) -> Assignment | None:
         old = codec.decode(item.value, Assignment)
         if old.state != "queued":
             return None
-        new = replace_fields(old, state="claimed", expert=expert)
+        new = replace_fields(old, state="claimed", expert=expert, claimed_at=now)
         expected = {CLAIM_PREFIX + expert: ABSENT, REGRESSION_KEY: ABSENT, item.key: item.revision}
         self._claiming_keys.add(item.key)
         try:

@@ -8,6 +8,8 @@ from fedlabel.core.masks import MaskingKey
 from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.api.claims import ClaimApi
+from fedlabel.services.site.api.images import ImageApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.services import SiteServices
@@ -21,6 +23,7 @@ from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
@@ -72,6 +75,7 @@ async def _serve_site(services: SiteServices) -> None:
     config, store = services.config, services.store
     common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
     apis = [api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)]
+    apis += [ClaimApi(services), ImageApi(services), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
     async with (

@@ -8,7 +8,7 @@ import asyncio
 import functools
 import logging
 import time
-from collections import OrderedDict
+from collections import ChainMap, OrderedDict
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -36,6 +36,7 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_uplink_client_context
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
+_MAX_CONFIRMATION_AGE_SECONDS = 5.0
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_SECONDS = 0.25
 _URL_RELOAD_SECONDS = 1.0
@@ -59,6 +60,7 @@ class Uplink:
         # One thread keeps the replies in order, and a busy disk off the event loop.
         self._log_writer = ThreadPoolExecutor(1, "outbound")
         self._receive_times: dict[str, float] = {}
+        self._stalled_sites_by_url: dict[str, dict[str, str]] = {}
         self._call_tasks: set[asyncio.Task[None]] = set()
         self._confirmation_changed = asyncio.Condition()
         self._confirmed_version: int | None = None
@@ -69,6 +71,15 @@ class Uplink:
         """Return whether each coordinator URL is connected and sends heartbeats."""
         min_time = time.monotonic() - FAILOVER_SECONDS
         return {url: self._receive_times.get(url, 0.0) > min_time for url in self._get_urls()}
+
+    def get_stalled_sites(self) -> dict[str, str]:
+        """Return the sites that block the running round, according to connected coordinators."""
+        urls = [url for url, is_connected in self.get_link_states().items() if is_connected]
+        return dict(ChainMap(*(self._stalled_sites_by_url.get(url, {}) for url in urls)))
+
+    def is_alliance_store_available(self) -> bool:
+        """A coordinator confirms a heartbeat only after a read of the alliance store."""
+        return time.monotonic() - self._confirmed_time < _MAX_CONFIRMATION_AGE_SECONDS
 
     def check_links(self) -> None:
         if not any(self.get_link_states().values()):
@@ -132,6 +143,7 @@ class Uplink:
                 task.add_done_callback(self._call_tasks.discard)
             elif isinstance(message, Ping):
                 self.are_rounds_paused = message.is_paused
+                self._stalled_sites_by_url[url] = message.stalled_sites
                 pong_times[message.sequence] = time.monotonic()
                 if len(pong_times) > _MAX_UNCONFIRMED_PONG_COUNT:
                     pong_times.popitem(last=False)

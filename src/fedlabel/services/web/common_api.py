@@ -7,7 +7,9 @@ import msgspec
 
 from fedlabel.core.federation import Federation
 from fedlabel.services.web.accounts import Account, AccountRegistry
+from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, PUBLIC, Page, endpoint
+from fedlabel.services.web.node_health import NodeHealth, list_node_warnings, probe_nodes
 from fedlabel.storage.node.config import NodeConfig, TokenRole
 from fedlabel.storage.store.interface import Store
 
@@ -19,6 +21,11 @@ AccountName = Annotated[
 
 class Health(msgspec.Struct, frozen=True):
     node: str
+
+
+class NodeReport(msgspec.Struct, frozen=True):
+    warnings: list[str]
+    nodes: list[NodeHealth]
 
 
 class Session(msgspec.Struct, frozen=True):
@@ -59,6 +66,7 @@ class CommonApi:
         self._get_federation = get_federation
         self._store = store
         self._check_links = check_links
+        self._nodes = CoalescedRead(lambda: probe_nodes(config))
 
     @endpoint("GET", "/health", PUBLIC)
     async def check_health(self) -> Health:
@@ -71,6 +79,15 @@ class CommonApi:
         """Succeed if this replica is healthy and has the links that a round needs."""
         self._check_links()
         return await self.check_health()
+
+    @endpoint("GET", "/health/nodes", PUBLIC)
+    async def check_nodes(self) -> NodeReport:
+        """Probe this organization's servers and store members.
+
+        It needs no token, because tokens cannot be verified while the store has no quorum.
+        """
+        nodes = await self._nodes.read()
+        return NodeReport(list(list_node_warnings(nodes)), nodes)
 
     @endpoint("GET", "/v1/session", ANY_ACCOUNT)
     async def get_session(self, account: Account) -> Session:

@@ -24,6 +24,7 @@ ANY_ACCOUNT = OBSERVER + EXPERT
 MAX_PAGE_SIZE = 1000
 
 Index = Annotated[int, msgspec.Meta(ge=0, le=2**31 - 1)]
+AssignmentId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 Cursor = Annotated[str, msgspec.Meta(max_length=256, description="`next_cursor` of a page.")]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 

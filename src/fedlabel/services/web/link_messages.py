@@ -38,6 +38,8 @@ class Ping(msgspec.Struct, frozen=True, tag="ping"):
     sequence: int
     is_paused: bool
     """Whether scheduled rounds are paused, for display at the site."""
+    stalled_sites: dict[str, str] = {}
+    """The sites whose failure blocks the running round, with the reason for each."""
 
 
 class Pong(msgspec.Struct, frozen=True, tag="pong"):

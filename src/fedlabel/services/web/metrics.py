@@ -1,6 +1,7 @@
 """Prometheus metrics: request durations, process statistics, and gauges of a status document."""
 
 from collections.abc import Iterable, Mapping
+from datetime import datetime
 
 import prometheus_client
 from prometheus_client.core import GaugeMetricFamily, Metric
@@ -20,6 +21,11 @@ REQUEST_SECONDS = prometheus_client.Histogram(
 def create_gauge(name: str, description: str, value: float | None) -> Metric:
     """Return a gauge, which has no sample if `value` is `None`."""
     return GaugeMetricFamily(f"fedlabel_{name}", description, value)
+
+
+def create_time_gauge(name: str, description: str, time: datetime | None) -> Metric:
+    unix_time = time.timestamp() if time else None
+    return create_gauge(f"{name}_timestamp_seconds", description, unix_time)
 
 
 def create_labeled_gauge(

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterator
+from http import HTTPStatus
 
 import aiohttp
 import msgspec
@@ -15,22 +16,47 @@ from fedlabel.storage.node.tls import create_internal_client_context, read_expir
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CERTIFICATE_WARNING_DAYS = 30
+_QUORUM_LOSS_EFFECTS = {
+    Role.SITE_STORE: (
+        "Labeling and uploads are stopped at this site, and rounds wait. Saved labels are kept, "
+        "and other sites keep labeling."
+    ),
+    Role.ALLIANCE_STORE: "Rounds wait. Labeling and uploads continue at the sites.",
+}
+_MEMBER_LOSS_EFFECT = "The store works while a majority of its members does."
+_NODE_LOSS_EFFECTS = {
+    Role.SITE_STORE: _MEMBER_LOSS_EFFECT,
+    Role.ALLIANCE_STORE: _MEMBER_LOSS_EFFECT,
+    Role.SITE_SERVER: "Clients and rounds fail over to another site server.",
+    Role.COORDINATOR: "Clients and rounds fail over to another coordinator.",
+    Role.WORKER: "Labeling continues, and rounds and uploads use the other replica of each shard.",
+}
 
 
 class NodeHealth(msgspec.Struct, frozen=True):
+    """A node that runs is unhealthy while it lacks its store's quorum or a writable disk."""
+
     name: str
     role: Role
     is_healthy: bool
+    is_running: bool
+
+
+async def _fetch_status_code(session: aiohttp.ClientSession, url: str) -> int | None:
+    try:
+        async with session.get(url) as response:
+            return response.status
+    except (aiohttp.ClientError, OSError):
+        return None
 
 
 async def _probe_node(
     session: aiohttp.ClientSession, name: str, role: Role, address: Address
 ) -> NodeHealth:
-    try:
-        async with session.get(f"{address.url}/health") as response:
-            return NodeHealth(name, role, response.ok)
-    except (aiohttp.ClientError, OSError):
-        return NodeHealth(name, role, is_healthy=False)
+    status_code = await _fetch_status_code(session, f"{address.url}/health")
+    # Without a quorum /health times out, whereas /version is answered or refused at once.
+    is_running = bool(status_code or await _fetch_status_code(session, f"{address.url}/version"))
+    return NodeHealth(name, role, status_code == HTTPStatus.OK, is_running)
 
 
 async def probe_nodes(config: NodeConfig) -> list[NodeHealth]:
@@ -51,12 +77,31 @@ def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Me
     ]
 
 
+def list_node_warnings(nodes: list[NodeHealth]) -> Iterator[str]:
+    """Yield the cause of each failure, what still works, and the remedy."""
+    members = [node for node in nodes if node.role in _QUORUM_LOSS_EFFECTS]
+    stopped_names = [node.name for node in members if not node.is_running]
+    if not any(node.is_healthy for node in members):
+        cause = f"{', '.join(stopped_names)} down" if stopped_names else "every member runs"
+        yield (
+            f"The store has no quorum ({cause}). {_QUORUM_LOSS_EFFECTS[members[0].role]} "
+            "Start all store members, and check their disks and the network between them."
+        )
+        nodes = [node for node in nodes if node not in members and not node.is_running]
+    for role, effect in _NODE_LOSS_EFFECTS.items():
+        if names := [node.name for node in nodes if node.role == role and not node.is_healthy]:
+            yield (
+                f"Down or unhealthy: {', '.join(names)}. {effect} "
+                "Check the log and the free disk space of each node, and restart it."
+            )
+
+
 def list_health_warnings(config: NodeConfig, nodes: list[NodeHealth]) -> Iterator[str]:
-    if names := [node.name for node in nodes if not node.is_healthy]:
-        yield f"Nodes that are down or unhealthy: {', '.join(names)}."
+    yield from list_node_warnings(nodes)
     remaining_days = (read_expiry_time(config.tls).timestamp() - time.time()) / SECONDS_PER_DAY
     if remaining_days < _CERTIFICATE_WARNING_DAYS:
         yield (
-            f"The certificate of {config.name} expires in {remaining_days:.0f} days. "
+            f"The certificate of {config.name} expires in {remaining_days:.0f} days, and its "
+            "connections will then fail. "
             "Run `fedlabel certificates renew`."
         )

@@ -1,14 +1,10 @@
 """Claims, labels and their lists."""
 
-import asyncio
 from datetime import date
-from pathlib import Path
-from typing import Annotated
 
 import msgspec
 
-from fedlabel.errors import ForbiddenError, InvalidInputError, NotFoundError
-from fedlabel.services.site.api.images import find_image, read_image
+from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import Assignment, AssignmentState
 from fedlabel.services.web.accounts import Account
@@ -17,24 +13,12 @@ from fedlabel.services.web.endpoints import (
     EXPERT,
     MAX_PAGE_SIZE,
     OPERATOR,
+    AssignmentId,
     Cursor,
-    Download,
     Page,
     PageSize,
     endpoint,
 )
-
-AssignmentId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
-
-
-class Claim(msgspec.Struct, frozen=True, omit_defaults=True):
-    """`image_url` is relative to any replica, and needs the same token as the claim."""
-
-    assignment_id: str
-    frame_id: str
-    features: list[float]
-    classes: tuple[str, ...]
-    image_url: str | None = None
 
 
 class LabelRequest(msgspec.Struct, frozen=True):
@@ -61,36 +45,7 @@ class AssignmentItem(msgspec.Struct, frozen=True):
 class LabelApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
-        self._store = services.store
         self._get_federation = services.get_federation
-        self._image_directory = services.config.image_directory
-
-    @endpoint("POST", "/v1/claims", EXPERT)
-    async def claim_assignment(self, account: Account) -> Claim | None:
-        """Return the expert's open assignment, or else a new one, or 204 if there is none."""
-        assignment = await self._queue.claim(account.name)
-        if assignment is None:
-            return None
-        await self._store.verify_watermarks()  # Witnesses must know the claim before the expert.
-        image_url = f"/v1/assignments/{assignment.assignment_id}/image"
-        return Claim(
-            assignment.assignment_id,
-            assignment.frame.frame_id,
-            assignment.frame.features.tolist(),
-            self._get_federation().classes,
-            image_url if await self._find_image(assignment) else None,
-        )
-
-    @endpoint("GET", "/v1/assignments/{assignment_id}/image", EXPERT, download_type="image/*")
-    async def get_image(self, account: Account, assignment_id: AssignmentId) -> Download:
-        """Return the image of a frame that this expert has claimed."""
-        assignment = await self._queue.get_assignment(assignment_id)
-        if assignment.expert != account.name:
-            raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
-        path = await self._find_image(assignment)
-        if path is None:
-            raise NotFoundError("the frame has no image in the site's image_directory")
-        return await asyncio.to_thread(read_image, path)
 
     @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT)
     async def save_label(
@@ -127,12 +82,6 @@ class LabelApi:
     ) -> Page[AssignmentItem]:
         classes = self._get_federation().classes
         return Page([_describe_assignment(item, classes) for item in assignments], next_cursor)
-
-    async def _find_image(self, assignment: Assignment) -> Path | None:
-        image_uri = assignment.frame.image_uri
-        if self._image_directory is None or image_uri is None:
-            return None
-        return await asyncio.to_thread(find_image, self._image_directory, image_uri)
 
 
 def _describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> AssignmentItem:

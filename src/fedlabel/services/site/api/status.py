@@ -1,16 +1,21 @@
 """The site's view of itself. These documents hold per-site counts, so each needs a site token."""
 
 import asyncio
-from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
 from prometheus_client.core import Metric
 
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.warnings import (
+    list_link_warnings,
+    list_pool_warnings,
+    list_protocol_warnings,
+)
 from fedlabel.services.site.assignments import QUEUE_PREFIX, REGRESSION_KEY, REGRESSION_MESSAGE
 from fedlabel.services.site.labeling import LabelingCounts
 from fedlabel.services.site.reports import ParticipantStatus, PrivacyReport
+from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.documents import Schedule, describe_schedule
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OBSERVER, Download, endpoint
@@ -18,6 +23,7 @@ from fedlabel.services.web.metrics import (
     METRICS_TYPE,
     create_gauge,
     create_labeled_gauge,
+    create_time_gauge,
     render_metrics,
 )
 from fedlabel.services.web.node_health import (
@@ -38,6 +44,7 @@ class QueueStatus(msgspec.Struct, frozen=True):
     queued_count: int
     empty_reason: EmptyReason | None
     is_connected: bool
+    stalled_sites: dict[str, str]
     schedule: Schedule
 
 
@@ -53,6 +60,8 @@ class SiteStatus(msgspec.Struct, frozen=True):
     privacy: PrivacyReport
     nodes: list[NodeHealth]
     coordinator_links: dict[str, bool]
+    stalled_sites: dict[str, str]
+    uploads: UploadTotals
 
 
 class StatusApi:
@@ -67,8 +76,13 @@ class StatusApi:
         services = self._services
         queued_count = await services.store.count_keys(QUEUE_PREFIX)
         reason = None if queued_count else await self._find_empty_reason()
-        is_connected = any(services.uplink.get_link_states().values())
-        return QueueStatus(queued_count, reason, is_connected, self._get_schedule())
+        uplink = services.uplink
+        is_connected = (
+            any(uplink.get_link_states().values()) and uplink.is_alliance_store_available()
+        )
+        return QueueStatus(
+            queued_count, reason, is_connected, uplink.get_stalled_sites(), self._get_schedule()
+        )
 
     @endpoint("GET", "/v1/privacy", OBSERVER)
     async def get_privacy(self) -> PrivacyReport:
@@ -87,18 +101,39 @@ class StatusApi:
             probe_nodes(services.config),
         )
         nodes += [
-            NodeHealth(worker.name, Role.WORKER, worker.is_reachable and worker.is_writable)
+            NodeHealth(
+                worker.name,
+                Role.WORKER,
+                worker.is_reachable and worker.is_writable,
+                worker.is_reachable,
+            )
             for worker in pool.workers
         ]
         name, links = services.participant.name, services.uplink.get_link_states()
+        stalled_sites = services.uplink.get_stalled_sites()
+        uploads = await read_upload_totals(services.store)
         warnings = [
-            *_list_warnings(pool, protocol, links),
+            *list_link_warnings(services.uplink),
+            *list_protocol_warnings(protocol),
+            *list_pool_warnings(pool, uploads),
             *list_health_warnings(services.config, nodes),
         ]
         if await services.store.get(REGRESSION_KEY):
             warnings.insert(0, f"{REGRESSION_MESSAGE.capitalize()}.")
         schedule = self._get_schedule()
-        return SiteStatus(name, warnings, schedule, counts, pool, protocol, privacy, nodes, links)
+        return SiteStatus(
+            name,
+            warnings,
+            schedule,
+            counts,
+            pool,
+            protocol,
+            privacy,
+            nodes,
+            links,
+            stalled_sites,
+            uploads,
+        )
 
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
     async def get_metrics(self) -> Download:
@@ -119,22 +154,6 @@ class StatusApi:
         return describe_schedule(timing, services.uplink.are_rounds_paused, services.clock())
 
 
-def _list_warnings(
-    pool: PoolStatus, protocol: ParticipantStatus, links: dict[str, bool]
-) -> Iterator[str]:
-    if not any(links.values()):
-        yield "No coordinator is connected. Rounds wait, and labeling continues."
-    if protocol.last_refusal:
-        yield f"This site refused the coordinator's last request: {protocol.last_refusal}."
-    if protocol.is_restored:
-        yield "This site was restored from a backup, and rejoins in the next round."
-    if pool.unavailable_shard_count:
-        yield (
-            f"{pool.unavailable_shard_count} of {pool.shard_count} shards have no complete "
-            "replica on a running worker."
-        )
-
-
 def _create_gauges(status: SiteStatus) -> list[Metric]:
     counts, pool, privacy, protocol = status.labeling, status.pool, status.privacy, status.protocol
     states = {
@@ -149,10 +168,19 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         "unavailable": pool.unavailable_shard_count,
     }
     spends = {purpose: spend.rho_spent for purpose, spend in privacy.spend_by_purpose.items()}
-    links = status.coordinator_links
+    links, uploads = status.coordinator_links, status.uploads
+    rows = {
+        "accepted": uploads.accepted_count,
+        "duplicate": uploads.duplicate_count,
+        "rejected": uploads.rejected_count,
+    }
     return [
         create_labeled_gauge("assignments", "Assignments and imported labels.", "state", states),
         create_gauge("unpublished_labels", "Labels in no version yet.", counts.unpublished_count),
+        create_gauge("uploaded_files", "Completed uploads of frames.", uploads.file_count),
+        create_labeled_gauge("uploaded_rows", "Rows of those uploads.", "outcome", rows),
+        create_time_gauge("last_upload", "End of the last upload.", uploads.last_upload_at),
+        create_gauge("round_stalled", "1 if a site blocks the round.", bool(status.stalled_sites)),
         create_gauge("pool_frames", "Frames in the pool.", pool.frame_count),
         create_gauge("pool_bytes", "Size of one replica of the pool.", pool.byte_count),
         create_labeled_gauge("shards", "Shards of the pool.", "state", shards),

@@ -8,6 +8,7 @@ import msgspec
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.upload_totals import record_upload
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.services.web.problems import TooLargeError
@@ -51,6 +52,7 @@ class UploadApi:
         feature_names = self._services.get_federation().feature_names
         await self._services.store.verify_watermarks()
         result = await self._services.uploads.ingest_file(source, feature_names)
+        await record_upload(self._services.store, result, self._services.clock())
         await self._services.store.verify_watermarks()
         return result
 

@@ -1,0 +1,81 @@
+"""Claims: an expert's open frame, and the operator's list of them."""
+
+import asyncio
+import contextlib
+from datetime import datetime
+
+import msgspec
+
+from fedlabel.core import codec
+from fedlabel.errors import NotFoundError
+from fedlabel.services.site.api.images import resolve_image
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import CLAIM_PREFIX
+from fedlabel.services.web.accounts import Account
+from fedlabel.services.web.documents import convert_time
+from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Page, endpoint
+from fedlabel.storage.store.interface import iterate_items
+
+
+class Claim(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`image_url` is relative to any replica, and needs the same token as the claim."""
+
+    assignment_id: str
+    frame_id: str
+    features: list[float]
+    classes: tuple[str, ...]
+    captured_at: datetime | None
+    image_url: str | None = None
+
+
+class OpenClaim(msgspec.Struct, frozen=True):
+    """`claimed_at` is null for a claim that version 0.1 stored."""
+
+    assignment_id: str
+    frame_id: str
+    expert: str | None
+    claimed_at: datetime | None
+
+
+class ClaimApi:
+    def __init__(self, services: SiteServices) -> None:
+        self._services = services
+
+    @endpoint("POST", "/v1/claims", EXPERT)
+    async def claim_assignment(self, account: Account) -> Claim | None:
+        """Return the expert's open assignment, or else a new one, or 204 if there is none."""
+        services = self._services
+        assignment = await services.queue.claim(account.name, services.clock())
+        if assignment is None:
+            return None
+        # The watermark stores must record the claim before the expert sees it.
+        await services.store.verify_watermarks()
+        frame, captured_at, image_url = assignment.frame, None, None
+        with contextlib.suppress(ValueError):  # A stored time may precede the year 1.
+            captured_at = convert_time(frame.captured_at)
+        with contextlib.suppress(NotFoundError):
+            await asyncio.to_thread(resolve_image, services.config.image_directory, frame.image_uri)
+            image_url = f"/v1/assignments/{assignment.assignment_id}/image"
+        return Claim(
+            assignment.assignment_id,
+            frame.frame_id,
+            frame.features.tolist(),
+            services.get_federation().classes,
+            captured_at,
+            image_url,
+        )
+
+    @endpoint("GET", "/v1/claims", OPERATOR)
+    async def list_claims(self) -> Page[OpenClaim]:
+        """List the frames that experts have claimed and not answered, oldest first."""
+        store, queue = self._services.store, self._services.queue
+        ids = [codec.decode(item.value, str) async for item in iterate_items(store, CLAIM_PREFIX)]
+        assignments = await asyncio.gather(*map(queue.get_assignment, ids))
+        claims = [
+            OpenClaim(
+                item.assignment_id, item.frame.frame_id, item.expert, convert_time(item.claimed_at)
+            )
+            for item in sorted(assignments, key=lambda item: item.claimed_at or 0)
+            if item.state == "claimed"
+        ]
+        return Page(claims, None)

@@ -1,0 +1,50 @@
+"""The warnings of a site's status. Each gives the cause, what still works, and the remedy."""
+
+from collections.abc import Iterator
+
+from fedlabel.services.site.reports import ParticipantStatus
+from fedlabel.services.site.uplink import Uplink
+from fedlabel.services.site.upload_totals import UploadTotals
+from fedlabel.services.web.stalls import list_stall_warnings
+from fedlabel.services.worker.client.status import PoolStatus
+
+
+def list_link_warnings(uplink: Uplink) -> Iterator[str]:
+    if not any(uplink.get_link_states().values()):
+        yield (
+            "No coordinator is connected. Rounds wait, and labeling and uploads continue. Check "
+            "this site's outbound connection, and then contact the coordinator's operator."
+        )
+    elif not uplink.is_alliance_store_available():
+        yield (
+            "The coordinators cannot reach the alliance store. Rounds wait, and labeling and "
+            "uploads continue. Contact the coordinator's operator."
+        )
+    yield from list_stall_warnings(uplink.get_stalled_sites())
+
+
+def list_protocol_warnings(protocol: ParticipantStatus) -> Iterator[str]:
+    if protocol.last_refusal:
+        yield (
+            f"This site refused the coordinator's last request: {protocol.last_refusal}. Rounds "
+            'wait, and labeling continues. See "A round is waiting" in the runbook.'
+        )
+    if protocol.is_restored:
+        yield (
+            "This site was restored from a backup. Its saved labels are available, and it rejoins "
+            "in the next round with no further action."
+        )
+
+
+def list_pool_warnings(pool: PoolStatus, uploads: UploadTotals) -> Iterator[str]:
+    if pool.unavailable_shard_count:
+        yield (
+            f"{pool.unavailable_shard_count} of {pool.shard_count} shards have no complete "
+            "replica on a running worker, so uploads fail. Labeling continues, and rounds use the "
+            "other shards. Start the workers that are down."
+        )
+    if uploads.last_rejected_count:
+        yield (
+            f"Rows rejected in the last upload: {uploads.last_rejected_count:,}. Its valid rows "
+            "were stored. Correct the rows that `fedlabel ingest` listed, and send the file again."
+        )

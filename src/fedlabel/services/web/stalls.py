@@ -1,0 +1,33 @@
+"""Warnings about a round that waits for a failed site. Coordinators and sites show the same."""
+
+from collections.abc import Iterator, Mapping
+
+_DEFAULT_ADVICE = "it refuses the request", "compare its version and plugins with the coordinator's"
+_ADVICE_BY_REASON = {
+    "unreachable": (
+        "none of its servers is connected",
+        "check its servers, outbound connection and certificates",
+    ),
+    "unavailable": ("its store or disks are failing", "restart the nodes that its dashboard names"),
+    "unapproved_federation": ("its federation file differs", "install the coordinator's file"),
+    "diverged_log": (
+        "its store or the alliance's was lost or rolled back",
+        "follow the runbook together with the coordinator's operator",
+    ),
+    "behind": ("it is catching up with the log", "check its servers' logs if this persists"),
+    "restored": ("it is rejoining after a restore", "check its servers' logs if this persists"),
+}
+
+
+def select_stalls(waiting_reasons: Mapping[str, str]) -> dict[str, str]:
+    """Omit the sites that are still computing: which ones are says something about their load."""
+    return {name: reason for name, reason in waiting_reasons.items() if reason != "pending"}
+
+
+def list_stall_warnings(waiting_reasons: Mapping[str, str]) -> Iterator[str]:
+    for name, reason in select_stalls(waiting_reasons).items():
+        cause, remedy = _ADVICE_BY_REASON.get(reason, _DEFAULT_ADVICE)
+        yield (
+            f"The round is waiting for {name}: {reason} ({cause}). No new frames or models are "
+            f"released, and healthy sites keep labeling. The operator of {name} should {remedy}."
+        )
