@@ -74,7 +74,9 @@ async def run_site_server(config: NodeConfig) -> None:
 async def _serve_site(services: SiteServices) -> None:
     config, store = services.config, services.store
     common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
-    apis = [api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)]
+    apis: list[object] = [
+        api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)
+    ]
     apis += [ClaimApi(services), ImageApi(services), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
