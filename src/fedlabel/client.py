@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
-from fedlabel.errors import UnavailableError
+from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.services.web.transport import Body, ReplicaTransport, create_file_body
 
 JsonObject = dict[str, Any]
@@ -70,9 +70,15 @@ class Client:
         query = f"?footer_bytes={body.footer_bytes}" if body.footer_bytes else ""
         return self._upload(f"/v1/frames{query}", body)
 
-    def import_labels(self, source: Source) -> JsonObject:
-        """Import rows with `frame_id` and `label`. Features are optional for frames in the pool."""
-        return self._upload("/v1/labels", create_file_body(source, None))
+    def import_labels(
+        self, source: Source, *, replace: bool = False, confirm: bool = False
+    ) -> JsonObject:
+        """Import rows with `frame_id` and `label`. Features are optional for known frames.
+
+        `replace` corrects stored labels, and `confirm` accepts a file that contradicts the model.
+        """
+        query = urlencode({"replace": int(replace), "confirm": int(confirm)})
+        return self._upload(f"/v1/labels?{query}", create_file_body(source, None))
 
     def claim_assignment(self) -> JsonObject | None:
         """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
@@ -84,6 +90,32 @@ class Client:
         """Save a class name, or `None` for a frame that cannot be labeled."""
         path = f"/v1/labels/{quote(assignment_id, safe='')}"
         return self._call("PUT", path, {"label": label, "replace": replace})
+
+    def save_other_defect(
+        self, assignment_id: str, note: str | None = None, *, replace: bool = False
+    ) -> JsonObject:
+        """Report a defect that no class describes, for an operator to review."""
+        document = {"label": None, "other_defect": True, "note": note, "replace": replace}
+        return self._call("PUT", f"/v1/labels/{quote(assignment_id, safe='')}", document)
+
+    def correct_label(self, assignment_id: str, label: str) -> JsonObject:
+        """Replace any answer by a class name. The former answer stays in the history."""
+        path = f"/v1/labels/{quote(assignment_id, safe='')}/corrections"
+        return self._call("POST", path, {"label": label})
+
+    def get_assignment(self, assignment_id: str) -> JsonObject:
+        """Return an assignment with its features and the history of its label."""
+        return self._call("GET", f"/v1/assignments/{quote(assignment_id, safe='')}")
+
+    def find_label(self, *, frame_id: str = "", group_id: str = "") -> JsonObject | None:
+        """Return the answer for a frame or a group, if there is one."""
+        if not frame_id and not group_id:
+            raise InvalidInputError("give a frame_id or a group_id")
+        query = urlencode({"frame_id": frame_id, "group_id": group_id})
+        return next(iter(self._call("GET", f"/v1/labels?{query}", wait_seconds=60)["items"]), None)
+
+    def list_reviews(self) -> list[JsonObject]:
+        return list(self.iterate_items("/v1/reviews"))
 
     def list_assignments(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/assignments"))
@@ -99,6 +131,13 @@ class Client:
     def get_model(self, version: int | None = None) -> JsonObject:
         """Return the lineage of `version` (default: the latest), or raise `NotFoundError`."""
         return self._call("GET", f"/v1/models/{'latest' if version is None else version}")
+
+    def get_approved_model(self) -> JsonObject:
+        """Return the site's production version, or raise `NotFoundError`."""
+        return self._call("GET", "/v1/models/approved")
+
+    def approve_model(self, version: int) -> JsonObject:
+        return self._call("PUT", "/v1/models/approved", {"version": version})
 
     def download_model(self, version: int) -> bytes:
         """Return `version` as an ONNX file."""

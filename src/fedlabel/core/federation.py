@@ -186,6 +186,11 @@ class Federation(_Settings, frozen=True):
             getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS
         )
 
+    def get_class_index(self, name: str) -> int:
+        if name not in self.classes:
+            raise InvalidInputError(f"label {name!r} is not one of {list(self.classes)}")
+        return self.classes.index(name)
+
     def get_member(self, name: str) -> Member:
         for member in self.members:
             if member.name == name:

@@ -11,14 +11,15 @@ from fedlabel.errors import InvalidInputError
 
 CLASSES_KEY = "classes"
 FEATURE_NAMES_KEY = "feature_names"
+VERSION_KEY = "version"
 
 
-def add_metadata(content: bytes, key: str, names: Sequence[str]) -> bytes:
-    """Return the ONNX file `content` with `names`, if any, as a JSON list under `key`."""
-    if not names:
+def add_metadata(content: bytes, key: str, value: int | Sequence[str]) -> bytes:
+    """Return the ONNX file `content` with `value`, unless it is empty, as JSON under `key`."""
+    if not value:
         return content
     model = onnx.load_model_from_string(content)
-    model.metadata_props.add(key=key, value=json.dumps(list(names)))
+    model.metadata_props.add(key=key, value=json.dumps(value))
     return bytes(model.SerializeToString())
 
 

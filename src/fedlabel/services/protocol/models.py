@@ -17,10 +17,21 @@ from fedlabel.storage.store.interface import Store, format_descending_key
 _LINEAGE_PREFIX = "models/lineage/"
 _CLASSIFIER_PREFIX = "models/classifiers/"
 _ARRAY_PREFIX = "models/arrays/"
+_APPROVED_ARRAY_PREFIX = "models/approved_arrays/"
+"""Copies of the arrays of every version that was ever approved. They are never deleted."""
+_APPROVAL_KEY = "models/approval"
 _MAX_INLINE_ARRAY_BYTES = 64
 GENERATION_BYTES = 32 * 2**20
 RETAINED_GENERATION_COUNT = 16
 """The arrays of older classifiers are deleted, so that the store's quota holds for any model."""
+
+
+class Approval(msgspec.Struct, frozen=True):
+    """A site's choice of its production version, at the Unix time `approved_at`."""
+
+    version: int
+    approved_by: str
+    approved_at: float
 
 
 class _StoredClassifier(msgspec.Struct, frozen=True, array_like=True):
@@ -82,22 +93,23 @@ class ModelRegistry:
         return codec.decode(await self._read_value(key, version), Lineage)
 
     async def get_classifier(self, version: int) -> Classifier:
-        data = await self._read_value(format_descending_key(_CLASSIFIER_PREFIX, version), version)
-        stored = codec.decode(data, _StoredClassifier)
-        keys = [_format_array_key(stored.generation, name) for name in stored.array_names]
-        arrays = {}
-        for name, item in zip(stored.array_names, await self._store.get_many(keys), strict=True):
-            if item is None:
-                raise NotFoundError(
-                    f"the weights of model version {version} are no longer retained; "
-                    "download a newer version"
-                )
-            arrays[name] = await read_blob(self._store, codec.decode(item.value, Blob))
+        stored, arrays = await self._read_classifier(version)
 
         def resolve_array(_: type, reference: Any) -> np.ndarray:
             return codec.decode(arrays.get(reference, reference), np.ndarray)
 
         return msgspec.convert(stored.fields, Classifier, dec_hook=resolve_array)
+
+    async def get_approval(self) -> Approval | None:
+        item = await self._store.get(_APPROVAL_KEY)
+        return codec.decode(item.value, Approval) if item else None
+
+    async def save_approval(self, approval: Approval) -> None:
+        """Exempt the weights of `approval.version` from deletion, and then store `approval`."""
+        _, arrays = await self._read_classifier(approval.version)
+        for name, data in arrays.items():
+            await self._save_array(_APPROVED_ARRAY_PREFIX + name, data)
+        await self._store.commit({}, {_APPROVAL_KEY: codec.encode(approval)})
 
     async def save_version(self, lineage: Lineage, classifier: Classifier) -> None:
         """Store a version idempotently, and delete the arrays of a generation that has expired."""
@@ -118,6 +130,21 @@ class ModelRegistry:
         key = format_descending_key(_CLASSIFIER_PREFIX, lineage.version)
         await self._store.commit({}, {key: codec.encode(stored), **create_lineage_writes(lineage)})
         self._last_saved = lineage.version, stored
+
+    async def _read_classifier(self, version: int) -> tuple[_StoredClassifier, dict[str, bytes]]:
+        data = await self._read_value(format_descending_key(_CLASSIFIER_PREFIX, version), version)
+        stored = codec.decode(data, _StoredClassifier)
+        keys = [_format_array_key(stored.generation, name) for name in stored.array_names]
+        arrays = {}
+        for name, item in zip(stored.array_names, await self._store.get_many(keys), strict=True):
+            item = item or await self._store.get(_APPROVED_ARRAY_PREFIX + name)
+            if item is None:
+                raise NotFoundError(
+                    f"the weights of model version {version} are no longer retained; "
+                    "download a newer version"
+                )
+            arrays[name] = await read_blob(self._store, codec.decode(item.value, Blob))
+        return stored, arrays
 
     async def _find_previous(self, version: int) -> _StoredClassifier:
         """Return the newest classifier before `version`. A restored site may lack some versions."""

@@ -2,17 +2,29 @@
 
 An assignment's id is its unit's hash, and its key is created at most once and never deleted. That
 is why no unit reaches an expert twice. The other keys are indexes, written in the same transaction.
+
+An import spans many transactions. Its records take effect together when its commit key is written,
+so every reader passes records through `resolve_imports`. Only uncommitted records are deleted.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Sequence
+import math
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
+from fedlabel.storage.store.interface import (
+    ABSENT,
+    MAX_TRANSACTION_OPERATIONS,
+    Item,
+    Store,
+    iterate_items,
+)
 
 ASSIGNMENT_PREFIX = "labeling/assignments/"
 QUEUE_PREFIX = "labeling/queue/"
@@ -20,6 +32,8 @@ CLAIM_PREFIX = "labeling/claims/"
 UNPUBLISHED_PREFIX = "labeling/unpublished/"
 """Copies of the labeled assignments that no model version includes yet."""
 DISCARDED_PREFIX = "labeling/discarded/"
+REVIEW_PREFIX = "labeling/reviews/"
+IMPORT_COMMIT_PREFIX = "labeling/imports/"
 CUTOFF_KEY = "labeling/cutoff"
 """Labels written before this key's revision belong to a round and cannot be replaced."""
 REGRESSION_KEY = "labeling/regression"
@@ -28,25 +42,41 @@ REGRESSION_MESSAGE = (
     "this site's store was erased or rolled back; "
     "the operator must run `fedlabel restore` before labeling, uploads and rounds can continue"
 )
+MISSING_MESSAGE = "the assignment does not exist at this site"
 GENERATION_KEY = "labeling/generation"
 """The system time of the last restore in ns. It supersedes the watermarks of the replaced store."""
 RESTORE_TIME_KEY = "labeling/restore_time"
 """The Unix time of the last restore. An older frame may have been trained on after the backup."""
 
-# An update writes at most 3 keys for each assignment, and a transaction holds 128.
-_BATCH_SIZE = 40
+# An update writes at most 4 keys for each assignment, and a transaction holds 128.
+_BATCH_SIZE = 31
+_PAGE_SIZE = 500
 _CONCURRENT_BATCH_COUNT = 8
 _MAX_RANGE_KEY_COUNT = 10_000
 MAX_EXACT_COUNT = 200_000
 """Counting visits every key. An extrapolation from this many has a standard error of 0.2%."""
 
-AssignmentState = Literal["queued", "claimed", "labeled", "unlabelable", "cancelled"]
+AssignmentState = Literal[
+    "queued", "claimed", "labeled", "unlabelable", "other_defect", "cancelled", "erased"
+]
+ANSWERED_STATES = ("labeled", "unlabelable", "other_defect")
+
+
+class FormerAnswer(msgspec.Struct, frozen=True):
+    """An answer that the operator `replaced_by` corrected at the Unix time `replaced_at`."""
+
+    state: AssignmentState
+    label: int | None
+    note: str | None
+    first_model_version: int | None
+    replaced_by: str
+    replaced_at: float
 
 
 class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     """A frame for an expert. An imported label has no round, budget day or expert.
 
-    `frame.features` is emptied once a model version includes the label.
+    `frame.features` is empty if the unit was erased, or if release 0.1.0 published its label.
     """
 
     assignment_id: str
@@ -61,6 +91,39 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     is_retired: bool = False
     """After a restore, the label's spend and first version are unknown, so no step may use it."""
     claimed_at: float | None = None
+    note: str | None = None
+    """The expert's description of an unlisted defect."""
+    history: tuple[FormerAnswer, ...] = ()
+    """Oldest first."""
+    import_id: int | None = None
+    """The import that last changed the record, or 0 if that import was rolled back."""
+
+    @property
+    def was_published(self) -> bool:
+        """Whether a model version includes this label or a former one."""
+        return self.get_earliest_version() is not None
+
+    def get_earliest_version(self) -> int | None:
+        versions = [answer.first_model_version for answer in self.history]
+        return next(filter(None, versions), self.first_model_version)
+
+
+class LabelingCounts(msgspec.Struct, frozen=True):
+    assignment_count: int
+    """Above 200,000, this and `labeled_count` are estimates with a standard error of 0.2%."""
+    queued_count: int
+    claimed_count: int
+    labeled_count: int
+    unpublished_count: int
+    """Labels that no model version includes yet."""
+    discarded_count: int
+    """Assignments that could not be labeled, or that were cancelled or erased."""
+    review_count: int = 0
+    """Answers of "other defect" that no operator has reviewed yet."""
+
+
+Transform = Callable[[str, Assignment | None], Assignment | Literal["delete"] | None]
+"""Receives an id and the stored record, and returns `None` for no change."""
 
 
 def format_assignment_id(unit: int) -> str:
@@ -73,6 +136,11 @@ def format_queue_prefix(round_index: int) -> str:
 
 def parse_queue_round_index(queue_key: str) -> int:
     return int(queue_key.removeprefix(QUEUE_PREFIX).partition("/")[0])
+
+
+def check_regression(regression: Item | None) -> None:
+    if regression:
+        raise ConflictError(REGRESSION_MESSAGE)
 
 
 def create_writes(old: Assignment | None, new: Assignment) -> dict[str, bytes | None]:
@@ -89,42 +157,156 @@ def _create_index_entries(assignment: Assignment) -> dict[str, bytes]:
         return {queue_prefix + assignment_id: codec.encode(assignment_id)}
     if assignment.state == "claimed":
         return {f"{CLAIM_PREFIX}{assignment.expert}": codec.encode(assignment_id)}
+    if assignment.state == "other_defect":
+        return {REVIEW_PREFIX + assignment_id: codec.encode(assignment_id)}
     if assignment.state != "labeled":
         return {DISCARDED_PREFIX + assignment_id: codec.encode(assignment_id)}
-    if assignment.first_model_version is None and not assignment.is_retired:
+    is_trainable = len(assignment.frame.features) > 0 and not assignment.is_retired
+    if assignment.first_model_version is None and is_trainable:
         return {UNPUBLISHED_PREFIX + assignment_id: codec.encode(assignment)}
     return {}
 
 
-async def update_assignments(
-    store: Store,
-    assignment_ids: Sequence[str],
-    transform: Callable[[str, Assignment | None], Assignment | None],
+async def read_items(store: Store, keys: Sequence[str]) -> list[Item | None]:
+    """Read any number of keys, not necessarily at one revision."""
+    items = []
+    for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
+        items += await store.get_many(keys[start : start + MAX_TRANSACTION_OPERATIONS])
+    return items
+
+
+def format_import_key(import_id: int) -> str:
+    return f"{IMPORT_COMMIT_PREFIX}{import_id:016x}"
+
+
+def revert_import(assignment: Assignment) -> Assignment | None:
+    """Return the record as it was before its import, or `None` if that import created it."""
+    if not assignment.history:
+        return None
+    former = assignment.history[-1]
+    return replace(
+        assignment,
+        state=former.state,
+        label=former.label,
+        note=former.note,
+        first_model_version=former.first_model_version,
+        history=assignment.history[:-1],
+        import_id=0,
+    )
+
+
+async def resolve_imports(
+    store: Store, records: Sequence[Assignment], before_revision: float = math.inf
+) -> list[Assignment]:
+    """Return `records` without the changes of imports that did not commit `before_revision`."""
+    import_ids = list({record.import_id for record in records if record.import_id})
+    commits = await read_items(store, list(map(format_import_key, import_ids)))
+    open_ids = {
+        import_id
+        for import_id, commit in zip(import_ids, commits, strict=True)
+        if commit is None or commit.revision >= before_revision
+    }
+    resolved = (
+        revert_import(record) if record.import_id in open_ids else record for record in records
+    )
+    return list(filter(None, resolved))
+
+
+async def read_assignments(store: Store, assignment_ids: Sequence[str]) -> list[Assignment]:
+    """Return those of the assignments that exist, in the order of `assignment_ids`."""
+    keys = [ASSIGNMENT_PREFIX + assignment_id for assignment_id in assignment_ids]
+    items = filter(None, await read_items(store, keys))
+    return await resolve_imports(store, [codec.decode(item.value, Assignment) for item in items])
+
+
+async def get_assignment(store: Store, assignment_id: str) -> Assignment:
+    for assignment in await read_assignments(store, [assignment_id]):
+        return assignment
+    raise NotFoundError(MISSING_MESSAGE)
+
+
+async def _update_batch(
+    store: Store, assignment_ids: Sequence[str], transform: Transform, lock: Item | None
 ) -> int:
-    """Apply the idempotent `transform` to each assignment, and return how many it changed.
+    keys = [ASSIGNMENT_PREFIX + assignment_id for assignment_id in assignment_ids]
+    fence = {lock.key: lock.revision} if lock else {}
+    while True:
+        expected: dict[str, int] = {}
+        writes: dict[str, bytes | None] = {}
+        items = await store.get_many(keys)
+        for assignment_id, key, item in zip(assignment_ids, keys, items, strict=True):
+            old = codec.decode(item.value, Assignment) if item else None
+            new = transform(assignment_id, old)
+            if isinstance(new, Assignment):
+                writes |= create_writes(old, new)
+            elif new and old:
+                writes |= dict.fromkeys([key, *_create_index_entries(old)])
+            if key in writes:
+                expected[key] = item.revision if item else ABSENT
+        if not writes or await store.commit(expected | fence, writes):
+            return len(expected)
+        if lock and await store.get(lock.key) != lock:
+            raise UnavailableError(f"another site server has taken over {lock.key}; retry")
 
-    `transform` receives the id and the stored record, and returns `None` for no change.
+
+async def update_assignments(
+    store: Store, assignment_ids: Sequence[str], transform: Transform, lock: Item | None = None
+) -> int:
+    """Apply the idempotent `transform` to each stored record, and return how many it changed.
+
+    Nothing is written once the key of `lock` has changed.
     """
-    semaphore = asyncio.Semaphore(_CONCURRENT_BATCH_COUNT)
+    starts = iter(range(0, len(assignment_ids), _BATCH_SIZE))
 
-    async def update_batch(batch: Sequence[str]) -> int:
-        keys = [ASSIGNMENT_PREFIX + assignment_id for assignment_id in batch]
-        async with semaphore:
-            while True:
-                expected: dict[str, int] = {}
-                writes: dict[str, bytes | None] = {}
-                items = await store.get_many(keys)
-                for assignment_id, key, item in zip(batch, keys, items, strict=True):
-                    old = codec.decode(item.value, Assignment) if item else None
-                    if new := transform(assignment_id, old):
-                        expected[key] = item.revision if item else ABSENT
-                        writes |= create_writes(old, new)
-                if not writes or await store.commit(expected, writes):
-                    return len(expected)
+    async def update_batches() -> int:
+        batches = (assignment_ids[start : start + _BATCH_SIZE] for start in starts)
+        return sum([await _update_batch(store, batch, transform, lock) for batch in batches])
 
-    starts = range(0, len(assignment_ids), _BATCH_SIZE)
-    batches = [assignment_ids[start : start + _BATCH_SIZE] for start in starts]
-    return sum(await asyncio.gather(*map(update_batch, batches)))
+    task_count = min(_CONCURRENT_BATCH_COUNT, math.ceil(len(assignment_ids) / _BATCH_SIZE))
+    tasks = [asyncio.create_task(update_batches()) for _ in range(task_count)]
+    try:
+        return sum(await asyncio.gather(*tasks))
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def advance_cutoff(store: Store, value: bytes) -> list[Assignment]:
+    """Write `value` to `CUTOFF_KEY`, and return the unpublished labels that precede that write."""
+    cutoff_revision = await store.commit({}, {CUTOFF_KEY: value})
+    assert cutoff_revision is not None
+    records = []
+    async for item in iterate_items(store, UNPUBLISHED_PREFIX):
+        record = codec.decode(item.value, Assignment)
+        # A correction or a rollback after the cutoff must not hide a label that precedes it.
+        if item.revision < cutoff_revision or record.history or record.import_id is not None:
+            records.append(record)
+    return [
+        record
+        for record in await resolve_imports(store, records, cutoff_revision)
+        if record.state == "labeled" and record.first_model_version is None
+    ]
+
+
+async def mark_labels_published(store: Store, labels: Mapping[int, int], version: int) -> None:
+    """Record that `version` was trained on the class `labels[unit]` of each unit.
+
+    A label that was corrected after the cutoff stays unpublished.
+    """
+
+    def set_version(_: str, old: Assignment | None) -> Assignment | None:
+        if old is None or old.is_retired or old.first_model_version is not None:
+            return None
+        label, history = labels[old.frame.unit], list(old.history)
+        if old.label == label:
+            return replace(old, first_model_version=version)
+        indexes = [index for index, former in enumerate(history) if former.label == label]
+        if not indexes or history[indexes[-1]].first_model_version is not None:
+            return None
+        history[indexes[-1]] = replace(history[indexes[-1]], first_model_version=version)
+        return replace(old, history=tuple(history))
+
+    await update_assignments(store, list(map(format_assignment_id, labels)), set_version)
 
 
 async def create_assignments(store: Store, assignments: Sequence[Assignment]) -> int:
@@ -157,10 +339,25 @@ async def count_assignments(store: Store) -> int:
     return count
 
 
+async def count_states(store: Store) -> LabelingCounts:
+    """Count the stored records, including those of an uncommitted import."""
+    prefixes = QUEUE_PREFIX, CLAIM_PREFIX, UNPUBLISHED_PREFIX, DISCARDED_PREFIX, REVIEW_PREFIX
+    total, queued, claimed, unpublished, discarded, reviews = await asyncio.gather(
+        count_assignments(store), *map(store.count_keys, prefixes)
+    )
+    labeled = max(0, total - queued - claimed - discarded - reviews)
+    return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded, reviews)
+
+
 async def iterate_assignments(store: Store, after_id: str) -> AsyncIterator[Assignment]:
     """Yield the assignments whose id is greater than `after_id`, in order."""
     after = ASSIGNMENT_PREFIX + after_id
     for prefix in await _split_key_range(store):
-        if prefix >= after[: len(prefix)]:
-            async for item in iterate_items(store, prefix, after=after):
-                yield codec.decode(item.value, Assignment)
+        while prefix >= after[: len(prefix)]:
+            items = await store.list_items(prefix, after=after, limit=_PAGE_SIZE)
+            records = [codec.decode(item.value, Assignment) for item in items]
+            for assignment in await resolve_imports(store, records):
+                yield assignment
+            if len(items) < _PAGE_SIZE:
+                break
+            after = items[-1].key

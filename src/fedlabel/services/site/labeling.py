@@ -2,8 +2,8 @@
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
 
-import msgspec
 import xxhash
 from msgspec.structs import replace as replace_fields
 
@@ -13,20 +13,22 @@ from fedlabel.services.site.assignments import (
     ASSIGNMENT_PREFIX,
     CLAIM_PREFIX,
     CUTOFF_KEY,
-    DISCARDED_PREFIX,
+    MISSING_MESSAGE,
     QUEUE_PREFIX,
     REGRESSION_KEY,
-    REGRESSION_MESSAGE,
     RESTORE_TIME_KEY,
-    UNPUBLISHED_PREFIX,
+    REVIEW_PREFIX,
     Assignment,
     AssignmentState,
-    count_assignments,
-    create_assignments,
+    check_regression,
     create_writes,
-    format_assignment_id,
+    get_assignment,
     iterate_assignments,
+    read_assignments,
 )
+from fedlabel.services.site.assignments import LabelingCounts as LabelingCounts
+from fedlabel.services.site.corrections import Correction
+from fedlabel.services.site.imports import LabelImporter
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
@@ -36,20 +38,15 @@ _CLAIM_WINDOW_SIZE = 32
 AssignmentPage = tuple[list[Assignment], str | None]
 
 
-class LabelingCounts(msgspec.Struct, frozen=True):
-    assignment_count: int
-    """Above 200,000, this and `labeled_count` are estimates with a standard error of 0.2%."""
-    queued_count: int
-    claimed_count: int
-    labeled_count: int
-    unpublished_count: int
-    """Labels that no model version includes yet."""
-    discarded_count: int
-    """Assignments that could not be labeled, or that a restore cancelled."""
+class _Answer(NamedTuple):
+    state: AssignmentState
+    label: int | None
+    note: str | None = None
 
 
 class LabelingQueue:
     def __init__(self, store: Store) -> None:
+        self.importer = LabelImporter(store)
         self._store = store
         self._window: list[Item] = []
         self._window_lock = asyncio.Lock()
@@ -76,7 +73,7 @@ class LabelingQueue:
     async def _resume_claim(self, expert: str) -> Assignment | None:
         while True:
             claim, regression = await self._store.get_many([CLAIM_PREFIX + expert, REGRESSION_KEY])
-            _check_regression(regression)
+            check_regression(regression)
             if claim is None:
                 return None
             item = _require_item(await self._store.get(_get_assignment_key(claim)))
@@ -112,19 +109,32 @@ class LabelingQueue:
         self, assignment_id: str, expert: str, label: int | None, replace: bool = False
     ) -> Assignment:
         """Durably store `label`, where `None` means that the frame cannot be labeled."""
+        answer = _Answer("unlabelable" if label is None else "labeled", label)
+        return await self._save_answer(assignment_id, expert, answer, replace)
+
+    async def save_other_defect(
+        self, assignment_id: str, expert: str, note: str | None, replace: bool = False
+    ) -> Assignment:
+        """Durably store that the frame shows an unlisted defect, for an operator to review."""
+        answer = _Answer("other_defect", None, note)
+        return await self._save_answer(assignment_id, expert, answer, replace)
+
+    async def _save_answer(
+        self, assignment_id: str, expert: str, answer: _Answer, replace: bool
+    ) -> Assignment:
         key = ASSIGNMENT_PREFIX + assignment_id
         claimed = self._claimed_items.pop(expert, None)
         if claimed and claimed.key == key:
             old = codec.decode(claimed.value, Assignment)
             expected = {key: claimed.revision, REGRESSION_KEY: ABSENT}
-            if saved := await self._commit_label(old, label, expected):
+            if saved := await self._commit_answer(old, answer, expected):
                 self._idle_experts.add(expert)
                 return saved
         while True:
             found, cutoff, regression = await self._store.get_many(
                 [key, CUTOFF_KEY, REGRESSION_KEY]
             )
-            _check_regression(regression)
+            check_regression(regression)
             item = _require_item(found)
             old = codec.decode(item.value, Assignment)
             expected = {key: item.revision}
@@ -132,38 +142,46 @@ class LabelingQueue:
                 raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
             if old.state == "cancelled":
                 raise ConflictError(f"assignment {assignment_id} was cancelled by a site restore")
+            if old.state == "erased":
+                raise ConflictError(f"the frame of assignment {assignment_id} was erased")
             if old.state != "claimed":
-                if old.label == label:
+                first = old.history[0] if old.history else old
+                if answer == (first.state, first.label, first.note):
                     if await self._confirm_item(item):
                         return old
                     continue
                 expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
                 _check_replacement(old, replace, item.revision < expected[CUTOFF_KEY])
-            if saved := await self._commit_label(old, label, expected):
+            if saved := await self._commit_answer(old, answer, expected):
                 return saved
 
-    async def _commit_label(
-        self, old: Assignment, label: int | None, expected: Mapping[str, int]
+    async def _commit_answer(
+        self, old: Assignment, answer: _Answer, expected: Mapping[str, int]
     ) -> Assignment | None:
-        state: AssignmentState = "unlabelable" if label is None else "labeled"
-        new = replace_fields(old, state=state, label=label)
+        new = replace_fields(old, **answer._asdict())
         return new if await self._store.commit(expected, create_writes(old, new)) else None
 
-    async def import_labels(self, labeled_frames: Sequence[tuple[Frame, int]]) -> int:
-        """Store existing labels, and return how many were for a unit with no assignment yet."""
+    async def import_labels(
+        self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction] = ()
+    ) -> int:
+        """Store all of the changes or none. Return how many units had no assignment yet."""
         regression, restore = await self._store.get_many([REGRESSION_KEY, RESTORE_TIME_KEY])
-        _check_regression(regression)
+        check_regression(regression)
         if restore:
             _check_captured_after(codec.decode(restore.value, float), labeled_frames)
-        assignments = [
-            Assignment(format_assignment_id(frame.unit), frame, "labeled", label=label)
-            for frame, label in labeled_frames
-        ]
-        return await create_assignments(self._store, assignments)
+        return await self.importer.import_labels(labeled_frames, corrections)
 
     async def get_assignment(self, assignment_id: str) -> Assignment:
-        item = _require_item(await self._store.get(ASSIGNMENT_PREFIX + assignment_id))
-        return codec.decode(item.value, Assignment)
+        return await get_assignment(self._store, assignment_id)
+
+    async def list_reviews(self, cursor: str | None = None, limit: int = 1000) -> AssignmentPage:
+        """List the answers of "other defect" that no operator has corrected yet."""
+        after = REVIEW_PREFIX + (cursor or "")
+        entries = await self._store.list_items(REVIEW_PREFIX, after=after, limit=limit)
+        assignment_ids = [codec.decode(entry.value, str) for entry in entries]
+        found = await read_assignments(self._store, assignment_ids)
+        next_cursor = assignment_ids[-1] if len(entries) == limit else None
+        return [item for item in found if item.state == "other_defect"], next_cursor
 
     async def list_assignments(
         self, cursor: str | None = None, limit: int = 1000
@@ -175,12 +193,7 @@ class LabelingQueue:
         return await self._list_page(cursor, limit, lambda record: record.state == "labeled")
 
     async def get_counts(self) -> LabelingCounts:
-        prefixes = QUEUE_PREFIX, CLAIM_PREFIX, UNPUBLISHED_PREFIX, DISCARDED_PREFIX
-        total, queued, claimed, unpublished, discarded = await asyncio.gather(
-            count_assignments(self._store), *map(self._store.count_keys, prefixes)
-        )
-        labeled = max(0, total - queued - claimed - discarded)
-        return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded)
+        return await self.importer.get_counts()
 
     async def _take_queued_item(self, expert: str) -> Item | None:
         """Return a queued assignment that may be stale, or `None` if the queue is empty now.
@@ -221,13 +234,8 @@ def _get_assignment_key(index_item: Item) -> str:
 
 def _require_item(item: Item | None) -> Item:
     if item is None:
-        raise NotFoundError("the assignment does not exist at this site")
+        raise NotFoundError(MISSING_MESSAGE)
     return item
-
-
-def _check_regression(regression: Item | None) -> None:
-    if regression:
-        raise ConflictError(REGRESSION_MESSAGE)
 
 
 def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Frame, int]]) -> None:
@@ -240,6 +248,8 @@ def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Fr
 
 
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:
+    if old.history:
+        raise ConflictError(f"an operator has corrected assignment {old.assignment_id}")
     is_used = is_before_cutoff or old.is_retired or old.first_model_version is not None
     if old.state == "labeled" and is_used:
         raise ConflictError(f"a round has already used the label of assignment {old.assignment_id}")

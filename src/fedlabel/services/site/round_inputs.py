@@ -12,10 +12,8 @@ from fedlabel.learning.selection.capacity import (
 )
 from fedlabel.services.protocol.state import PublicState
 from fedlabel.services.site.assignments import (
-    CUTOFF_KEY,
     QUEUE_PREFIX,
-    UNPUBLISHED_PREFIX,
-    Assignment,
+    advance_cutoff,
     format_queue_prefix,
     parse_queue_round_index,
 )
@@ -28,15 +26,9 @@ async def read_new_labels(
     store: Store, state: SiteState
 ) -> tuple[LabelLedger | None, np.ndarray | None]:
     """Advance the label cutoff. Return the unused labels before it, and which were imported."""
-    cutoff_revision = await store.commit({}, {CUTOFF_KEY: codec.encode(state.public.next_index)})
-    assert cutoff_revision is not None
+    saved = await advance_cutoff(store, codec.encode(state.public.next_index))
     used_units = set(state.unpublished_units.tolist())
-    saved = [
-        codec.decode(item.value, Assignment)
-        async for item in iterate_items(store, UNPUBLISHED_PREFIX)
-        if item.revision < cutoff_revision
-    ]
-    new = [assignment for assignment in saved if assignment.frame.unit not in used_units]
+    new = [item for item in saved if item.frame.unit not in used_units and not item.was_published]
     if not new:
         return None, None
     labels = LabelLedger(

@@ -7,7 +7,6 @@ halfway leaves them for the next attempt to repeat.
 import asyncio
 from collections.abc import Sequence
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.services.protocol.entries import Closing
@@ -54,7 +53,6 @@ async def mark_labels_published(store: Store, assignment_ids: Sequence[str], ver
     def set_version(_: str, old: Assignment | None) -> Assignment | None:
         if old is None or old.is_retired or old.first_model_version is not None:
             return None
-        frame = replace(old.frame, features=np.zeros(0, np.float32))
-        return replace(old, frame=frame, first_model_version=version)
+        return replace(old, first_model_version=version)
 
     await update_assignments(store, assignment_ids, set_version)

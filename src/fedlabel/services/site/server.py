@@ -9,7 +9,9 @@ from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.api.claims import ClaimApi
+from fedlabel.services.site.api.corrections import CorrectionApi
 from fedlabel.services.site.api.images import ImageApi
+from fedlabel.services.site.api.imports import ImportApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.services import SiteServices
@@ -31,6 +33,16 @@ from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.node.tls import create_api_server_context
 from fedlabel.storage.store.etcd import open_store
 
+_API_CLASSES = (
+    UploadApi,
+    ImportApi,
+    LabelApi,
+    CorrectionApi,
+    ModelApi,
+    StatusApi,
+    ClaimApi,
+    ImageApi,
+)
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _FOLLOW_LOG_SECONDS = 1.0
 _SWITCH_INTERVAL_SECONDS = 0.0005
@@ -74,10 +86,7 @@ async def run_site_server(config: NodeConfig) -> None:
 async def _serve_site(services: SiteServices) -> None:
     config, store = services.config, services.store
     common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
-    apis: list[object] = [
-        api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)
-    ]
-    apis += [ClaimApi(services), ImageApi(services), ModelListApi(services.models)]
+    apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
     async with (
@@ -86,5 +95,6 @@ async def _serve_site(services: SiteServices) -> None:
     ):
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
+        tasks.create_task(services.queue.importer.run_recovery())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

@@ -14,7 +14,7 @@ from fedlabel.storage.tables.source import TableSource, read_chunks
 from fedlabel.storage.tables.texts import convert_to_texts
 
 MAX_TABLE_BYTES = 2 << 30
-_EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version"}
+_EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version", "expert"}
 
 
 def read_table(

@@ -7,6 +7,7 @@ import msgspec
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import Assignment, AssignmentState
+from fedlabel.services.site.corrections import find_answers
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_day
 from fedlabel.services.web.endpoints import (
@@ -22,10 +23,15 @@ from fedlabel.services.web.endpoints import (
 
 
 class LabelRequest(msgspec.Struct, frozen=True):
-    """`label` is a class name, or null if the frame cannot be labeled."""
+    """`label` is a class name, or null if the frame cannot be labeled.
+
+    A null `label` with `other_defect` reports a defect that no class describes, with a `note`.
+    """
 
     label: str | None
     replace: bool = False
+    other_defect: bool = False
+    note: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
 
 
 class AssignmentItem(msgspec.Struct, frozen=True):
@@ -40,6 +46,8 @@ class AssignmentItem(msgspec.Struct, frozen=True):
     expert: str | None
     label: str | None
     first_model_version: int | None
+    note: str | None
+    correction_count: int
 
 
 class LabelApi:
@@ -56,12 +64,18 @@ class LabelApi:
         A repeat succeeds. A different label gives 409, unless `replace` is sent before a round has
         used the saved one.
         """
-        classes = self._get_federation().classes
-        if body.label is not None and body.label not in classes:
-            raise InvalidInputError(f"label {body.label!r} is not one of {list(classes)} or null")
-        label = None if body.label is None else classes.index(body.label)
-        saved = await self._queue.save_label(assignment_id, account.name, label, body.replace)
-        return _describe_assignment(saved, classes)
+        federation, expert = self._get_federation(), account.name
+        if body.other_defect:
+            if body.label is not None:
+                raise InvalidInputError(f"other_defect needs a null label, not {body.label!r}")
+            note = body.note or None
+            saved = await self._queue.save_other_defect(assignment_id, expert, note, body.replace)
+        elif body.note:
+            raise InvalidInputError('a note is stored only with "other_defect": true')
+        else:
+            label = None if body.label is None else federation.get_class_index(body.label)
+            saved = await self._queue.save_label(assignment_id, expert, label, body.replace)
+        return describe_assignment(saved, federation.classes)
 
     @endpoint("GET", "/v1/assignments", OPERATOR)
     async def list_assignments(
@@ -72,19 +86,35 @@ class LabelApi:
 
     @endpoint("GET", "/v1/labels", OPERATOR)
     async def list_labels(
+        self,
+        cursor: Cursor = "",
+        limit: PageSize = MAX_PAGE_SIZE,
+        frame_id: str = "",
+        group_id: str = "",
+    ) -> Page[AssignmentItem]:
+        """List the saved and the imported labels.
+
+        With `frame_id` or `group_id`, return the answer for that frame or group, in any state.
+        """
+        if frame_id or group_id:
+            return self._create_page(await find_answers(self._store, frame_id, group_id), None)
+        return self._create_page(*await self._queue.list_labels(cursor, limit))
+
+    @endpoint("GET", "/v1/reviews", OPERATOR)
+    async def list_reviews(
         self, cursor: Cursor = "", limit: PageSize = MAX_PAGE_SIZE
     ) -> Page[AssignmentItem]:
-        """List the saved and the imported labels."""
-        return self._create_page(*await self._queue.list_labels(cursor, limit))
+        """List the answers of "other defect". A correction removes one from the list."""
+        return self._create_page(*await self._queue.list_reviews(cursor, limit))
 
     def _create_page(
         self, assignments: list[Assignment], next_cursor: str | None
     ) -> Page[AssignmentItem]:
         classes = self._get_federation().classes
-        return Page([_describe_assignment(item, classes) for item in assignments], next_cursor)
+        return Page([describe_assignment(item, classes) for item in assignments], next_cursor)
 
 
-def _describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> AssignmentItem:
+def describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> AssignmentItem:
     return AssignmentItem(
         assignment_id=assignment.assignment_id,
         frame_id=assignment.frame.frame_id,
@@ -95,4 +125,6 @@ def _describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> As
         expert=assignment.expert,
         label=None if assignment.label is None else classes[assignment.label],
         first_model_version=assignment.first_model_version,
+        note=assignment.note,
+        correction_count=len(assignment.history),
     )

@@ -2,11 +2,16 @@
 
 import asyncio
 import contextlib
+from datetime import datetime
+
+import msgspec
 
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
+from fedlabel.services.protocol.models import Approval
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.web.documents import ModelVersion, describe_model
+from fedlabel.services.web.accounts import Account
+from fedlabel.services.web.documents import ModelVersion, convert_time, describe_model
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, endpoint
 from fedlabel.storage.tables.feature_order import FeatureOrder
 
@@ -15,17 +20,37 @@ _DELIVERY_POLL_COUNT = 40
 _DELIVERY_POLL_SECONDS = 0.05
 
 
-def _export_classifier(classifier: Classifier, feature_order: FeatureOrder) -> bytes:
-    # Imported on first use, because most site servers never need the onnx library.
-    from fedlabel.learning.model.onnx_export import export_onnx
-    from fedlabel.learning.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
+class ApprovalRequest(msgspec.Struct, frozen=True):
+    version: Index
 
-    return add_metadata(export_onnx(classifier), FEATURE_NAMES_KEY, feature_order.get_names())
+
+class ApprovedVersion(ModelVersion, frozen=True):
+    approved_by: str
+    approved_at: datetime | None
+
+
+def _export_classifier(
+    classifier: Classifier, version: int, classes: tuple[str, ...], feature_order: FeatureOrder
+) -> bytes:
+    # Imported on first use, because most site servers never need the onnx library.
+    from fedlabel.learning.model import onnx_inference
+    from fedlabel.learning.model.onnx_export import export_onnx
+
+    content = export_onnx(classifier)
+    for key, value in (
+        (onnx_inference.VERSION_KEY, version),
+        (onnx_inference.CLASSES_KEY, classes[: classifier.class_count]),
+        (onnx_inference.FEATURE_NAMES_KEY, feature_order.get_names()),
+    ):
+        content = onnx_inference.add_metadata(content, key, value)
+    return content
 
 
 class ModelApi:
     def __init__(self, services: SiteServices) -> None:
         self._models = services.models
+        self._clock = services.clock
+        self._get_federation = services.get_federation
         self._uplink = services.uplink
         self._get_feature_order = services.get_feature_order
 
@@ -44,6 +69,21 @@ class ModelApi:
             await asyncio.sleep(_DELIVERY_POLL_SECONDS)
         raise UnavailableError(f"model version {version} has not reached this site yet")
 
+    @endpoint("GET", "/v1/models/approved", OPERATOR + EXPERT)
+    async def get_approved_model(self) -> ApprovedVersion:
+        """Return this site's production version, also while the site is cut off."""
+        approval = await self._models.get_approval()
+        if approval is None:
+            raise NotFoundError("this site has approved no version; run `fedlabel model approve`")
+        return await self._describe_approval(approval)
+
+    @endpoint("PUT", "/v1/models/approved", OPERATOR)
+    async def approve_model(self, account: Account, body: ApprovalRequest) -> ApprovedVersion:
+        """Choose this site's production version. Its weights are never deleted."""
+        approval = Approval(body.version, account.name, self._clock())
+        await self._models.save_approval(approval)
+        return await self._describe_approval(approval)
+
     @endpoint("GET", "/v1/models/{version}", OPERATOR + EXPERT)
     async def get_model(self, version: Index) -> ModelVersion:
         """Return the rounds and sites that a version includes."""
@@ -53,8 +93,16 @@ class ModelApi:
     async def download_model(self, version: Index) -> Download:
         """Return a version as ONNX: raw float32 features in, class probabilities out."""
         classifier = await self._models.get_classifier(version)
-        content = await asyncio.to_thread(_export_classifier, classifier, self._get_feature_order())
+        classes, order = self._get_federation().classes, self._get_feature_order()
+        content = await asyncio.to_thread(_export_classifier, classifier, version, classes, order)
         return Download(content, _ONNX_TYPE)
+
+    async def _describe_approval(self, approval: Approval) -> ApprovedVersion:
+        return ApprovedVersion(
+            **msgspec.structs.asdict(await self.get_model(approval.version)),
+            approved_by=approval.approved_by,
+            approved_at=convert_time(approval.approved_at),
+        )
 
     async def _confirm_version(self) -> int | None:
         """Return the alliance's latest version, unless its store lacks one that this site has."""

@@ -1,0 +1,123 @@
+"""An operator's view of labels with their features and history, and corrections."""
+
+from datetime import datetime
+from typing import Literal
+
+import msgspec
+from msgspec.structs import asdict
+
+from fedlabel.services.site.api.labels import AssignmentId, AssignmentItem, describe_assignment
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import Assignment, AssignmentState
+from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.web.accounts import Account
+from fedlabel.services.web.documents import convert_time
+from fedlabel.services.web.endpoints import (
+    MAX_PAGE_SIZE,
+    OPERATOR,
+    Cursor,
+    Page,
+    PageSize,
+    endpoint,
+)
+
+Training = Literal["full", "partial", "none"]
+
+_TRAINING_MESSAGES: dict[Training, str] = {
+    "full": "The next training round uses the corrected label.",
+    "partial": (
+        "The next training round uses the corrected label with the privacy budget that the former "
+        "label has left. Published versions keep the former label's effect."
+    ),
+    "none": (
+        "The correction is saved, but no model will learn from it: the unit has no privacy budget "
+        "left. Published versions keep the former label's effect."
+    ),
+}
+
+
+class HistoryItem(msgspec.Struct, frozen=True):
+    """An answer that the operator `replaced_by` has corrected."""
+
+    state: AssignmentState
+    label: str | None
+    note: str | None
+    first_model_version: int | None
+    replaced_by: str
+    replaced_at: datetime | None
+
+
+class AssignmentDetail(AssignmentItem, frozen=True):
+    """`history` is oldest first. `features` is empty if the site no longer has them."""
+
+    features: list[float]
+    captured_at: datetime | None
+    history: list[HistoryItem]
+
+
+class CorrectionRequest(msgspec.Struct, frozen=True):
+    label: str
+
+
+class CorrectionResult(AssignmentDetail, frozen=True):
+    """`training` tells how much of its privacy budget the unit has left for the new label."""
+
+    training: Training
+    message: str
+
+
+class CorrectionApi:
+    def __init__(self, services: SiteServices) -> None:
+        self._services = services
+
+    @endpoint("GET", "/v1/assignments/{assignment_id}", OPERATOR)
+    async def get_assignment(self, assignment_id: AssignmentId) -> AssignmentDetail:
+        """Return an assignment or an imported label, with its features and its history."""
+        return self._describe_detail(await self._services.queue.get_assignment(assignment_id))
+
+    @endpoint("GET", "/v1/labeled-frames", OPERATOR)
+    async def list_labeled_frames(
+        self, cursor: Cursor = "", limit: PageSize = MAX_PAGE_SIZE
+    ) -> Page[AssignmentDetail]:
+        """List the saved and the imported labels, with their features and their history."""
+        assignments, next_cursor = await self._services.queue.list_labels(cursor, limit)
+        return Page(list(map(self._describe_detail, assignments)), next_cursor)
+
+    @endpoint("POST", "/v1/labels/{assignment_id}/corrections", OPERATOR)
+    async def correct_label(
+        self, account: Account, assignment_id: AssignmentId, body: CorrectionRequest
+    ) -> CorrectionResult:
+        """Replace any answer by a class, and keep the former answer. A repeat changes nothing."""
+        services = self._services
+        label = services.get_federation().get_class_index(body.label)
+        correction = Correction(assignment_id, label, account.name, services.clock())
+        corrected = await correct_label(services.store, correction)
+        training = await self._get_training(corrected)
+        message = _TRAINING_MESSAGES[training]
+        if version := corrected.first_model_version:
+            message = f"The label is unchanged. Model version {version} already includes it."
+        detail = asdict(self._describe_detail(corrected))
+        return CorrectionResult(**detail, training=training, message=message)
+
+    async def _get_training(self, assignment: Assignment) -> Training:
+        return "none" if assignment.is_retired or assignment.was_published else "full"
+
+    def _describe_detail(self, assignment: Assignment) -> AssignmentDetail:
+        classes = self._services.get_federation().classes
+        history = [
+            HistoryItem(
+                former.state,
+                None if former.label is None else classes[former.label],
+                former.note,
+                former.first_model_version,
+                former.replaced_by,
+                convert_time(former.replaced_at),
+            )
+            for former in assignment.history
+        ]
+        return AssignmentDetail(
+            **asdict(describe_assignment(assignment, classes)),
+            features=assignment.frame.features.tolist(),
+            captured_at=convert_time(assignment.frame.captured_at),
+            history=history,
+        )

@@ -1,0 +1,103 @@
+"""An operator's changes to saved answers. A corrected label enters the next training round."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
+from fedlabel.services.site.assignments import (
+    ANSWERED_STATES,
+    ASSIGNMENT_PREFIX,
+    MISSING_MESSAGE,
+    REGRESSION_KEY,
+    Assignment,
+    FormerAnswer,
+    check_regression,
+    create_writes,
+    format_assignment_id,
+    iterate_assignments,
+    read_assignments,
+    resolve_imports,
+)
+from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
+from fedlabel.storage.pool.text import TextColumn
+from fedlabel.storage.store.interface import ABSENT, Store
+
+MAX_CORRECTION_COUNT = 50
+"""Of one assignment. It bounds the size of a record."""
+
+
+class Correction(NamedTuple):
+    assignment_id: str
+    label: int
+    operator: str
+    time: float
+
+
+def apply_correction(old: Assignment, correction: Correction) -> Assignment | None:
+    """Return the corrected record, or `None` if `old` already has `correction.label`."""
+    if old.state not in ANSWERED_STATES:
+        raise ConflictError(
+            f"assignment {old.assignment_id} is {old.state}, so it has no answer to correct"
+        )
+    if old.label == correction.label:
+        return None
+    if len(old.history) >= MAX_CORRECTION_COUNT:
+        raise ConflictError(
+            f"frame_id {old.frame.frame_id!r} has reached the limit of "
+            f"{MAX_CORRECTION_COUNT} corrections"
+        )
+    _, label, operator, time = correction
+    former = FormerAnswer(old.state, old.label, old.note, old.first_model_version, operator, time)
+    return replace(
+        old,
+        state="labeled",
+        label=label,
+        note=None,
+        first_model_version=None,
+        history=(*old.history, former),
+        import_id=None,
+    )
+
+
+async def correct_label(store: Store, correction: Correction) -> Assignment:
+    """Durably apply `correction`. A repeat changes nothing."""
+    key = ASSIGNMENT_PREFIX + correction.assignment_id
+    while True:
+        item, regression = await store.get_many([key, REGRESSION_KEY])
+        check_regression(regression)
+        if item is None:
+            raise NotFoundError(MISSING_MESSAGE)
+        old = codec.decode(item.value, Assignment)
+        if not any(record is old for record in await resolve_imports(store, [old])):
+            raise UnavailableError(f"an import is changing assignment {old.assignment_id}; retry")
+        new = apply_correction(old, correction)
+        writes = create_writes(old, new) if new else {}
+        if await store.commit({key: item.revision, REGRESSION_KEY: ABSENT}, writes):
+            return new or old
+
+
+async def find_by_frame_ids(store: Store, frame_ids: Collection[str]) -> list[Assignment]:
+    """Return the assignments of `frame_ids`. A frame of a group costs a scan of all assignments."""
+    units = hash_text(TextColumn.from_strings(list(frame_ids)), Domain.FRAME_ID)
+    found = await read_assignments(store, list(map(format_assignment_id, units.tolist())))
+    if len(found) == len(frame_ids):
+        return found
+    return [
+        item async for item in iterate_assignments(store, "") if item.frame.frame_id in frame_ids
+    ]
+
+
+async def find_answers(store: Store, frame_id: str, group_id: str) -> list[Assignment]:
+    """Return the answered assignment that matches each non-empty id, if there is one."""
+    if group_id:
+        found = await read_assignments(store, [format_assignment_id(hash_unit("", group_id))])
+    else:
+        found = await find_by_frame_ids(store, {frame_id})
+    return [
+        item
+        for item in found
+        if item.state in ANSWERED_STATES and frame_id in ("", item.frame.frame_id)
+    ]

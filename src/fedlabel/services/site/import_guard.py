@@ -1,0 +1,69 @@
+"""Refuses an import that contradicts the latest model, because it would harm every site."""
+
+import asyncio
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedlabel.errors import ConflictError
+from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.learning.model.contradictions import count_confusion, find_contradictions
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.storage.pool.interface import Frame
+
+_KNOWN_LABEL_COUNT = 3000
+"""Assignments are ordered by a hash, so the first ones are a uniform sample."""
+_CHUNK_ROW_COUNT = 1000
+
+
+def _count_rows(
+    classifier: Classifier, rows: Sequence[tuple[Frame, int | None]], class_count: int
+) -> np.ndarray:
+    rows = [row for row in rows if len(row[0].features)]
+    confusion = np.zeros((class_count, class_count + 1), np.int64)
+    for start in range(0, len(rows), _CHUNK_ROW_COUNT):
+        frames, labels = zip(*rows[start : start + _CHUNK_ROW_COUNT], strict=True)
+        features = np.stack([frame.features for frame in frames])
+        probabilities = predict_probabilities(classifier, features)[:, :class_count]
+        confusion += count_confusion(np.array(labels), probabilities, class_count)
+    return confusion
+
+
+def _format_confusion(confusion: np.ndarray, classes: Sequence[str]) -> str:
+    names = [*classes, "(uncertain)"]
+    columns = np.flatnonzero(confusion.any(axis=0))
+    rows = [["file \\ model", *(names[index] for index in columns)]] + [
+        [names[label], *map(str, confusion[label, columns])]
+        for label in np.flatnonzero(confusion.any(axis=1))
+    ]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.rjust, row, widths)) for row in rows)
+
+
+async def check_against_model(
+    models: ModelRegistry,
+    queue: LabelingQueue,
+    classes: Sequence[str],
+    labeled_frames: Sequence[tuple[Frame, int]],
+) -> None:
+    """Raise `ConflictError`, with the confusion table, if `labeled_frames` contradict the model."""
+    version = await models.get_latest_version()
+    if version is None or not labeled_frames:
+        return
+    classifier = await models.get_classifier(version)
+    stored, _ = await queue.list_labels(limit=_KNOWN_LABEL_COUNT)
+    known_rows = [(assignment.frame, assignment.label) for assignment in stored]
+    known = await asyncio.to_thread(_count_rows, classifier, known_rows, len(classes))
+    confusion = await asyncio.to_thread(_count_rows, classifier, labeled_frames, len(classes))
+    findings = [
+        f"{confusion[label, prediction]:,} of the {confusion[label].sum():,} frames labeled "
+        f"{classes[label]!r} look like {classes[prediction]!r}"
+        for label, prediction in find_contradictions(confusion, known)
+    ]
+    if findings:
+        raise ConflictError(
+            f"nothing was imported, because the file contradicts model version {version}: "
+            f"{'; '.join(findings)}.\n{_format_confusion(confusion, classes)}\n"
+            "If the labels are right, repeat the import with --confirm (confirm=true in the API)"
+        )

@@ -1,0 +1,161 @@
+"""Imports and corrections on a store that fails or stalls at a chosen commit."""
+
+import contextlib
+import math
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.services.site import imports
+from fedlabel.services.site.assignments import (
+    Assignment,
+    advance_cutoff,
+    create_assignments,
+    format_assignment_id,
+    mark_labels_published,
+)
+from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.memory import MemoryStore
+
+
+@pytest.fixture(autouse=True, scope="module")
+def shorten_timeouts():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(imports, "LOCK_TIMEOUT_SECONDS", 0)
+        yield
+
+
+class InterruptedStore(MemoryStore):
+    """Awaits `interrupt` before each commit that follows `remaining_commit_count` others."""
+
+    remaining_commit_count = math.inf
+
+    async def interrupt(self):
+        raise UnavailableError("the store is full")
+
+    async def commit(self, expected, writes):
+        self.remaining_commit_count -= 1
+        if self.remaining_commit_count < 0:
+            await self.interrupt()
+        return await super().commit(expected, writes)
+
+
+def create_frame(unit):
+    return Frame(unit, f"frame-{unit}", np.full(2, unit, np.float32))
+
+
+def create_correction(unit, label):
+    return Correction(format_assignment_id(unit), label, "operator", 5.0)
+
+
+async def create_site():
+    """Units 0 to 19 have published labels, and units 20 to 39 unpublished ones."""
+    store = InterruptedStore()
+    queue = LabelingQueue(store)
+    await queue.import_labels([(create_frame(unit), 0) for unit in range(40)])
+    await mark_labels_published(store, dict.fromkeys(range(20), 0), version=1)
+    return store, queue
+
+
+async def run_import(queue, new_count=100):
+    rows = [(create_frame(unit), 1) for unit in range(40, 40 + new_count)]
+    return await queue.import_labels(rows, [create_correction(unit, 2) for unit in range(10, 30)])
+
+
+async def read_training_labels(store):
+    return {item.frame.unit: item.label for item in await advance_cutoff(store, b"")}
+
+
+async def observe_site(store, queue):
+    labels, _ = await queue.list_labels()
+    rows = [
+        (item.frame.unit, item.label, item.first_model_version, item.history) for item in labels
+    ]
+    return rows, await queue.get_counts(), await read_training_labels(store)
+
+
+@settings(derandomize=True, deadline=None, max_examples=40)
+@given(new_count=st.integers(0, 150), commit_count=st.integers(0, 8))
+async def test_failed_import_changes_nothing_and_its_retry_everything(new_count, commit_count):
+    reference = await create_site()
+    before = await observe_site(*reference)
+    await run_import(reference[1], new_count)
+    after = await observe_site(*reference)
+    assert len(after[2]) == 30 + new_count
+
+    store, queue = await create_site()
+    store.remaining_commit_count, expected = commit_count, before
+    with contextlib.suppress(UnavailableError):
+        await run_import(queue, new_count)
+        expected = after
+    store.remaining_commit_count = math.inf
+    assert await observe_site(store, queue) == expected
+    await queue.importer.wait_until_idle()
+    assert await observe_site(store, queue) == expected
+    await run_import(queue, new_count)
+    assert await observe_site(store, queue) == after
+
+
+@pytest.mark.parametrize("commit_count", range(2, 7))
+async def test_paused_importer_writes_nothing_after_its_rollback(commit_count):
+    store, queue = await create_site()
+    before = await observe_site(store, queue)
+
+    async def roll_back_elsewhere():
+        store.remaining_commit_count = math.inf
+        await LabelingQueue(store).importer.wait_until_idle()
+
+    store.interrupt, store.remaining_commit_count = roll_back_elsewhere, commit_count
+    with pytest.raises(UnavailableError):
+        await run_import(queue)
+    assert await observe_site(store, queue) == before
+
+
+async def test_round_during_an_import_trains_on_none_of_it_and_the_next_on_all():
+    store, queue = await create_site()
+
+    async def run_round():
+        store.remaining_commit_count = math.inf
+        labels = await read_training_labels(store)
+        assert labels == dict.fromkeys(range(20, 40), 0)
+        await mark_labels_published(store, labels, version=2)
+
+    store.interrupt, store.remaining_commit_count = run_round, 4
+    await run_import(queue)
+    expected = dict.fromkeys(range(10, 30), 2) | dict.fromkeys(range(40, 140), 1)
+    assert await read_training_labels(store) == expected
+
+
+async def test_correction_after_the_cutoff_stays_unpublished():
+    store, queue = await create_site()
+    labels = await read_training_labels(store)
+    await correct_label(store, create_correction(25, 1))
+    await mark_labels_published(store, labels, version=2)
+    assert await read_training_labels(store) == {25: 1}
+    (former,) = (await queue.get_assignment(format_assignment_id(25))).history
+    assert (former.label, former.first_model_version, former.replaced_by) == (0, 2, "operator")
+
+
+async def test_other_defect_is_trained_on_only_after_its_review():
+    store, assignment_id = MemoryStore(), format_assignment_id(7)
+    queue = LabelingQueue(store)
+    await create_assignments(store, [Assignment(assignment_id, create_frame(7), "queued", 0, 0)])
+    with pytest.raises(ConflictError, match="no answer"):
+        await correct_label(store, create_correction(7, 1))
+    await queue.claim("x")
+    await queue.save_other_defect(assignment_id, "x", "swollen cell")
+    assert [item.note for item in (await queue.list_reviews())[0]] == ["swollen cell"]
+    assert await read_training_labels(store) == {}
+
+    for _ in range(2):
+        assert len((await correct_label(store, create_correction(7, 1))).history) == 1
+    assert await queue.list_reviews() == ([], None)
+    await queue.save_other_defect(assignment_id, "x", "swollen cell")
+    with pytest.raises(ConflictError, match="operator has corrected"):
+        await queue.save_label(assignment_id, "x", 0, replace=True)
+    assert await read_training_labels(store) == {7: 1}
