@@ -28,6 +28,7 @@ class Batch(msgspec.Struct, frozen=True):
     next_test_time: int = 0
     is_timed: bool = False
     is_closed: bool = True
+    is_late: bool = False
     releases: tuple[Release, ...] = ()
 
     def find_due_test(
@@ -44,8 +45,8 @@ class Batch(msgspec.Struct, frozen=True):
         return BarrierQuery(self.next_test_time + skipped_seconds, is_timed=True)
 
     def apply_test(self, query: BarrierQuery, total: int, timing: TimingSettings) -> "Batch":
-        next_test_time = max(self.deadline, query.test_time + self._compute_test_interval(timing))
-        return replace(self, is_closed=total == 0, next_test_time=next_test_time)
+        next_time = max(self.deadline, query.test_time + self._compute_test_interval(timing))
+        return replace(self, is_closed=not total, is_late=bool(total), next_test_time=next_time)
 
     def shift_times(self, seconds: int) -> "Batch":
         """Follow a correction of all clocks."""

@@ -26,10 +26,10 @@ class Commit(msgspec.Struct, frozen=True, tag="commit"):
 
 
 class Abort(msgspec.Struct, frozen=True, tag="abort"):
-    """Ends a round without opening the pending sum. Its charges stay."""
+    """Ends a round without opening the pending sum, whose charges stay.
 
-    voids_results: bool = False
-    """Undoes the learner changes of the previous entry, which a site could not verify."""
+    It undoes the learner changes of the previous entry, which not every site has verified.
+    """
 
 
 class Opening(msgspec.Struct, frozen=True):
@@ -39,6 +39,10 @@ class Opening(msgspec.Struct, frozen=True):
     is_scheduled: bool
     federation: Federation | None = None
     """The federation file, if it has changed."""
+
+    def is_timed(self, federation: Federation) -> bool:
+        """Return whether the round has deadlines and timing protection."""
+        return self.is_scheduled or not federation.timing.manual_rounds
 
 
 class Entry(msgspec.Struct, frozen=True):

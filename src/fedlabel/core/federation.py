@@ -238,6 +238,11 @@ class Federation(_Settings, frozen=True):
         members = tuple(site for site in self.members if site.name not in self.suspended_sites)
         return replace(self, members=members + leaving_members, suspended_sites=())
 
+    def get_class_index(self, name: str) -> int:
+        if name not in self.classes:
+            raise InvalidInputError(f"label {name!r} is not one of {list(self.classes)}")
+        return self.classes.index(name)
+
     def get_member(self, name: str) -> Member:
         for member in self.members:
             if member.name == name:

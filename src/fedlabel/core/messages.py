@@ -57,12 +57,25 @@ class Proposal(msgspec.Struct, frozen=True, dict=True):
         """The hash chain, the masks and the tags are bound to these stored bytes."""
         return hashlib.sha256(self.data).digest()
 
+    def drop_replies(self) -> "Proposal":
+        proposal = Proposal(self.data)
+        vars(proposal).update(vars(self))
+        return proposal
+
 
 class StepRequest(msgspec.Struct, frozen=True, tag="step"):
     """Asks for the site's masked vector for the step that `proposal` plans."""
 
     versions: Versions
     proposal: Proposal
+
+    @property
+    def proposals(self) -> list[Proposal]:
+        return [self.proposal]
+
+    @property
+    def opening(self) -> Opening | None:
+        return self.proposal.entry.opening
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -106,6 +119,8 @@ class Ping(msgspec.Struct, frozen=True, tag="ping"):
     sequence: int
     is_paused: bool
     """Whether scheduled rounds are paused, for display at the site."""
+    stalled_sites: dict[str, str] = {}
+    """The sites whose failure blocks the running round, with the reason for each."""
 
 
 class Pong(msgspec.Struct, frozen=True, tag="pong"):

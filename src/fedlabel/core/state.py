@@ -27,7 +27,6 @@ class Round(msgspec.Struct, frozen=True):
 
     time: int
     age_seconds: int
-    is_scheduled: bool
     is_timed: bool
     admits_all: bool
     """Whether uploads enter now, instead of as of the start of the admission period.
@@ -61,7 +60,8 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     departed_sites: tuple[str, ...] = ()
     """Leaving sites whose last training round has been committed."""
     round_index: int = -1
-    """Of the open round, or else of the last one."""
+    is_scheduled: bool = False
+    """Both are of the open round, or else of the last one."""
     round: Round | None = None
     pending_query: Query | None = None
     """The query whose sum the next entry opens."""
@@ -134,7 +134,7 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
     if state.pending_query and not isinstance(entry.action, Abort):
         state = _apply_total(state, state.pending_query, entry.total, day)
     replaced = {name: state.learner.get(name) for name in entry.learner_changes}
-    if entry.action == Abort(voids_results=True):
+    if isinstance(entry.action, Abort):
         state = replace(state, learner=state.revert_learner(state.unconfirmed_arrays))
     state = replace(
         state,
@@ -183,7 +183,7 @@ def _apply_total(state: PublicState, query: Query, total: np.ndarray, day: int) 
 def _open_round(state: PublicState, opening: Opening) -> PublicState:
     federation, leaving_sites = state.resolve_roster(opening)
     timing, batch, cohorts = federation.timing, state.batch, state.cohorts
-    is_timed = opening.is_scheduled or not timing.manual_rounds
+    is_timed = opening.is_timed(federation)
     due_test = None if batch.is_closed else batch.find_due_test(state.time, is_timed, timing)
     if due_test and not batch.releases:
         batch, due_test = replace(batch, is_closed=True), None
@@ -203,7 +203,8 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         leaving_sites=leaving_sites,
         departed_sites=tuple(name for name in state.departed_sites if name in leaving_sites),
         round_index=opening.round_index,
-        round=Round(state.time, state.age_seconds, opening.is_scheduled, is_timed, admits_all, due_test),
+        is_scheduled=opening.is_scheduled,
+        round=Round(state.time, state.age_seconds, is_timed, admits_all, due_test),
         batch=batch,
         cohorts=cohorts,
         admission_period=period,

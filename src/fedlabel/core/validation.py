@@ -1,6 +1,6 @@
 """The checks by which a site enforces the privacy rules, whatever the coordinator asks."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.core.messages import Proposal
+from fedlabel.core.messages import Proposal, SyncRequest
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_sync_context, list_signers
 from fedlabel.core.state import PublicState, apply_results
@@ -53,9 +53,15 @@ def validate_opening(
         "the round's federation differs from this site's file, or changes a fixed setting",
         "unapproved_federation",
     )
+    validate_allocation(federation, is_simulation)
+
+
+def validate_allocation(federation: Federation, is_simulation: bool) -> None:
+    """A local top-k is outside the privacy argument."""
     require(
         federation.allocation == "global" or is_simulation,
-        "a local top-k is outside the privacy argument, so only simulations may use site quotas",
+        f'allocation "{federation.allocation}" has no privacy guarantee and exists only for '
+        'simulations; set allocation = "global"',
         "unapproved_federation",
     )
 
@@ -129,3 +135,39 @@ def verify_replies(
         f"time {entry.time} does not follow from the members' clocks {times}",
         "invalid_time",
     )
+
+
+def is_outside_roster(own: PublicState, name: str) -> bool:
+    """Only such a site, or one that its operator has restored, may install a snapshot."""
+    is_member = own.federation is not None and name in own.federation.site_names
+    return not is_member or (name in own.departed_sites and own.round is None)
+
+
+def verify_snapshot(
+    own: PublicState,
+    request: SyncRequest,
+    local: Federation,
+    name: str,
+    get_key: Callable[[Federation], MaskingKey],
+) -> bool:
+    """Return whether a member that this site's own file pins has signed the snapshot.
+
+    All members must sign the same state in the prepare phase, before the site sends any vector.
+    """
+    assert request.snapshot is not None
+    state, replies, opening = request.snapshot.state, request.snapshot.replies, request.opening
+    require(
+        state.round is None and state.next_index >= own.next_index,
+        "the snapshot is inside a round, or precedes this site's log",
+        "diverged_log",
+    )
+    federation = state.resolve_roster(opening)[0] if opening else state.get_federation()
+    require(
+        name in federation.site_names and local.can_replace(state.federation),
+        "the snapshot omits this site, or has other fixed settings",
+        "unapproved_federation",
+    )
+    context = compute_sync_context(state, opening)
+    signers = list_signers(replies, context, federation, name, get_key(federation))
+    pinned_keys = {site.masking_key for site in local.members if site.name != name}
+    return any(federation.get_member(signer).masking_key in pinned_keys for signer in signers)

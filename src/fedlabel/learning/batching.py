@@ -113,7 +113,7 @@ def compute_pick_limits(
         return PickLimits()
     if not batch.is_timed:
         return PickLimits(round(count))
-    if round_time >= batch.deadline or batch.next_test_time > batch.deadline:
+    if round_time >= batch.deadline or batch.is_late:
         return PickLimits()
     capacities = _compute_spare_capacities(federation, batch, round_time)
     capacity_count = float((capacities / compute_max_shares(federation)).min())

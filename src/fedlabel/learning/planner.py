@@ -27,8 +27,8 @@ _TOLERANCE = 1e-4
 """Relative to the largest magnitude in an array. It absorbs differences between BLAS builds."""
 
 
-def plan_abort(state: PublicState, voids_results: bool) -> Entry:
-    return Entry(state.next_index, state.head_digest, state.time, Abort(voids_results))
+def plan_abort(state: PublicState) -> Entry:
+    return Entry(state.next_index, state.head_digest, state.time, Abort())
 
 
 def plan_entry(state: PublicState, time: int, total: np.ndarray, opening: Opening | None) -> Entry:

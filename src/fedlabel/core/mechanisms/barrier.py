@@ -52,11 +52,15 @@ class BarrierQuery(msgspec.Struct, frozen=True, tag="barrier"):
     def validate(self) -> None:
         """`fedlabel.core.validation` compares the query with the only test that is due."""
 
+    def is_finished(self, progress: QueueProgress, wait_slot_count: float) -> bool:
+        has_waited = progress.idle_slot_count >= wait_slot_count or not self.is_timed
+        return has_waited and not progress.open_count
+
     def compute_vector(
         self, progress: QueueProgress, wait_slot_count: float, source: NoiseSource
     ) -> np.ndarray:
-        is_waiting = self.is_timed and progress.idle_slot_count < wait_slot_count
-        return np.array([source.draw_uniform() * bool(progress.open_count or is_waiting)], np.int64)
+        is_finished = self.is_finished(progress, wait_slot_count)
+        return np.array([source.draw_uniform() * (not is_finished)], np.int64)
 
     def draw_noise(self, source: NoiseSource, federation: Federation) -> np.ndarray:
         return np.zeros(1, np.int64)

@@ -7,28 +7,40 @@ repeated step with their stored message. A standby waits for a stall only to avo
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.entries import Abort, Entry, Opening, Step
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import open_sum
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.messages import (
+    Proposal,
+    Reply,
+    Request,
+    SiteLink,
+    StepRequest,
+    SyncRequest,
+    Versions,
+)
+from fedlabel.core.state import PublicState, apply_action, apply_results
+from fedlabel.core.validation import compute_entry_time, validate_entry
 from fedlabel.errors import UnavailableError
-from fedlabel.learning.training.interface import LabelQuery
-from fedlabel.services.coordinator import planner
+from fedlabel.learning import planner
+from fedlabel.learning.settings import get_versions
 from fedlabel.services.coordinator.exchange import Exchange
 from fedlabel.services.coordinator.rounds import (
     CURRENT_KEY,
     RoundRegistry,
     RoundSummary,
     StoredRound,
+    summarize_round,
 )
-from fedlabel.services.protocol.entries import Closing, Entry
-from fedlabel.services.protocol.messages import Reply, Request, SiteLink, StepRequest, SyncRequest
+from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
 from fedlabel.services.protocol.models import create_lineage_writes
-from fedlabel.services.protocol.state import PublicState, apply_entry
 from fedlabel.storage.store.interface import ABSENT, Store
 from fedlabel.storage.store.log import ReplicatedLog
 
@@ -36,6 +48,8 @@ POLL_SECONDS = 0.2
 IDLE_POLL_SECONDS = 0.5
 TAKEOVER_SECONDS = 1.0
 DELIVERY_WAIT_SECONDS = 3.0
+_REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_sum")
+"""Statuses with which a site will never answer the pending step."""
 
 _logger = logging.getLogger(__name__)
 
@@ -51,14 +65,34 @@ class AllianceStatus(msgspec.Struct, frozen=True):
     budget_upper_bound: int
     is_federation_pending: bool
     """The federation file differs from the one in force."""
+    batch: BatchStatus | None
+    versions: Versions
+    site_versions: dict[str, Versions | None]
+    """As each site last reported them to this coordinator."""
 
 
 class _InterruptedError(Exception):
     """The stored round changed, so the driver must read it again."""
 
 
-def open_alliance_log(store: Store) -> ReplicatedLog[PublicState, Entry]:
-    return ReplicatedLog(store, PublicState(), Entry, apply_entry)
+class _PlanningError(Exception):
+    """The learner, the strategy or the settings gave no valid entry."""
+
+
+@contextlib.contextmanager
+def _catch_planning_errors() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise _PlanningError(f"The round could not be planned: {error!r}") from error
+
+
+def apply_proposal(state: PublicState, proposal: Proposal) -> PublicState:
+    return apply_action(apply_results(state, proposal.entry), proposal.entry, proposal.digest)
+
+
+def open_alliance_log(store: Store) -> ReplicatedLog[PublicState, Proposal]:
+    return ReplicatedLog(store, PublicState(), Proposal, apply_proposal)
 
 
 class RoundDriver:
@@ -70,6 +104,7 @@ class RoundDriver:
         self._link = link
         self._rounds = RoundRegistry(store)
         self._waiting_for: dict[str, str] = {}
+        self._site_versions: dict[str, Versions | None] = {}
         self._wake_event = asyncio.Event()
         self._finish_event = asyncio.Event()
         self._started_round: StoredRound | None = None
@@ -78,6 +113,10 @@ class RoundDriver:
     @property
     def active_federation(self) -> Federation | None:
         return self.log.state.federation
+
+    @property
+    def waiting_reasons(self) -> dict[str, str]:
+        return self._waiting_for
 
     def wake(self, started_round: StoredRound | None = None) -> None:
         """Make `serve` drive the round that this replica has just started."""
@@ -123,8 +162,8 @@ class RoundDriver:
                 and state.federation
                 and site_name in state.federation.site_names
             ):
-                request = SyncRequest(state.head_digest)
-                await Exchange(self._link, self.log, state, [], request).call_site(site_name)
+                request = SyncRequest(self._get_versions(), state.head_digest)
+                await self._create_exchange(state, [], request).call_site(site_name)
 
     async def get_round(self, round_index: int, wait_seconds: float = 0.0) -> RoundSummary:
         """Return a round, waiting up to `wait_seconds` for it to end.
@@ -165,13 +204,17 @@ class RoundDriver:
             model_version=state.lineage.version or None,
             budget_day=state.budget.day or None,
             budget_upper_bound=state.budget.upper_bound,
-            is_federation_pending=state.federation not in (None, self._get_federation()),
+            is_federation_pending=state.federation_file not in (None, self._get_federation())
+            or bool(state.leaving_sites),
+            batch=describe_batch(state),
+            versions=self._get_versions(),
+            site_versions=dict(self._site_versions),
         )
 
     async def _find_position(self) -> tuple[StoredRound, PublicState] | None:
         """Return the undelivered round, if any, and the state of the log."""
         started, self._started_round, state = self._started_round, None, self.log.state
-        next_round_index = state.cohorts.round_indexes.max(initial=-1) + 1
+        next_round_index = state.round_index + 1
         if started and not state.round and started.current.summary.round_index == next_round_index:
             # No entry lies between two rounds, so reads at the start would have returned these.
             return started, state
@@ -191,15 +234,18 @@ class RoundDriver:
         if position is None:
             return True
         stored, state = position
-        entry = None
+        proposal = None
         try:
             while stored.current.summary.state == "running":
-                if state.round is None and stored.current.summary.is_abort_requested:
+                try:
+                    proposal = await self._plan_next_entry(stored, state, proposal)
+                except _PlanningError as error:
+                    proposal = await self._handle_planning_error(stored, state, error)
+                if proposal is None:
                     summary = replace(stored.current.summary, state="aborted", is_delivered=True)
                     return await self._rounds.update_summary(stored, summary)
-                entry = await self._plan_next_entry(stored, state, entry)
-                stored, state = await self._append_entry(stored, state, entry)
-            await self._deliver_closing(stored, state, entry)
+                stored, state = await self._append_entry(stored, state, proposal)
+            await self._deliver_closing(stored, state, proposal)
         except _InterruptedError:
             return False
         finally:
@@ -209,43 +255,73 @@ class RoundDriver:
         return True
 
     async def _plan_next_entry(
-        self, stored: StoredRound, state: PublicState, last_entry: Entry | None
-    ) -> Entry:
-        summary = stored.current.summary
+        self, stored: StoredRound, state: PublicState, last: Proposal | None
+    ) -> Proposal | None:
+        """Return `None` if the round is aborted before its first entry."""
+        summary, opening, replies = stored.current.summary, None, None
         request: Request
         if state.round is None:
-            opening = planner.plan_opening(
-                state, self._get_federation(), summary.round_index, summary.is_scheduled
-            )
-            federation = opening.federation or state.get_federation()
-            request = SyncRequest(state.head_digest, [], codec.compute_digest(federation))
+            if summary.is_abort_requested:
+                return None
+            desired, file = self._get_federation(), state.federation_file
+            is_new = desired != file and desired.can_replace(file)
+            opening = Opening(summary.round_index, summary.is_scheduled, desired if is_new else None)
+            with _catch_planning_errors():
+                federation, _ = state.resolve_roster(opening)
+                request = SyncRequest(self._get_versions(), state.head_digest, opening=opening)
         else:
-            opening, federation = None, state.get_federation()
-            request = StepRequest(last_entry or await self.log.read_record(state.next_index - 1))
-        replies = None
+            federation = state.get_federation()
+            last = last or await self.log.read_record(state.next_index - 1)
+            request = StepRequest(self._get_versions(), last)
         if not self._should_abort(summary, state):
             replies = await self._run_exchange(stored, state, federation.site_names, request)
         if replies is None:
-            return planner.plan_abort(state)
-        total = planner.NO_TOTAL if opening else open_sum([reply.vector for reply in replies])
-        time = planner.compute_majority_time([reply.time for reply in replies])
-        return planner.plan_entry(state, time, total, opening)
+            return Proposal(codec.encode(planner.plan_abort(state)))
+        total = open_sum(reply.vector for reply in replies.values())
+        time = compute_entry_time(state, [reply.time for reply in replies.values()])
+        with _catch_planning_errors():
+            entry = planner.plan_entry(state, time, total, opening)
+            proposal = Proposal(codec.encode(entry), replies)
+            validate_entry(state, proposal.entry)
+        return proposal
+
+    async def _handle_planning_error(
+        self, stored: StoredRound, state: PublicState, error: _PlanningError
+    ) -> Proposal | None:
+        """Abort the round. One that trains waits for an operator, so that retries drain no label."""
+        summary = stored.current.summary
+        if summary.note is None:
+            _logger.error("cannot plan round %d", summary.round_index, exc_info=error)
+            await self._rounds.update_summary(stored, replace(summary, note=str(error)))
+            raise _InterruptedError
+        if state.round and state.round.has_label_step and not summary.is_abort_requested:
+            await self._monitor_round(stored, state, self._get_federation())
+        return Proposal(codec.encode(planner.plan_abort(state))) if state.round else None
 
     def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
         """A sum over labels is abandoned only for a site that can never answer it."""
         if state.round is None:
             return False
-        evicted_sites = self._get_federation().evicted_sites
-        return any(
-            status == "restored" or name in evicted_sites
-            for name, status in self._waiting_for.items()
-        ) or (summary.is_abort_requested and not isinstance(state.pending_query, LabelQuery))
+        evicted_sites, statuses = self._get_federation().evicted_sites, self._waiting_for.values()
+        if "restored" in statuses or not self._waiting_for.keys().isdisjoint(evicted_sites):
+            return True
+        is_rejected = any(status in _REJECTIONS for status in statuses)
+        can_abort = is_rejected or not isinstance(state.pending_query, LabelQuery)
+        return summary.is_abort_requested and can_abort
+
+    def _get_versions(self) -> Versions:
+        return get_versions(self._get_federation())
+
+    def _create_exchange(
+        self, state: PublicState, site_names: Sequence[str], request: Request
+    ) -> Exchange:
+        return Exchange(self._link, self.log, state, site_names, request, self._site_versions)
 
     async def _run_exchange(
         self, stored: StoredRound, state: PublicState, site_names: Sequence[str], request: Request
-    ) -> list[Reply] | None:
+    ) -> dict[str, Reply] | None:
         """Return the replies of all `site_names`, or `None` if the round must be aborted."""
-        exchange = Exchange(self._link, self.log, state, site_names, request)
+        exchange = self._create_exchange(state, site_names, request)
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
         task = asyncio.create_task(exchange.collect_replies())
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
@@ -273,40 +349,32 @@ class RoundDriver:
                     raise _InterruptedError
 
     async def _append_entry(
-        self, stored: StoredRound, state: PublicState, entry: Entry
+        self, stored: StoredRound, state: PublicState, proposal: Proposal
     ) -> tuple[StoredRound, PublicState]:
-        """Append `entry`. A closing entry publishes its version and summary in the same write."""
+        """An entry that ends the round publishes its version and summary in the same write."""
         writes: dict[str, bytes] = {}
-        next_state = apply_entry(state, entry)
-        if isinstance(entry.action, Closing):
-            is_published = next_state.lineage.version > state.lineage.version
-            summary = replace(
-                stored.current.summary,
-                state=entry.action.state,
-                finished_at=entry.time,
-                model_version=next_state.lineage.version if is_published else None,
-                releases_picks=entry.action.releases_picks,
-                budget_day=next_state.budget.day or None,
-                budget_upper_bound=next_state.budget.upper_bound,
-            )
+        next_state, action = apply_proposal(state, proposal), proposal.entry.action
+        if not isinstance(action, Step):
+            is_aborted = isinstance(action, Abort)
+            summary = summarize_round(stored.current.summary, state, next_state, is_aborted)
             writes = stored.current.create_writes(summary)
-            if is_published:
+            if summary.model_version:
                 writes |= create_lineage_writes(next_state.lineage)
         expected = {CURRENT_KEY: stored.revision}
-        if await self.log.append(state, entry, expected, writes, next_state) is None:
+        if await self.log.append(state, proposal, expected, writes, next_state) is None:
             raise _InterruptedError
         if writes:
             stored = StoredRound(replace(stored.current, summary=summary), self.log.revision)
         return stored, next_state
 
     async def _deliver_closing(
-        self, stored: StoredRound, state: PublicState, entry: Entry | None
+        self, stored: StoredRound, state: PublicState, proposal: Proposal | None
     ) -> None:
         evicted_sites = self._get_federation().evicted_sites
         site_names = [
             name for name in state.get_federation().site_names if name not in evicted_sites
         ]
-        request = SyncRequest(state.head_digest, [entry] if entry else [])
+        request = SyncRequest(self._get_versions(), state.head_digest, [proposal] if proposal else [])
         await self._run_exchange(stored, state, site_names, request)
         summary = self._delivered_summary = replace(stored.current.summary, is_delivered=True)
         self._notify_waiters()

@@ -5,65 +5,62 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from fedlabel.core.messages import (
+    Proposal,
+    Reply,
+    Request,
+    SiteLink,
+    Snapshot,
+    SyncRequest,
+    Versions,
+)
+from fedlabel.core.state import PublicState
+from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS, compute_majority_time
 from fedlabel.errors import UnavailableError
-from fedlabel.services.protocol.entries import Entry, Step, get_vector_length
-from fedlabel.services.protocol.messages import Reply, Request, SiteLink, StepRequest, SyncRequest
-from fedlabel.services.protocol.state import PublicState
 from fedlabel.storage.store.log import ReplicatedLog
 
 _FIRST_RETRY_SECONDS = 0.01
 _MAX_RETRY_SECONDS = 0.25
+_CLOCK_RETRY_SECONDS = 1.0
 _MAX_REPLY_AGE_SECONDS = 10
 # Every step needs every site, so a member lacks at most an unanswered step and a closing entry.
 MAX_MISSING_ENTRY_COUNT = 2
 
 
 class Exchange:
+    """It records the versions that each site reports in `site_versions`."""
+
     def __init__(
         self,
         link: SiteLink,
-        log: ReplicatedLog[PublicState, Entry],
+        log: ReplicatedLog[PublicState, Proposal],
         state: PublicState,
         site_names: Sequence[str],
         request: Request,
+        site_versions: dict[str, Versions | None],
     ) -> None:
-        self._state = state
         self.waiting_for = dict.fromkeys(site_names, "pending")
         """The sites that have not answered, with the last status of each."""
+        self._site_names = site_names
+        self._state = state
         self._link = link
         self._log = log
         self._request = request
+        self._site_versions = site_versions
+        self._replies: dict[str, Reply] = {}
 
-    async def collect_replies(self) -> list[Reply]:
-        site_names = list(self.waiting_for)
-        replies = await self._call_waiting_sites()
-        times = [reply.time for reply in replies]
-        if max(times) - min(times) <= _MAX_REPLY_AGE_SECONDS:
-            return replies
-        # After a long wait for one site, the early replies no longer tell the budget day.
-        self.waiting_for.update(dict.fromkeys(site_names, "pending"))
-        return await self._call_waiting_sites()
-
-    async def _call_waiting_sites(self) -> list[Reply]:
-        async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(self._call_until_answered(name)) for name in self.waiting_for
-            ]
-        return [task.result() for task in tasks]
-
-    async def _call_until_answered(self, site_name: str) -> Reply:
-        delay_seconds = _FIRST_RETRY_SECONDS
-        while True:
-            try:
-                reply = await self.call_site(site_name)
-                if reply.status == "ok" and reply.vector.shape == (self._get_reply_length(),):
-                    del self.waiting_for[site_name]
-                    return reply
-                self.waiting_for[site_name] = reply.status
-            except UnavailableError:
-                self.waiting_for[site_name] = "unreachable"
-            await asyncio.sleep(delay_seconds)
-            delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
+    async def collect_replies(self) -> dict[str, Reply]:
+        await self._call_all_sites()
+        if self._list_clock_outliers(_MAX_REPLY_AGE_SECONDS):
+            # After a long wait for one site, the early replies no longer tell the time.
+            await self._call_all_sites()
+        is_prepare = isinstance(self._request, SyncRequest) and self._request.opening is not None
+        while is_prepare and (outliers := self._list_clock_outliers(MAX_CLOCK_SKEW_SECONDS)):
+            self.waiting_for.update(dict.fromkeys(outliers, "invalid_time"))
+            await asyncio.sleep(_CLOCK_RETRY_SECONDS)
+            await self._call_all_sites(is_reported=False)
+        self.waiting_for.clear()
+        return self._replies
 
     async def call_site(self, site_name: str) -> Reply:
         request = self._request
@@ -71,11 +68,39 @@ class Exchange:
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):
             end_index = self._state.next_index
             start_index = max(reply.next_index, end_index - MAX_MISSING_ENTRY_COUNT, 0)
-            entries = [entry async for entry in self._log.read_records(start_index, end_index)]
-            request = replace(request, entries=entries, public_state=self._state)
+            proposals = [item async for item in self._log.read_records(start_index, end_index)]
+            snapshot = Snapshot(self._state, dict(self._replies))
+            request = replace(request, proposals=proposals, snapshot=snapshot)
             reply = await self._link.call(site_name, request)
+        self._site_versions[site_name] = reply.versions
         return reply
 
-    def _get_reply_length(self) -> int:
-        action = self._request.entry.action if isinstance(self._request, StepRequest) else None
-        return get_vector_length(action.query) if isinstance(action, Step) else 0
+    def _list_clock_outliers(self, max_skew_seconds: int) -> list[str]:
+        times = {name: reply.time for name, reply in self._replies.items()}
+        if max(times.values()) - min(times.values()) <= max_skew_seconds:
+            return []
+        center = compute_majority_time(times.values())
+        return [name for name, time in times.items() if abs(time - center) > max_skew_seconds / 2]
+
+    async def _call_all_sites(self, is_reported: bool = True) -> None:
+        reasons = self.waiting_for if is_reported else {}
+        reasons.update(dict.fromkeys(self._site_names, "pending"))
+        async with asyncio.TaskGroup() as group:
+            for name in self._site_names:
+                group.create_task(self._call_until_answered(name, reasons))
+
+    async def _call_until_answered(self, site_name: str, reasons: dict[str, str]) -> None:
+        delay_seconds, query = _FIRST_RETRY_SECONDS, self._state.pending_query
+        while True:
+            try:
+                reply = await self.call_site(site_name)
+                length = query.get_length() if query else 0
+                if reply.status == "ok" and reply.vector.shape == (length,):
+                    self._replies[site_name] = reply
+                    del reasons[site_name]
+                    return
+                self.waiting_for[site_name] = reply.status
+            except UnavailableError:
+                self.waiting_for[site_name] = "unreachable"
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)

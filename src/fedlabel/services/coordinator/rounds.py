@@ -1,12 +1,14 @@
 """Round summaries in the alliance store: which round is running, and how earlier ones ended."""
 
 from collections.abc import Callable
+from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, NotFoundError
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.storage.store.interface import ABSENT, Store, format_descending_key
@@ -31,8 +33,34 @@ class RoundSummary(msgspec.Struct, frozen=True):
     releases_picks: bool = False
     budget_day: int | None = None
     budget_upper_bound: int | None = None
+    note: str | None = None
+    """Why the round published nothing, or why it could not be planned."""
     waiting_for: tuple[str, ...] = ()
     """Not stored: the coordinator that answers fills it in."""
+
+
+def summarize_round(
+    summary: RoundSummary, previous: PublicState, ended: PublicState, is_aborted: bool
+) -> RoundSummary:
+    """Return `summary` after the entry that leads from `previous` to `ended`."""
+    batch, is_published = ended.batch, ended.lineage.version > previous.lineage.version
+    note = summary.note if is_aborted else None
+    if not (is_aborted or is_published):
+        reason = "not every site has finished its queue" if batch.is_late else "the batch is open"
+        note = f"No model was published, because {reason}."
+        if batch.is_timed:
+            test_time = datetime.fromtimestamp(batch.next_test_time, UTC)
+            note += f" The batch can close at {test_time:%Y-%m-%d %H:%M} UTC."
+    return replace(
+        summary,
+        state="aborted" if is_aborted else "committed",
+        finished_at=ended.time,
+        model_version=ended.lineage.version if is_published else None,
+        releases_picks=len(batch.releases) > len(previous.batch.releases) * (not is_published),
+        budget_day=ended.budget.day,
+        budget_upper_bound=ended.budget.upper_bound,
+        note=note,
+    )
 
 
 class CurrentRound(msgspec.Struct, frozen=True):

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedlabel.services.protocol.messages import Reply, Request, SiteLink, StepRequest
 
-TRANSCRIPT_FORMAT_VERSION = 1
+TRANSCRIPT_FORMAT_VERSION = 2
 
 
 def _convert_numpy(value: np.ndarray) -> object:
@@ -22,7 +22,7 @@ class RecordingLink:
     """A `SiteLink` that writes one line for each log entry and one for each reply.
 
     `write_line` receives one JSON document without a line terminator. Learner arrays are omitted,
-    because they follow from the opened sums.
+    because they follow from the opened sums, and so are the replies' authentication tags.
     """
 
     def __init__(self, link: SiteLink, write_line: Callable[[str], object]) -> None:
@@ -31,7 +31,7 @@ class RecordingLink:
         self._next_index = 0
 
     async def call(self, site_name: str, request: Request) -> Reply:
-        for entry in [request.entry] if isinstance(request, StepRequest) else request.entries:
+        for entry in (proposal.entry for proposal in request.proposals):
             if entry.index >= self._next_index:
                 self._next_index = entry.index + 1
                 fields = msgspec.structs.asdict(entry)
@@ -45,7 +45,7 @@ class RecordingLink:
             "request": "step" if isinstance(request, StepRequest) else "sync",
             "reply_seconds": round(time.monotonic() - start_time, 6),
         }
-        self._write_event("reply", context | msgspec.structs.asdict(reply))
+        self._write_event("reply", context | msgspec.structs.asdict(reply) | {"tags": None})
         return reply
 
     def _write_event(self, kind: str, fields: dict[str, object]) -> None:

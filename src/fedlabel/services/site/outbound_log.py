@@ -1,6 +1,5 @@
 """A site server's record of every reply that it sends to a coordinator, as JSON lines."""
 
-import contextlib
 import hashlib
 import logging
 import time
@@ -11,11 +10,12 @@ from typing import Literal
 import msgspec
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError
-from fedlabel.services.protocol.messages import Reply, Status
+from fedlabel.core.replies import MaskGuard
+from fedlabel.storage.node.files import write_file
+from fedlabel.services.protocol.messages import Reply, Request, Status, StepRequest
 
 OUTBOUND_LOG_NAME = "outbound.jsonl"
-_LAST_VECTOR_NAME = "last-vector.json"
+_GUARD_FILE_NAME = "mask-guard.bin"
 _MAX_FILE_BYTES = 64 * 1024**2
 _ROTATED_FILE_COUNT = 15
 
@@ -33,10 +33,13 @@ class OutboundRecord(msgspec.Struct, frozen=True):
 
 
 class OutboundLog:
-    """A write error is reported on standard error and stops no round: the store has each vector."""
+    """A vector is not sent unless its `MaskGuard` is durable. A failed log line stops nothing."""
 
     def __init__(self, data_directory: Path) -> None:
-        self._last_vector_file = data_directory / _LAST_VECTOR_NAME
+        self._guard_file = data_directory / _GUARD_FILE_NAME
+        self._guard = MaskGuard()
+        if self._guard_file.exists():
+            self._guard = codec.decode(self._guard_file.read_bytes(), MaskGuard)
         self._handler = RotatingFileHandler(
             data_directory / OUTBOUND_LOG_NAME,
             maxBytes=_MAX_FILE_BYTES,
@@ -44,7 +47,13 @@ class OutboundLog:
             delay=True,
         )
 
-    def append_reply(self, reply: Reply) -> None:
+    def append_reply(self, request: Request, reply: Reply) -> None:
+        if reply.vector.size:
+            assert isinstance(request, StepRequest)
+            guard = self._guard.add_vector(request.proposal.digest, reply.vector)
+            if guard is not self._guard:
+                write_file(self._guard_file, codec.encode(guard))
+                self._guard = guard
         record = OutboundRecord(
             time=round(time.time(), 3),
             kind="vector" if reply.vector.size else "acknowledgement",
@@ -53,20 +62,4 @@ class OutboundLog:
             byte_count=len(codec.encode(reply)),
             vector_digest=hashlib.sha256(reply.vector.tobytes()).hexdigest(),
         )
-        if reply.vector.size:
-            self._check_single_vector(record)
         self._handler.handle(logging.makeLogRecord({"msg": msgspec.json.encode(record).decode()}))
-
-    def _check_single_vector(self, record: OutboundRecord) -> None:
-        """Refuse a second vector under one mask, even if the site store has lost the first."""
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            last = msgspec.json.decode(self._last_vector_file.read_bytes(), type=OutboundRecord)
-            if last.next_index == record.next_index and last.vector_digest != record.vector_digest:
-                raise ConflictError(
-                    f"another vector was sent for entry {record.next_index - 1}, so the site store "
-                    "has regressed; run `fedlabel restore`"
-                )
-        with contextlib.suppress(OSError):
-            # Unlike truncation, deleting the file first does not make ext4 flush it on close.
-            self._last_vector_file.unlink(missing_ok=True)
-            self._last_vector_file.write_bytes(msgspec.json.encode(record))

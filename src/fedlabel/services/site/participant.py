@@ -1,45 +1,37 @@
-"""A site's side of the round protocol: validate, compute, add noise, mask, store, then reply."""
+"""A site's side of the round protocol. A reply is sent only after its record is stored."""
 
 import asyncio
 import logging
 from collections.abc import Callable
 from typing import NoReturn
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.entries import Abort, Commit, Step
 from fedlabel.core.federation import Federation
-from fedlabel.core.masks import MaskingKey
-from fedlabel.core.noise import NoiseSource
+from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
+from fedlabel.core.refusals import RefusalError, require
+from fedlabel.core.replies import compute_sync_context, sign_reply
+from fedlabel.core.validation import is_outside_roster, validate_opening, verify_snapshot
 from fedlabel.errors import UnavailableError
-from fedlabel.services.protocol.entries import (
-    Entry,
-    Query,
-    ReservationQuery,
-    Step,
-    get_vector_length,
-)
-from fedlabel.services.protocol.messages import Reply, Request, Status, StepRequest, SyncRequest
+from fedlabel.learning.settings import export_classifier, get_versions
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.protocol.plugins import export_classifier
-from fedlabel.services.protocol.state import PublicState
-from fedlabel.services.site.approvals import approve_roll_call, find_approved_federation
-from fedlabel.services.site.assignments import REGRESSION_KEY
-from fedlabel.services.site.contributions import BlockingRunner, Contributor
-from fedlabel.services.site.records import AdoptionRecord, EntryRecord, RoundPin, SiteRecord
+from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
+from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
+from fedlabel.services.site.pool_sums import BlockingRunner
+from fedlabel.services.site.progress import create_release_writes
+from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import get_reply_interval, wait_for_reply_time
 from fedlabel.services.site.reports import (
     ParticipantStatus,
     PrivacyReport,
     create_privacy_report,
-    create_status,
+    read_status,
 )
-from fedlabel.services.site.restore import prepare_adoption
-from fedlabel.services.site.round_inputs import estimate_capacity
+from fedlabel.services.site.restore import recover_ledger
 from fedlabel.services.site.round_outputs import write_round_outputs
-from fedlabel.services.site.state import SiteState, apply_pin, finish_action, open_site_log
-from fedlabel.services.site.validation import RefusalError, validate_entry
+from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
@@ -56,119 +48,150 @@ class Participant:
 
     def __init__(
         self,
-        name: str,
+        identity: SiteIdentity,
         get_federation: Callable[[], Federation],
         store: Store,
         pool: Pool,
-        masking_key: MaskingKey,
-        noise: NoiseSource,
         clock: Clock,
         run_blocking: BlockingRunner = asyncio.to_thread,
     ) -> None:
-        self.name = name
+        self.name = identity.name
         self.log = open_site_log(store)
+        self.builder = RecordBuilder(identity, store, pool, run_blocking)
+        self._identity = identity
         self._get_federation = get_federation
         self._store = store
         self._pool = pool
-        self._masking_key = masking_key
-        self._noise = noise
         self._clock = clock
-        self._run_blocking = run_blocking
-        self._contributor = Contributor(name, store, pool, run_blocking)
         self._models = ModelRegistry(store)
         self._lock = asyncio.Lock()
-        self._reply_interval = 0.0
         self._last_refusal: str | None = None
         self._expired_sequence = 1
 
     async def handle(self, request: Request) -> Reply:
         """Answer `request`. A failure becomes a status code, so that no error text leaves."""
+        start_time, federation = asyncio.get_running_loop().time(), self._get_federation()
+        reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
+        interval_seconds = get_reply_interval(federation.timing, self.log.state.public, request)
         async with self._lock:
-            start_time, self._reply_interval = asyncio.get_running_loop().time(), 0.0
             try:
-                reply = await self._handle_request(request)
-                self._last_refusal = None
+                reply, self._last_refusal = await self._handle_request(request, reply), None
             except RefusalError as error:
                 if self._last_refusal != str(error):
                     _logger.error("refused a request of the coordinator: %s", error)
-                reply, self._last_refusal = self._create_reply(error.refusal), str(error)
+                reply, self._last_refusal = replace(reply, status=error.refusal), str(error)
             except UnavailableError as error:
                 _logger.warning("cannot answer the coordinator: %s", error)
-                reply = self._create_reply("unavailable")
-            except Exception:
-                _logger.exception("failed to answer the coordinator")
-                reply = self._create_reply("unavailable")
-            await wait_for_reply_time(start_time, self._reply_interval)
-            return replace(reply, time=int(self._clock()))
+                reply = replace(reply, status="unavailable")
+            except Exception as error:
+                if self._last_refusal != repr(error):
+                    _logger.exception("failed to answer the coordinator")
+                reply, self._last_refusal = replace(reply, status="failed"), repr(error)
+            reply = replace(reply, next_index=self.log.state.public.next_index)
+        await wait_for_reply_time(start_time, interval_seconds)
+        return reply
 
     async def follow_log(self) -> None:
-        """Catch up with other replicas and reclaim storage. Call it between rounds or steps."""
+        """Catch up with other replicas and reclaim storage. Call it every second."""
+        await self.record_admission()
         state = await self.log.refresh()
         await self.log.compact()
-        first_live_sequence = max(int(state.pins.sequences[0]), state.retired_sequence) + 1
+        await self.builder.preparer.delete_old_inputs(state.public)
+        ledger = state.ledger
+        first_live_sequence = max(int(ledger.pins.sequences[0]), ledger.retired_sequence) + 1
         if first_live_sequence > self._expired_sequence:
             await self._pool.expire_units(first_live_sequence)
             self._expired_sequence = first_live_sequence
 
+    async def record_admission(self) -> None:
+        await self.builder.preparer.record_admission(self._get_federation().timing, self._clock())
+
     async def get_privacy_report(self) -> PrivacyReport:
         state = await self.log.refresh()
         federation = state.public.federation or self._get_federation()
-        return create_privacy_report(state, federation.privacy)
+        return create_privacy_report(state.ledger, federation.privacy)
 
     async def get_status(self) -> ParticipantStatus:
-        return create_status(await self.log.refresh(), self._last_refusal)
+        state, versions = await self.log.refresh(), get_versions(self._get_federation())
+        return await read_status(self._store, state, self._clock(), versions, self._last_refusal)
 
-    def _create_reply(self, status: Status) -> Reply:
-        return Reply(status, self.log.state.public.next_index, time=0)
-
-    async def _handle_request(self, request: Request) -> Reply:
-        state = self.log.state
-        entries = [request.entry] if isinstance(request, StepRequest) else request.entries
+    async def _handle_request(self, request: Request, reply: Reply) -> Reply:
+        require(
+            request.versions == reply.versions,
+            f"this site has {reply.versions}, and the coordinator has {request.versions}",
+            "version_mismatch",
+        )
+        state, proposals = self.log.state, request.proposals
         # An append verifies that the cached state is current, which saves a read in each step.
-        is_next_entry = bool(entries) and entries[0].index == state.public.next_index
+        is_next_entry = bool(proposals) and proposals[0].entry.index == state.public.next_index
         if not is_next_entry or state.restored_sequence is not None:
             state = await self.log.refresh()
         while True:
             try:
                 if isinstance(request, StepRequest):
-                    return await self._handle_step(state, request.entry)
-                return self._create_reply(await self._handle_sync(state, request))
+                    return await self._handle_step(state, request.proposal, reply)
+                return await self._handle_sync(state, request, reply)
             except _StaleStateError:
                 state = await self.log.refresh()
 
-    async def _handle_step(self, state: SiteState, entry: Entry) -> Reply:
+    async def _handle_step(self, state: SiteState, proposal: Proposal, reply: Reply) -> Reply:
+        index = proposal.entry.index
         if state.restored_sequence is not None:
-            return self._create_reply("restored")
-        if entry.index > state.public.next_index:
-            await self._refuse_regression(state, entry.index)
-        if entry.index == state.public.next_index:
-            state = await self._apply_entry(state, entry, answers_step=True)
-        elif entry.digest != state.public.head_digest:
-            raise RefusalError("diverged_log", f"entry {entry.index} is not this site's last entry")
-        return replace(self._create_reply("ok"), vector=state.message)
+            return replace(reply, status="restored")
+        if index > state.public.next_index:
+            await self._refuse_regression(state, index)
+        if index == state.public.next_index:
+            state = await self._apply_proposal(state, proposal)
+        is_head = proposal.digest == state.public.head_digest
+        require(is_head, f"entry {index} is not this site's last entry", "diverged_log")
+        if state.message is None:
+            raise RefusalError("invalid_plan", f"this site has no answer to entry {index}")
+        federation = state.public.get_federation()
+        reply = replace(reply, vector=state.message)
+        return sign_reply(reply, proposal.digest, federation, self._identity.get_key(federation))
 
-    async def _handle_sync(self, state: SiteState, request: SyncRequest) -> Status:
-        entries = [entry for entry in request.entries if entry.index >= state.public.next_index]
+    async def _handle_sync(self, state: SiteState, request: SyncRequest, reply: Reply) -> Reply:
+        caught_up = await self._catch_up(state, request)
+        if isinstance(caught_up, str):
+            return replace(reply, status=caught_up)
+        public, opening = caught_up.public, request.opening
+        federation = public.resolve_roster(opening)[0] if opening else public.get_federation()
+        if opening:
+            local, is_simulation = self._get_federation(), self._identity.is_simulation
+            validate_opening(public, opening, local, self.name, is_simulation)
+            if opening.is_timed(federation):
+                preparer = self.builder.preparer
+                await preparer.prepare_round(public.next_index, federation.timing, reply.time)
+        context = compute_sync_context(public, opening)
+        return sign_reply(reply, context, federation, self._identity.get_key(federation))
+
+    async def _catch_up(self, state: SiteState, request: SyncRequest) -> SiteState | Status:
+        """Return the state at the head of the log, or else the status that asks for more."""
+        next_index, snapshot = state.public.next_index, request.snapshot
+        proposals = [item for item in request.proposals if item.entry.index >= next_index]
+        actions = [item.entry.action for item in proposals]
         is_restored = state.restored_sequence is not None
-        if request.public_state and self._must_adopt(state, request.public_state, entries):
-            state = await self._adopt_state(state, request.public_state)
-        elif entries and entries[0].index == state.public.next_index:
-            if is_restored and request.public_state is None:
-                return "restored"
-            if any(isinstance(entry.action, Step) for entry in entries) and len(entries[-1].total):
+        is_complete = proposals[0].entry.index == next_index if proposals else None
+        if is_restored and snapshot is None:
+            return "restored"
+        if is_restored and any(isinstance(action, Step) for action in actions):
+            is_complete = False  # The site may have answered the step before the restore.
+        is_outside = is_outside_roster(state.public, self.name)
+        if snapshot and (is_outside or (is_restored and is_complete is False)):
+            return await self._install_snapshot(state, request)
+        if is_complete:
+            if len(actions) > 1 and not isinstance(actions[1], Abort):
                 # The sum was opened, so this site has answered the step and lost its record.
-                await self._refuse_regression(state, entries[-1].index + 1)
-            for entry in entries:
-                state = await self._apply_entry(state, entry, answers_step=False)
+                await self._refuse_regression(state, next_index + len(actions))
+            for proposal, later in zip(proposals, [*actions[1:], None], strict=True):
+                state = await self._apply_proposal(state, proposal, isinstance(later, Abort))
         if state.public.head_digest != request.head_digest:
-            if request.public_state is None:
-                return "restored" if is_restored else "behind"
-            await self._refuse_regression(state, request.public_state.next_index)
-        if state.restored_sequence is not None:
-            await self._append_record(state, AdoptionRecord(None))
-        if digest := request.federation_digest:
-            await approve_roll_call(self._store, state, self._get_federation(), digest)
-        return "ok"
+            if snapshot is None:
+                return "behind"
+            await self._refuse_regression(state, snapshot.state.next_index)
+        if is_restored:
+            return await self._append_record(state, SnapshotRecord(state.public, state.ledger))
+        return state
 
     async def _refuse_regression(self, state: SiteState, alliance_entry_count: int) -> NoReturn:
         """Refuse the request, and stop labeling too if this site's store is the one behind."""
@@ -181,76 +204,42 @@ class Participant:
             f"and the alliance has {alliance_entry_count}",
         )
 
-    def _must_adopt(self, state: SiteState, public: PublicState, entries: list[Entry]) -> bool:
-        """Return whether this site is joining, or was restored and may have lost a step."""
-        missing_count = public.next_index - state.public.next_index
-        if missing_count <= 0 or public.round is not None:
-            return False
-        if self.name not in public.get_federation().site_names:
-            return True
-        return state.restored_sequence is not None and (
-            len(entries) < missing_count or any(isinstance(entry.action, Step) for entry in entries)
-        )
-
-    async def _adopt_state(self, state: SiteState, public: PublicState) -> SiteState:
-        if not self._get_federation().can_replace(public.federation):
-            raise RefusalError("unapproved_federation", "the alliance's fixed settings differ")
+    async def _install_snapshot(self, state: SiteState, request: SyncRequest) -> SiteState | Status:
+        assert request.snapshot is not None
+        local, identity, ledger = self._get_federation(), self._identity, state.ledger
+        is_restored = state.restored_sequence is not None
+        if not verify_snapshot(state.public, request, local, self.name, identity.get_key):
+            return "restored" if is_restored else "behind"
+        public = request.snapshot.state
         if public.lineage.version:
             await self._models.save_version(public.published_lineage, export_classifier(public))
-        if state.restored_sequence is None:
-            return await self._append_record(state, AdoptionRecord(public))
-        return await self._append_record(state, await prepare_adoption(self._store, state, public))
+        if is_restored:
+            ledger = await recover_ledger(self._store, state, public)
+        return await self._append_record(state, SnapshotRecord(public, ledger))
 
-    async def _apply_entry(self, state: SiteState, entry: Entry, answers_step: bool) -> SiteState:
-        federation = self._get_federation()
-        if opening := entry.opening:
-            federation = await find_approved_federation(self._store, state, federation, opening)
-        self._reply_interval = get_reply_interval(federation.timing, state.public, entry)
-        public = await self._run_blocking(lambda: validate_entry(state, entry, federation))
-        record = EntryRecord(entry)
-        if entry.opening:
-            sequence, capacity = await asyncio.gather(
-                self._pool.get_sequence(),
-                estimate_capacity(self._store, public, state.capacity, self.name, self._noise),
-            )
-            record = EntryRecord(entry, RoundPin(sequence, *capacity))
-        prepared, action = apply_pin(state, public, record), entry.action
-        if isinstance(action, Step) and answers_step:
-            record = await self._answer_query(prepared, record, action.query)
-        next_state = finish_action(prepared, record)
-        if not isinstance(action, Step):
-            await write_round_outputs(self._store, self._models, state, action, next_state.public)
-        return await self._append_record(state, record, next_state)
-
-    async def _answer_query(
-        self, state: SiteState, record: EntryRecord, query: Query
-    ) -> EntryRecord:
-        """The site's half of the private sum."""
-        vector, contribution = await self._contributor.compute_vector(state, query)
-        if vector.shape != (get_vector_length(query),):
-            raise RefusalError("invalid_plan", f"the learner's vector has shape {vector.shape}")
-        federation = state.public.get_federation()
-        public_keys = [member.masking_key for member in federation.members]
-
-        def add_noise_and_masks() -> EntryRecord:
-            if isinstance(query, ReservationQuery):
-                noise = np.array(
-                    [self._noise.draw_pad(query.pad_level, federation.honest_site_count)]
-                )
-            else:
-                noise = self._noise.draw_gaussian(len(vector), federation.honest_site_count)
-            digest = record.entry.digest
-            message = self._masking_key.mask_vector(vector + noise, public_keys, digest)
-            return EntryRecord(
-                record.entry, record.pin, contribution, message, noise.astype(np.int32)
-            )
-
-        return await self._run_blocking(add_noise_and_masks)
+    async def _apply_proposal(
+        self, state: SiteState, proposal: Proposal, is_void: bool = False
+    ) -> SiteState:
+        record = await self.builder.build_record(state, proposal, is_void)
+        prepared = prepare_action(state, record)
+        next_state, public = finish_action(prepared, record), prepared.public
+        writes: dict[str, bytes | None] = {}
+        if proposal.entry.opening and self.name not in public.leaving_sites:
+            writes[DEPARTURE_KEY] = None
+        if isinstance(proposal.entry.action, Commit):
+            await write_round_outputs(self._store, self._models, prepared, next_state.public)
+            if public.get_round().released:
+                writes = create_release_writes(public.get_federation(), self.name)
+        return await self._append_record(state, record, writes, next_state)
 
     async def _append_record(
-        self, state: SiteState, record: SiteRecord, next_state: SiteState | None = None
+        self,
+        state: SiteState,
+        record: SiteRecord,
+        writes: dict[str, bytes | None] | None = None,
+        next_state: SiteState | None = None,
     ) -> SiteState:
-        next_state = await self.log.append(state, record, next_state=next_state)
+        next_state = await self.log.append(state, record, writes=writes, next_state=next_state)
         if next_state is None:
             raise _StaleStateError
         return next_state

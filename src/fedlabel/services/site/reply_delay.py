@@ -1,34 +1,39 @@
-"""Delays replies to public instants, so that their timing hides pool size and label counts."""
+"""Delays replies to public instants, so that their timing hides pool size, load and label counts."""
 
 import asyncio
 import math
 import secrets
 
+from fedlabel.core.entries import Step
 from fedlabel.core.federation import TimingSettings
-from fedlabel.learning.training.interface import CountQuery, LabelQuery
-from fedlabel.services.protocol.entries import Entry, ReservationQuery, Step
-from fedlabel.services.protocol.state import PublicState
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.messages import Request, StepRequest
+from fedlabel.core.state import PublicState
+from fedlabel.services.site.pool_sums import PoolQuery
 
 _STORE_STEP_FACTOR = 4
-"""Steps that count units, or read or write picks and new labels, take longer than the others."""
+"""Steps that read labels, and the writes at the end of a round, take longer than the others."""
+_SCHEDULED_INTERVALS_PER_ROUND = 180
+"""Nobody waits for a scheduled round, so each of its replies takes 10 s of the 30 minutes."""
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
+_MAX_JITTER_SHARE = 0.1
 
 
-def get_reply_interval(timing: TimingSettings, previous: PublicState, entry: Entry) -> float:
-    """Return the earliest reply time of `entry`, in seconds after its arrival."""
-    has_scan = previous.round is not None and previous.round.has_selection_step
-    action = entry.action
-    reads_pool = isinstance(action, Step) and not isinstance(action.query, CountQuery | LabelQuery)
-    if reads_pool and not has_scan:
-        return timing.pool_reply_seconds
-    has_read_labels = previous.round is not None and previous.round.has_label_step
-    uses_store = (
-        not isinstance(action, Step)
-        or isinstance(action.query, CountQuery | ReservationQuery)
-        or (isinstance(action.query, LabelQuery) and not has_read_labels)
-    )
-    return timing.step_reply_seconds * (_STORE_STEP_FACTOR if uses_store else 1)
+def get_reply_interval(timing: TimingSettings, state: PublicState, request: Request) -> float:
+    """Return the earliest reply time, in seconds after the arrival. A retry gets the same."""
+    is_step, proposals = isinstance(request, StepRequest), request.proposals
+    actions = [proposal.entry.action for proposal in proposals]
+    queries = [action.query for action in actions if isinstance(action, Step)]
+    if any(isinstance(query, PoolQuery) for query in queries):
+        seconds = timing.pool_reply_seconds
+    elif any(isinstance(query, LabelQuery) for query in queries) or (proposals and not is_step):
+        seconds = timing.step_reply_seconds * _STORE_STEP_FACTOR
+    else:
+        seconds = timing.step_reply_seconds
+    if seconds and (request.opening or state).is_scheduled and not timing.manual_rounds:
+        return max(seconds, timing.round_seconds / _SCHEDULED_INTERVALS_PER_ROUND)
+    return seconds
 
 
 async def wait_for_reply_time(start_time: float, interval_seconds: float) -> None:
@@ -36,5 +41,6 @@ async def wait_for_reply_time(start_time: float, interval_seconds: float) -> Non
     if interval_seconds:
         elapsed_seconds = asyncio.get_running_loop().time() - start_time
         exponent = math.ceil(math.log2(max(1.0, elapsed_seconds / interval_seconds)))
-        jitter_seconds = secrets.SystemRandom().uniform(0, _MAX_JITTER_SECONDS)
+        max_jitter_seconds = max(_MAX_JITTER_SECONDS, _MAX_JITTER_SHARE * interval_seconds)
+        jitter_seconds = secrets.SystemRandom().uniform(0, max_jitter_seconds)
         await asyncio.sleep(interval_seconds * 2**exponent - elapsed_seconds + jitter_seconds)

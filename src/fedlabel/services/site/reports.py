@@ -5,7 +5,15 @@ import numpy as np
 
 from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets, compute_epsilon
 from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.ledger import Ledger
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.messages import Versions
+from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
+from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.state import SiteState
+from fedlabel.storage.store.interface import Store
+
+_EXHAUSTED_SHARE = 0.99
 
 
 class PurposeSpend(msgspec.Struct, frozen=True):
@@ -21,7 +29,7 @@ class PrivacyReport(msgspec.Struct, frozen=True):
     delta: float
     spend_by_purpose: dict[str, PurposeSpend]
     exhausted_unit_count: int
-    """Unassigned units that can no longer pay for narrow histograms. They can still be picked."""
+    """Unassigned units that have spent their budget for tail sums. They can still be picked."""
 
 
 class ParticipantStatus(msgspec.Struct, frozen=True):
@@ -31,22 +39,18 @@ class ParticipantStatus(msgspec.Struct, frozen=True):
     is_round_open: bool
     model_version: int | None
     coverage: float
-    keep_probability: float
     is_restored: bool
     last_refusal: str | None
+    versions: Versions
+    batch: BatchStatus | None
+    is_blocking_batch: bool
+    """The batch is late, and this site has not finished its queue and its wait."""
 
 
-def create_privacy_report(state: SiteState, settings: PrivacySettings) -> PrivacyReport:
+def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyReport:
     budgets = compute_budgets(settings)
-    charges = {purpose: state.max_charges.get(purpose, 0) for purpose in budgets}
-    # A refused pick that overdraws its search share pays the excess from its budget share.
-    excess = max(0, charges[Purpose.NARROW_SEARCH] - budgets[Purpose.NARROW_SEARCH])
-    charges[Purpose.NARROW_SEARCH] -= excess
-    charges[Purpose.BUDGET] = max(charges[Purpose.BUDGET], excess)
-    exhausted_unit_count = 0
-    if state.public.federation:
-        is_exhausted = state.search.charges > state.compute_max_search_charge()
-        exhausted_unit_count = int(np.count_nonzero(is_exhausted & ~state.search.is_assigned))
+    charges = {purpose: ledger.max_charges.get(purpose, 0) for purpose in budgets}
+    is_exhausted = ledger.units.charges > _EXHAUSTED_SHARE * budgets[Purpose.TAILS]
     return PrivacyReport(
         epsilon_spent=compute_epsilon(sum(charges.values()), settings),
         epsilon_cap=settings.epsilon,
@@ -55,19 +59,27 @@ def create_privacy_report(state: SiteState, settings: PrivacySettings) -> Privac
             purpose.value: PurposeSpend(charge_to_rho(charge), charge_to_rho(budgets[purpose]))
             for purpose, charge in charges.items()
         },
-        exhausted_unit_count=exhausted_unit_count,
+        exhausted_unit_count=int(np.count_nonzero(is_exhausted & ~ledger.units.is_assigned)),
     )
 
 
-def create_status(state: SiteState, last_refusal: str | None) -> ParticipantStatus:
-    round_indexes = state.public.cohorts.round_indexes
+async def read_status(
+    store: Store, state: SiteState, time: float, versions: Versions, last_refusal: str | None
+) -> ParticipantStatus:
+    public, batch, is_blocking = state.public, describe_batch(state.public), False
+    if batch and batch.is_late:
+        test = BarrierQuery(int(time), public.batch.is_timed)
+        wait = state.ledger.wait_slot_counts.get(batch.first_round_index, 0)
+        is_blocking = not test.is_finished(await read_progress(store, public.batch, test), wait)
     return ParticipantStatus(
-        log_length=state.public.next_index,
-        round_index=int(round_indexes[-1]) if len(round_indexes) else None,
-        is_round_open=state.public.round is not None,
-        model_version=state.public.lineage.version or None,
+        log_length=public.next_index,
+        round_index=public.round_index if public.next_index else None,
+        is_round_open=public.round is not None,
+        model_version=public.lineage.version or None,
         coverage=state.coverage,
-        keep_probability=state.capacity.keep_probability,
         is_restored=state.restored_sequence is not None,
         last_refusal=last_refusal,
+        versions=versions,
+        batch=batch,
+        is_blocking_batch=is_blocking,
     )

@@ -19,13 +19,13 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     update_assignments,
 )
-from fedlabel.services.site.records import AdoptionRecord, RestoreRecord
-from fedlabel.services.site.round_outputs import mark_labels_published
+from fedlabel.services.site.records import RestoreRecord
+from fedlabel.core.accounting import compute_budgets
+from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.services.site.state import SiteState, open_site_log
 from fedlabel.storage.store.interface import Item, Store, iterate_items
 
-_FirstVersions = dict[int, int | None]
-"""The first model version of each unit's label, or `None` if it cannot be determined."""
+
 
 
 async def mark_restored(store: Store, pool_sequence: int, restore_time: float) -> None:
@@ -56,60 +56,38 @@ def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
     return replace(old, state="cancelled") if old and old.state in ("queued", "claimed") else None
 
 
-async def prepare_adoption(store: Store, backup: SiteState, current: PublicState) -> AdoptionRecord:
-    """Return the record with which a restored site rejoins, and trains on no label twice.
+async def recover_ledger(store: Store, backup: SiteState, current: PublicState) -> Ledger:
+    """Return the ledger with which a site continues at `current` after it may have lost steps.
 
-    A label that a lost step may have used reports its exact first version, or else is retired.
+    Every unit of the backup's pool is retired, and is reported as having spent all that it could.
+    Every label of the backup is charged the public maximum of the lost label steps.
     """
-    public = backup.public
-    versions: _FirstVersions = dict.fromkeys(
-        backup.unpublished_units.tolist(), public.lineage.version + 1
-    )
-    keeps_labels = current.last_label_step_index < public.next_index
-    if not keeps_labels:
-        versions = await _infer_first_versions(store, public, current) | versions
-        if public.has_abandoned_labels or current.last_abandonment_index >= public.next_index:
-            versions = dict.fromkeys(versions)
-    used_units: list[int] = []
-    for version in dict.fromkeys(versions.values()):
-        units = [unit for unit in versions if versions[unit] == version]
-        assignment_ids = list(map(format_assignment_id, units))
-        if version is None:
-            await update_assignments(store, assignment_ids, _retire_label)
-        elif version <= current.lineage.version:
-            await mark_labels_published(store, assignment_ids, version)
-        else:
-            used_units += units
-    return AdoptionRecord(current, keeps_labels, np.array(used_units, np.uint64))
-
-
-def _retire_label(_: str, old: Assignment | None) -> Assignment | None:
-    return replace(old, is_retired=True) if old and old.first_model_version is None else None
-
-
-async def _infer_first_versions(
-    store: Store, backup: PublicState, current: PublicState
-) -> _FirstVersions:
-    """Return the backup's labels that a lost step may have read, if every sum was opened."""
-    restore, cutoff = await store.get_many([RESTORE_TIME_KEY, CUTOFF_KEY])
+    ledger, budgets = backup.ledger, compute_budgets(current.get_federation().privacy)
+    restore = await store.get(RESTORE_TIME_KEY)
     assert restore is not None
-    units, version = await _list_unpublished_units(store, restore), backup.lineage.version + 1
-    if backup.round and backup.round.has_label_step:
-        # Only the first label step of a round reads new labels.
-        round_index = backup.round.context.round_index
-        if round_index == current.last_training_round:
-            return {}
-        return dict.fromkeys(units, version + (round_index in current.lineage.rounds))
-    if cutoff and codec.decode(cutoff.value, int) == backup.next_index:
-        # A later label was read only if a retry of the step advanced the cutoff.
-        earlier_units = set(await _list_unpublished_units(store, cutoff))
-        return {unit: version if unit in earlier_units else None for unit in units}
-    return dict.fromkeys(units, version)
-
-
-async def _list_unpublished_units(store: Store, saved_before: Item) -> list[int]:
-    return [
-        codec.decode(item.value, Assignment).frame.unit
+    saved = [
+        codec.decode(item.value, Assignment)
         async for item in iterate_items(store, UNPUBLISHED_PREFIX)
-        if item.revision < saved_before.revision
+        if item.revision <= restore.revision
     ]
+    new_labels = ledger.create_labels(
+        current,
+        units=np.array([item.frame.unit for item in saved], np.uint64),
+        labels=np.array([item.label for item in saved], np.int64),
+        is_unused=np.array([not item.was_published for item in saved], np.bool_),
+    )
+    labels = ledger.labels.add_labels(new_labels)
+    lost_charge = (current.label_charge_bound - backup.public.label_charge_bound) << 32
+    charges = np.minimum(labels.limits, labels.charges + min(lost_charge, sum(budgets.values())))
+    ledger = ledger.set_labels(current, replace(labels, charges=charges))
+    for purpose, budget in budgets.items():
+        ledger = ledger.raise_max_charge(purpose, budget)
+    return replace(
+        ledger,
+        retired_sequence=max(backup.restored_sequence or 0, ledger.pins.get_last_sequence()),
+        reserved=Contribution(),
+        # The site does not know how many frames it assigned today, so it counts the bound.
+        assigned_counts={
+            current.budget.period_index: current.budget.upper_bound - current.budget.carried_bound
+        },
+    )

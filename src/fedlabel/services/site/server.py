@@ -8,11 +8,16 @@ from fedlabel.core.masks import MaskingKey
 from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.api.claims import ClaimApi
+from fedlabel.services.site.api.corrections import CorrectionApi
+from fedlabel.services.site.api.images import ImageApi
+from fedlabel.services.site.api.imports import ImportApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
+from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.rollback import guard_store
@@ -21,6 +26,7 @@ from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
@@ -28,6 +34,16 @@ from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.node.tls import create_api_server_context
 from fedlabel.storage.store.etcd import open_store
 
+_API_CLASSES = (
+    UploadApi,
+    ImportApi,
+    LabelApi,
+    CorrectionApi,
+    ModelApi,
+    StatusApi,
+    ClaimApi,
+    ImageApi,
+)
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _FOLLOW_LOG_SECONDS = 1.0
 _SWITCH_INTERVAL_SECONDS = 0.0005
@@ -47,9 +63,10 @@ async def run_site_server(config: NodeConfig) -> None:
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
-        participant = Participant(
-            config.site, get_federation, store, pool, masking_key, ExactNoise(), clock
+        identity = SiteIdentity(
+            config.site, lambda _: masking_key, ExactNoise(), is_simulation=config.is_local_cluster
         )
+        participant = Participant(identity, get_federation, store, pool, clock)
         uplink = Uplink(config, get_federation, participant.handle)
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
@@ -71,7 +88,7 @@ async def run_site_server(config: NodeConfig) -> None:
 async def _serve_site(services: SiteServices) -> None:
     config, store = services.config, services.store
     common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
-    apis = [api_class(services) for api_class in (UploadApi, LabelApi, ModelApi, StatusApi)]
+    apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
     async with (
@@ -80,5 +97,6 @@ async def _serve_site(services: SiteServices) -> None:
     ):
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
+        tasks.create_task(services.queue.importer.run_recovery())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

@@ -8,7 +8,9 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
 from fedlabel.core.federation import Federation
-from fedlabel.errors import InvalidInputError
+from fedlabel.core.validation import validate_allocation
+from fedlabel.errors import FedlabelError, InvalidInputError
+from fedlabel.learning.settings import validate_settings
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.files import ReloadingFile, read_toml, write_toml
 
@@ -45,17 +47,18 @@ def read_federation(path: Path, *, allow_site_quota: bool = False) -> Federation
     federation = read_toml(path, Federation)
     _validate_authorities(path, federation)
     _validate_masking_keys(path, federation)
-    if federation.allocation != "global" and not allow_site_quota:
-        raise InvalidInputError(
-            f'{path}: allocation "{federation.allocation}" has no privacy guarantee and exists '
-            'only for simulations; set allocation = "global"'
-        )
+    try:
+        validate_allocation(federation, allow_site_quota)
+        validate_settings(federation)
+    except FedlabelError as error:
+        raise InvalidInputError(f"{path}: {error}") from error
     return federation
 
 
 def write_federation(path: Path, federation: Federation) -> None:
     _validate_authorities(path, federation)
     _validate_masking_keys(path, federation)
+    validate_settings(federation)
     write_toml(path, federation)
 
 

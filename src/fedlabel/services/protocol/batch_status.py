@@ -1,0 +1,56 @@
+"""The public state of the batch and the budget, as coordinators and sites show it."""
+
+import math
+
+import msgspec
+
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.core.state import PublicState
+from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
+from fedlabel.learning import pacing
+
+
+class BatchStatus(msgspec.Struct, frozen=True):
+    """Times are Unix times."""
+
+    first_round_index: int
+    opened_at: int
+    deadline: int | None
+    """`None` with manual rounds, each of which tests the barrier."""
+    next_test_time: int | None
+    is_late: bool
+    """A test of the barrier has found that some site has not finished."""
+    pick_estimate: int
+    budget_day: int
+    assigned_estimate: int
+    assigned_range: tuple[int, int]
+    """The day's assignments, within two standard deviations and the certain upper bound."""
+    is_budget_spent: bool
+    clock_jump_seconds: int | None
+    """Set if the time went back, or ahead by over two days, between the last two rounds."""
+
+
+def describe_batch(state: PublicState) -> BatchStatus | None:
+    """Return `None` until a round has been committed."""
+    if not state.lineage.version:
+        return None
+    batch, budget, federation = state.batch, state.budget, state.get_federation()
+    mean, variance = pacing.estimate_assigned_count(budget, federation)
+    margin, jump_seconds = 2 * math.sqrt(variance), state.clock_jump_seconds
+    is_usual = -MAX_CLOCK_SKEW_SECONDS <= jump_seconds <= 2 * SECONDS_PER_DAY
+    return BatchStatus(
+        first_round_index=batch.first_round_index,
+        opened_at=batch.opened_at,
+        deadline=batch.deadline if batch.is_timed else None,
+        next_test_time=batch.next_test_time if batch.is_timed else None,
+        is_late=batch.is_late and not batch.is_closed,
+        pick_estimate=round(sum(release.forecast.pick_count for release in batch.releases)),
+        budget_day=budget.day,
+        assigned_estimate=round(mean),
+        assigned_range=(
+            max(0, math.floor(mean - margin)),
+            min(budget.upper_bound, math.ceil(mean + margin)),
+        ),
+        is_budget_spent=not pacing.compute_available_count(budget, federation),
+        clock_jump_seconds=None if is_usual else jump_seconds,
+    )

@@ -1,0 +1,125 @@
+"""Turns a proposal of the coordinator into a record of the site's log: verify, compute, seal."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.entries import Abort, Query, Step
+from fedlabel.core.federation import Federation
+from fedlabel.core.ledger import Contribution
+from fedlabel.core.masks import MaskingKey
+from fedlabel.core.mechanisms.barrier import BarrierQuery, draw_wait
+from fedlabel.core.mechanisms.reservation import ConfirmationQuery
+from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery
+from fedlabel.core.messages import Proposal
+from fedlabel.core.noise import NoiseSource
+from fedlabel.core.replies import seal_vector
+from fedlabel.core.state import PublicState
+from fedlabel.core.validation import validate_entry, verify_replies
+from fedlabel.errors import UnavailableError
+from fedlabel.learning.planner import verify_plan
+from fedlabel.services.site.label_sums import LabelReader
+from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
+from fedlabel.services.site.preparation import RoundPreparer
+from fedlabel.services.site.progress import read_progress
+from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.state import SiteState, prepare_action
+from fedlabel.storage.pool.interface import Pool
+from fedlabel.storage.store.interface import Store
+
+
+@dataclass(frozen=True)
+class SiteIdentity:
+    name: str
+    get_masking_key: Callable[[str], MaskingKey]
+    """Returns the private key of one of the site's public keys."""
+    noise: NoiseSource
+    sampling_secret: bytes | None = None
+    """Replaces the masking key in sampling hashes, so that an audit can couple two sites."""
+    is_simulation: bool = False
+
+    def get_key(self, federation: Federation) -> MaskingKey:
+        return self.get_masking_key(federation.get_member(self.name).masking_key)
+
+    def get_sampling_secret(self, state: SiteState) -> bytes:
+        return self.sampling_secret or self.get_key(state.public.get_federation()).to_bytes()
+
+
+class RecordBuilder:
+    def __init__(
+        self, identity: SiteIdentity, store: Store, pool: Pool, run_blocking: BlockingRunner
+    ) -> None:
+        self.preparer = RoundPreparer(store, pool)
+        self.pool_reader = PoolReader(
+            identity.name, pool, identity.get_sampling_secret, run_blocking
+        )
+        self.label_reader = LabelReader(identity.name, store, run_blocking)
+        self._identity = identity
+        self._store = store
+        self._run_blocking = run_blocking
+
+    async def build_record(
+        self, state: SiteState, proposal: Proposal, is_void: bool = False
+    ) -> EntryRecord:
+        """Return the record of the next entry, or raise `RefusalError`.
+
+        A step that is followed by an abort `is_void`. It gets no message, but is charged as if it
+        had one. Otherwise the coordinator could drain the units of one site alone.
+        """
+        public = await self._run_blocking(lambda: self._verify(state.public, proposal, is_void))
+        is_short = not isinstance(state.public.pending_query, LearnerQuery)
+        record = EntryRecord(proposal if is_short else proposal.drop_replies())
+        if proposal.entry.opening:
+            reply_time = proposal.replies[self._identity.name].time
+            record = EntryRecord(proposal, *await self.preparer.read_inputs(public, reply_time))
+        action = proposal.entry.action
+        if not isinstance(action, Step):
+            self.pool_reader.release_caches()
+            return record
+        try:
+            await self._run_blocking(lambda: verify_plan(state.public, public, proposal.entry))
+            result = await self.compute_sum(prepare_action(state, record), action.query)
+        except Exception as error:
+            # No site with this software can have answered the step, so nothing is charged.
+            if is_void and not isinstance(error, UnavailableError):
+                return record
+            raise
+        record = replace(record, contribution=result.contribution, coverage=result.coverage)
+        if is_void:
+            return record
+        federation, identity = public.get_federation(), self._identity
+        key = identity.get_key(federation)
+        message, noise = await self._run_blocking(
+            lambda: seal_vector(
+                result.vector, action.query, proposal.digest, federation, key, identity.noise
+            )
+        )
+        picks = list(result.picks)
+        return replace(record, picks=picks, message=message, noise=noise.astype(np.int32))
+
+    async def compute_sum(self, state: SiteState, query: Query) -> ExactSum:
+        if isinstance(query, ConfirmationQuery):
+            return ExactSum(np.zeros(0, np.int64))
+        if isinstance(query, LabelQuery):
+            return await self.label_reader.compute_sum(state, query)
+        if not isinstance(query, BarrierQuery):
+            return await self.pool_reader.compute_sum(state, query)
+        batch, noise = state.public.batch, self._identity.noise
+        wait = state.ledger.wait_slot_counts.get(batch.first_round_index)
+        if wait is None:
+            wait = draw_wait(noise, state.public.get_federation().privacy)
+        vector = query.compute_vector(await read_progress(self._store, batch, query), wait, noise)
+        return ExactSum(vector, Contribution(wait_slot_count=wait))
+
+    def _verify(self, previous: PublicState, proposal: Proposal, is_void: bool) -> PublicState:
+        public = validate_entry(previous, proposal.entry)
+        # A learner's sum has no effect if it is voided, and a rebuilt log lacks its replies.
+        is_discarded = is_void and isinstance(previous.pending_query, LearnerQuery)
+        if not (is_discarded or isinstance(proposal.entry.action, Abort)):
+            federation, identity = public.get_federation(), self._identity
+            verify_replies(
+                previous, proposal, federation, identity.name, identity.get_key(federation)
+            )
+        return public

@@ -1,0 +1,89 @@
+"""Reads the labels of a `LabelQuery`, and passes them to its mechanism."""
+
+import math
+
+import numpy as np
+
+from fedlabel.core import codec
+from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core.accounts import LabelAccounts
+from fedlabel.core.ledger import Contribution
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.state import PublicState
+from fedlabel.learning.interface import LabelBatch
+from fedlabel.learning.settings import get_learner
+from fedlabel.services.site.assignments import (
+    DEPARTURE_KEY,
+    advance_cutoff,
+    format_assignment_id,
+    read_assignments,
+)
+from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
+from fedlabel.services.site.state import SiteState
+from fedlabel.storage.store.interface import Store
+
+
+def sum_labels(
+    public: PublicState, query: LabelQuery, labels: LabelAccounts, features: dict[int, np.ndarray]
+) -> tuple[np.ndarray, Contribution]:
+    """Sum over those of `labels` that have `features`. An erased unit has none."""
+    federation = public.get_federation()
+    rows = [features.get(unit, ()) for unit in labels.units.tolist()]
+    labels = labels.select_rows(np.array([len(row) > 0 for row in rows], np.bool_))
+    matrix = np.concatenate([np.zeros(0, np.float32), *filter(len, rows)])
+    remaining = np.maximum(0, labels.limits - labels.charges)
+    batch = LabelBatch(
+        matrix.reshape(-1, federation.feature_count),
+        labels.labels,
+        labels.versions,
+        remaining * charge_to_rho(1),
+    )
+    blocks = get_learner(federation).compute_label_vectors(public.learner, query, batch)
+    vector, charges = query.compute_vector(blocks, remaining)
+    return vector, Contribution(labels.units[charges > 0], charges[charges > 0])
+
+
+class LabelReader:
+    def __init__(self, site_name: str, store: Store, run_blocking: BlockingRunner) -> None:
+        self._site_name = site_name
+        self._store = store
+        self._run_blocking = run_blocking
+        self._features: dict[int, np.ndarray] = {}
+        """Of the active labels, by unit."""
+
+    async def compute_sum(self, state: SiteState, query: LabelQuery) -> ExactSum:
+        """The first query of a round takes in the labels that no version includes yet."""
+        labels, new_labels = state.ledger.labels, None
+        if not state.public.get_round().has_label_step:
+            new_labels = await self._read_new_labels(state)
+            labels = labels.add_labels(new_labels)
+        features = await self._read_features(labels.units.tolist())
+        vector, paid = await self._run_blocking(
+            lambda: sum_labels(state.public, query, labels, features)
+        )
+        return ExactSum(vector, Contribution(paid.units, paid.charges, new_labels))
+
+    async def _read_new_labels(self, state: SiteState) -> LabelAccounts:
+        public, import_revision = state.public, state.import_revision or math.inf
+        position = codec.encode(public.next_index)
+        if self._site_name in public.leaving_sites:
+            # No later round would train on a label, so the site acknowledges none from here on.
+            await self._store.commit({}, {DEPARTURE_KEY: position})
+            import_revision = math.inf
+        saved = await advance_cutoff(self._store, position, import_revision)
+        saved.sort(key=lambda item: item.frame.unit)
+        self._features |= {item.frame.unit: item.frame.features for item in saved}
+        return state.ledger.create_labels(
+            public,
+            units=np.array([item.frame.unit for item in saved], np.uint64),
+            labels=np.array([item.label for item in saved], np.int64),
+            is_unused=np.array([not item.was_published for item in saved], np.bool_),
+        )
+
+    async def _read_features(self, units: list[int]) -> dict[int, np.ndarray]:
+        features = {unit: self._features[unit] for unit in units if unit in self._features}
+        missing_ids = [format_assignment_id(unit) for unit in units if unit not in features]
+        for assignment in await read_assignments(self._store, missing_ids):
+            features[assignment.frame.unit] = assignment.frame.features
+        self._features = features
+        return features

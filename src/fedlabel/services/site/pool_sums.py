@@ -1,0 +1,188 @@
+"""Reads the units of a query over the pool, and passes them to the query's mechanism."""
+
+import functools
+import hmac
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, Protocol, TypeVar
+
+import numpy as np
+
+from fedlabel.core import codec
+from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core.entries import Query
+from fedlabel.core.ledger import Contribution
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import (
+    CohortQuery,
+    CountQuery,
+    HistogramQuery,
+    SampleQuery,
+    TailHistogramQuery,
+    TailQuery,
+    Tails,
+)
+from fedlabel.learning.interface import UnitBatch
+from fedlabel.learning.settings import get_learner
+from fedlabel.services.site import quota
+from fedlabel.services.site.state import SiteState
+from fedlabel.storage.pool.hashing import mix_bits
+from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
+
+_CHUNK_ROW_COUNT = 2048
+"""Bounds the memory of the learner's per-unit vectors."""
+
+T = TypeVar("T")
+PoolQuery = CohortQuery | TailHistogramQuery | TailQuery | ReservationQuery
+
+
+class ExactSum(NamedTuple):
+    """A site's int64 vector before noise and masks."""
+
+    vector: np.ndarray
+    contribution: Contribution = Contribution()
+    coverage: float | None = None
+    picks: tuple[Frame, ...] = ()
+
+
+class BlockingRunner(Protocol):
+    """Runs CPU-bound work. Servers use `asyncio.to_thread`, so that labeling stays responsive."""
+
+    def __call__(self, function: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+async def run_inline(function: Callable[[], T], /) -> T:
+    """The `BlockingRunner` of deterministic simulations."""
+    return function()
+
+
+def _create_batch(state: SiteState, candidates: Candidates) -> UnitBatch:
+    assert candidates.features is not None
+    remaining = state.ledger.compute_remaining_tail_charges(state.public, candidates.units)
+    remaining_rho = remaining * charge_to_rho(1)
+    return UnitBatch(candidates.features, candidates.strata, candidates.scores, remaining_rho)
+
+
+def _sum_units(
+    state: SiteState, query: SampleQuery | TailQuery, batch: UnitBatch, max_charges: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    learner, results = get_learner(state.public.get_federation()), []
+    for start in range(0, max(1, len(max_charges)), _CHUNK_ROW_COUNT):
+        rows = slice(start, start + _CHUNK_ROW_COUNT)
+        chunk = UnitBatch._make(column[rows] for column in batch)
+        blocks = learner.compute_pool_vectors(state.public.learner, query, chunk)
+        results.append(query.compute_vector(blocks, max_charges[rows]))
+    vectors, charges = zip(*results, strict=True)
+    return functools.reduce(np.add, vectors), np.concatenate(charges)
+
+
+class PoolReader:
+    """`get_secret` returns the key of the site's sampling hashes."""
+
+    def __init__(
+        self,
+        site_name: str,
+        pool: Pool,
+        get_secret: Callable[[SiteState], bytes],
+        run_blocking: BlockingRunner,
+    ) -> None:
+        self._site_name = site_name
+        self._pool = pool
+        self._get_secret = get_secret
+        self._run_blocking = run_blocking
+        self._scans: dict[tuple[int, PoolView, bytes], Scan] = {}
+        self._candidates: dict[bytes, Candidates] = {}
+        """Of the last tails that were read from the scan in `_scans`."""
+
+    def release_caches(self) -> None:
+        self._scans, self._candidates = {}, {}
+
+    async def compute_sum(self, state: SiteState, query: PoolQuery) -> ExactSum:
+        """`state` has not been charged for `query`."""
+        if isinstance(query, CountQuery):
+            count = await self._pool.count_units(self._get_view(state, query))
+            return ExactSum(query.compute_vector(np.array(count)))
+        if isinstance(query, SampleQuery):
+            return ExactSum(await self._sum_sample(state, query))
+        scan = await self._get_scan(state, query)
+        if isinstance(query, HistogramQuery):
+            counts = await scan.count_bins(query.edges)
+            return ExactSum(query.compute_vector(counts), coverage=scan.coverage)
+        if isinstance(query, ReservationQuery):
+            return await self._reserve_picks(state, scan, query)
+        found = await self._list_candidates(state, scan, query.tails, isinstance(query, TailQuery))
+        remaining = state.ledger.compute_remaining_tail_charges(state.public, found.units)
+        if isinstance(query, TailHistogramQuery):
+            vector, charges = query.count_units(found.strata, found.scores, remaining)
+        else:
+            batch = _create_batch(state, found)
+            sum_units = functools.partial(_sum_units, state, query, batch, remaining)
+            vector, charges = await self._run_blocking(sum_units)
+        is_charged = charges > 0
+        paid = Contribution(found.units[is_charged], charges[is_charged])
+        return ExactSum(vector, paid, scan.coverage)
+
+    def compute_salt(self, state: SiteState, purpose: str, index: int) -> int:
+        """Return a secret uint64, so that a unit's id says nothing about whether it is sampled."""
+        digest = hmac.digest(self._get_secret(state), codec.encode((purpose, index)), "sha256")
+        return int.from_bytes(digest[:8], "little")
+
+    def _get_view(self, state: SiteState, query: Query) -> PoolView:
+        return PoolView(*state.ledger.get_sequence_range(state.public, self._site_name, query))
+
+    async def _sum_sample(self, state: SiteState, query: SampleQuery) -> np.ndarray:
+        salt = self.compute_salt(state, "sample", state.public.next_index)
+        view = self._get_view(state, query)
+        features = await self._pool.sample_features(view, query.sample_rate, salt)
+        zeros = np.zeros(len(features), np.int64)
+        batch = UnitBatch(features, zeros, zeros, zeros)
+        sum_units = functools.partial(_sum_units, state, query, batch, zeros + query.charge)
+        return (await self._run_blocking(sum_units))[0]
+
+    async def _reserve_picks(
+        self, state: SiteState, scan: Scan, query: ReservationQuery
+    ) -> ExactSum:
+        public, name, tails = state.public, self._site_name, query.tails
+        federation = public.get_federation()
+        if has_quota := federation.allocation == "site-quota":
+            tails = await quota.find_local_tails(federation, name, scan, query)
+        found = await self._list_candidates(state, scan, tails, has_features=True)
+        learner, batch = get_learner(federation), _create_batch(state, found)
+        probabilities = await self._run_blocking(
+            lambda: learner.compute_pick_probabilities(public.learner, batch)
+        )
+        salt = self.compute_salt(state, "pick", public.round_index)
+        uniforms = mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64
+        units = found.units[uniforms < probabilities]
+        if has_quota:
+            units = found.units[quota.select_rows(public, name, query, uniforms, probabilities)]
+        picks = []
+        # More picks than the whole budget are certain to be refused, so their frames are not read.
+        if len(units) <= federation.daily_label_budget:
+            picks = await scan.fetch_frames(units)
+            units = np.array([frame.unit for frame in picks], np.uint64)
+        vector = query.compute_vector(state.ledger.get_assigned_count(public), len(units))
+        charges = np.full(len(units), query.compute_charge(federation), np.int64)
+        return ExactSum(vector, Contribution(units, charges), scan.coverage, tuple(picks))
+
+    async def _list_candidates(
+        self, state: SiteState, scan: Scan, tails: Tails, has_features: bool
+    ) -> Candidates:
+        key = codec.encode(tails)
+        found = self._candidates.get(key)
+        if found is None or (has_features and found.features is None):
+            salt = self.compute_salt(state, "tails", state.public.round_index)
+            found = await scan.list_candidates(tails, salt, has_features)
+            self._candidates = {key: found}
+        return found
+
+    async def _get_scan(self, state: SiteState, query: Query) -> Scan:
+        public, view = state.public, self._get_view(state, query)
+        federation = public.get_federation()
+        scorer = get_learner(federation).create_scorer(public.learner)
+        key = public.round_index, view, codec.encode(scorer)
+        if key not in self._scans:
+            excluded_units = state.ledger.list_excluded_units(public)
+            timeout_seconds = federation.timing.scoring_deadline_seconds
+            scan = await self._pool.scan(ScanRequest(view, scorer, excluded_units, timeout_seconds))
+            self._scans, self._candidates = {key: scan}, {}
+        return self._scans[key]
