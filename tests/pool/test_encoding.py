@@ -2,34 +2,11 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.model.codebook import Codebook
-from fedlabel.learning.model.encoder import Encoder, create_initial_encoder, encode_features
+from fedlabel.learning.model.encoder import encode_features
 from fedlabel.storage.pool.encoding import quantize_frames
-from fedlabel.storage.pool.quantization import EXACT_COLUMNS
-
-
-def create_encoder(feature_count, outlier_thresholds=()):
-    rng = np.random.default_rng(feature_count)
-
-    def draw_array(*shape):
-        return rng.standard_normal(shape, np.float32)
-
-    embedding = replace(
-        create_initial_encoder(feature_count).embedding,
-        centers=draw_array(feature_count),
-        scales=np.exp(draw_array(feature_count)),
-        projection=draw_array(feature_count, feature_count) / feature_count,
-        offsets=draw_array(feature_count) / feature_count,
-        outlier_thresholds=outlier_thresholds,
-    )
-    centroids = draw_array(feature_count + 1, 31)
-    centroids /= np.linalg.norm(centroids, axis=0)
-    knots = np.linspace([-2, -2], [0, 2], 9, axis=1, dtype=np.float32)
-    novelties = np.abs(draw_array(2, 9)).cumsum(axis=1)
-    return Encoder(embedding, Codebook(centroids, draw_array(31) / 4, knots, novelties))
+from fedlabel.tools.benchmark.scorers import create_random_encoder
 
 
 def draw_frames(row_count, feature_count):
@@ -41,35 +18,40 @@ def draw_frames(row_count, feature_count):
 
 def quantize_rows(encoder, features):
     """Return the signed codes and the factors, with one row for each frame."""
-    codes, factors = quantize_frames(encoder, features)
-    codes = codes.transpose(0, 2, 1).copy().view(np.uint8).reshape(factors[0].size, -1)
-    return codes[: len(features)] - 128.0, factors.reshape(len(factors), -1).T[: len(features)]
+    codes, factors = (
+        array.transpose(0, 2, 1).reshape(-1, array.shape[1])[: len(features)].copy()
+        for array in quantize_frames(encoder, features)
+    )
+    return codes.view(np.uint8) - 128.0, factors
 
 
 @pytest.mark.parametrize(
-    ("feature_count", "outlier_thresholds"), [(1, ()), (9, (2.0, -2.0)), (64, ()), (131, ())]
+    ("feature_count", "projected_count"), [(1, 1), (9, 30), (64, 64), (131, 65), (4096, 127)]
 )
-def test_codes_are_the_rounded_reference_columns(feature_count, outlier_thresholds):
-    encoder, features = (
-        create_encoder(feature_count, outlier_thresholds),
-        draw_frames(9001, feature_count),
-    )
+def test_codes_are_the_rounded_reference_columns(feature_count, projected_count):
+    encoder = create_random_encoder(feature_count, projected_count)
+    features = draw_frames(1100, feature_count)
     features[:4] = np.float32([[0], [3e38], [-3e38], [1e-44]])
     expected = encode_features(encoder, features)
     codes, factors = quantize_rows(encoder, features)
-    np.testing.assert_allclose(factors[:, 1:], expected[:, -EXACT_COLUMNS:], atol=1e-4)
-    columns, scales = expected[:, :-EXACT_COLUMNS], factors[:, :1]
-    assert np.all(np.abs(codes[:, : columns.shape[1]] * scales - columns) <= scales / 2 + 1e-5)
+    np.testing.assert_allclose(factors[:, 1], expected[:, -1], atol=1e-5)
+    errors = codes[:, :projected_count] * factors[:, :1] - expected[:, :-1]
+    assert np.all(np.abs(errors) <= 1.2 * factors[:, :1] + 1e-5)
+    assert np.linalg.norm(errors, axis=1).max() < 0.016
+    assert np.abs((errors * expected[:, :-1]).sum(axis=1)).max() < 1e-5
 
 
-def test_a_frame_is_encoded_independently_of_its_neighbours_and_position():
-    encoder, features = create_encoder(20), draw_frames(9000, 20)
+@pytest.mark.parametrize("feature_count", [20, 768])
+def test_a_frame_is_encoded_independently_of_its_neighbours_and_position(feature_count):
+    encoder, features = create_random_encoder(feature_count), draw_frames(3000, feature_count)
     rows = np.random.default_rng(1).permutation(len(features))[:77]
     results = quantize_rows(encoder, features), quantize_rows(encoder, features[rows])
     for all_values, values in zip(*results, strict=True):
         assert np.array_equal(all_values[rows], values)
 
 
-def test_encoder_for_another_feature_count_is_refused():
+def test_malformed_encoder_is_refused():
     with pytest.raises(InvalidInputError, match="centers"):
-        quantize_frames(create_encoder(5), draw_frames(10, 6))
+        quantize_frames(create_random_encoder(5), draw_frames(10, 6))
+    with pytest.raises(InvalidInputError, match="offsets"):
+        quantize_frames(create_random_encoder(6, 128), draw_frames(10, 6))

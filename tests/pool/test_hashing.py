@@ -55,11 +55,11 @@ def test_sequential_ids_fill_nested_shards_evenly():
 
 def test_samples_are_independent_across_salts_and_domains():
     units = hash_ids([str(index) for index in range(100_000)])
-    sample = sample_units(units, Domain.KEEP, 1, 0.3)
-    for domain, salt in (Domain.KEEP, 2), (Domain.SAMPLE, 1):
+    sample = sample_units(units, Domain.TAIL, 1, 0.3)
+    for domain, salt in (Domain.TAIL, 2), (Domain.SAMPLE, 1):
         assert abs(np.mean(sample & sample_units(units, domain, salt, 0.3)) - 0.09) < 0.004
-    assert sample_units(units, Domain.KEEP, 1, 1.0).all()
-    assert not sample_units(units, Domain.KEEP, 1, 0.0).any()
+    assert sample_units(units, Domain.TAIL, 1, 1.0).all()
+    assert not sample_units(units, Domain.TAIL, 1, 0.0).any()
 
 
 @settings(derandomize=True, deadline=None)

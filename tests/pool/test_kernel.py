@@ -10,22 +10,23 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.model.encoder import encode_features
-from fedlabel.learning.model.scorer import score_encoded
 from fedlabel.storage.pool import simd
 from fedlabel.storage.pool.cache import EncodedCache
-from fedlabel.storage.pool.encoding import quantize_encoded, quantize_frames
+from fedlabel.storage.pool.encoding import quantize_frames
 from fedlabel.storage.pool.memory import MemoryPool
-from fedlabel.storage.pool.quantization import (
-    EXACT_COLUMNS,
-    SPAN_QUADS,
-    QuantizedFrames,
-    count_quads,
-)
 from fedlabel.storage.pool.scan import scan_shard
-from fedlabel.storage.pool.scoring import compile_scorer, score_rows, score_runs
-from tests.support.pools import create_batch, create_request, create_scorer, draw_features
+from fedlabel.storage.pool.scoring import compile_scorer, score_runs
+from tests.support.pools import (
+    SALT,
+    STRATUM_COUNT,
+    create_batch,
+    create_request,
+    create_scorer,
+    create_tails,
+    draw_features,
+)
 
 TARGET_FEATURES = {"avx2": "+avx2,+fma", "portable": ""}
 
@@ -38,51 +39,50 @@ def create_extreme_vectors(feature_count):
     return np.concatenate([vectors, -vectors])
 
 
-def quantize_vectors(vectors):
-    """Return one block of frames whose encoded columns are `vectors`."""
-    quad_count, lane_count = count_quads(vectors.shape[1]), simd.BLOCK_ROWS
-    codes = np.empty((1, quad_count, lane_count), np.int32)
-    factors = np.zeros((1 + EXACT_COLUMNS, 1, lane_count), np.float32)
-    quantize_encoded(vectors, 0, codes, factors)
-    return QuantizedFrames(codes, factors)
+def score_rows(compiled, frames, row_count):
+    return score_runs(compiled, frames, np.arange(row_count + 1, dtype=np.uint32))
 
 
 def test_dot_products_are_exact_for_extreme_vectors():
-    for feature_count in (1, 7, 64, 65, 512):
-        vectors = np.pad(create_extreme_vectors(feature_count), ((0, 0), (0, EXACT_COLUMNS)))
-        zero = np.zeros(1, np.float32)
-        linear = {"biases": zero, "head_weights": zero + 1}
-        frames = quantize_vectors(vectors)
+    zero = np.zeros(1, np.float32)
+    for column_count in (1, 7, 64, 65, 127):
+        vectors, zeros = create_extreme_vectors(column_count), np.zeros(column_count, np.float32)
+        scorer = create_scorer(column_count, 1, biases=zero, score_offsets=zero)
+        identity = np.eye(column_count, dtype=np.float32)
+        encoder = replace(
+            scorer.encoder, centers=zeros, scales=zeros + 1, projection=identity, offsets=zeros
+        )
+        frames = quantize_frames(encoder, vectors)
         codes = frames.codes[0].T.copy().view(np.uint8).astype(np.int64) - 128
         for vector in vectors:
-            scorer = create_scorer(feature_count, (1,), weights=vector[:, None], **linear)
-            compiled = compile_scorer(scorer)
-            weights = np.delete(compiled.codes[0, :, 0], np.s_[:: SPAN_QUADS + 1]).view(np.int8)
-            frames.factors[0] = compiled.factors[0, 0] = 1
-            assert np.array_equal(score_rows(compiled, frames, 0, len(codes)), codes @ weights)
-
-
-@pytest.mark.parametrize("seed", range(8))
-def test_outputs_and_columns_with_zero_weights_match_the_reference(seed):
-    rng, scorer, features = np.random.default_rng(seed), create_scorer(70), draw_features(500, 70)
-    weights = scorer.weights.copy()
-    weights[:-EXACT_COLUMNS] *= rng.random(weights.shape[1]) < seed / 7
-    weights[-1] *= seed % 2
-    scorer = replace(scorer, weights=weights)
-    scores = score_rows(compile_scorer(scorer), quantize_frames(scorer.encoder, features), 0, 500)
-    expected = score_encoded(scorer, encode_features(scorer.encoder, features))
-    assert np.abs(scores - expected).max() < 0.2 * expected.std() + 1e-5
+            compiled = compile_scorer(replace(scorer, weights=np.append(vector, zero)[:, None]))
+            weights = np.delete(compiled.codes[0, :, 0], np.s_[:: simd.SPAN_QUADS + 1])
+            frames.factors[:, 0] = compiled.factors[0, 0] = 1
+            scores = score_rows(compiled, frames, len(codes)).scores
+            assert np.array_equal(scores, codes @ weights.view(np.int8))
 
 
 @pytest.mark.parametrize("mean_length", [1, 2, 31, 3000])
-def test_run_scores_are_the_maxima_of_row_scores(mean_length):
+@pytest.mark.parametrize("gain", [0, 1], ids=["tied", "distinct"])
+def test_a_run_has_the_result_of_its_first_best_row(mean_length, gain):
     lengths = np.random.default_rng(0).geometric(1 / mean_length, 15_000 // mean_length)
     offsets = np.cumsum([0, *lengths]).astype(np.uint32)
     row_count, scorer = int(offsets[-1]), create_scorer(6)
+    compiled = compile_scorer(replace(scorer, score_gains=gain * scorer.score_gains))
     frames = quantize_frames(scorer.encoder, draw_features(row_count, 6))
-    scores = score_rows(compile_scorer(scorer), frames, 0, row_count)
-    expected = np.maximum.reduceat(scores, offsets[:-1])
-    assert np.array_equal(score_runs(compile_scorer(scorer), frames, offsets), expected)
+    strata, scores, _ = score_rows(compiled, frames, row_count)
+    rows = offsets[:-1] + [part.argmax() for part in np.split(scores, offsets[1:-1])]
+    result = score_runs(compiled, frames, offsets)
+    assert np.array_equal(result.get_rows(np.arange(len(lengths))), rows)
+    assert np.array_equal(result.strata, strata[rows])
+    assert np.array_equal(result.scores, scores[rows])
+
+
+def test_the_first_of_equal_strata_wins():
+    scorer = create_scorer(6, biases=np.float32([-9, -9, -9, -5, -5, -5, -5, -5, -5]))
+    compiled = compile_scorer(replace(scorer, weights=np.zeros_like(scorer.weights)))
+    frames = quantize_frames(scorer.encoder, draw_features(100, 6))
+    assert set(score_rows(compiled, frames, 100).strata) == {3}
 
 
 @pytest.mark.parametrize(
@@ -90,25 +90,27 @@ def test_run_scores_are_the_maxima_of_row_scores(mean_length):
     [
         ("weights", np.zeros((5, 9))),
         ("biases", np.full(9, np.nan)),
-        ("head_sizes", np.array([10, -1, 0])),
-        ("head_weights", np.zeros(2)),
+        ("biases", np.zeros(129)),
+        ("score_gains", np.full(9, 1e30)),
+        ("score_offsets", np.zeros(2)),
     ],
 )
 def test_malformed_scorer_is_refused(name, value):
     with pytest.raises(InvalidInputError, match=name):
-        compile_scorer(replace(create_scorer(6), **{name: value}))
+        compile_scorer(create_scorer(6, **{name: value}))
 
 
-def compute_key_digest():
+def compute_scan_digest():
     pool = MemoryPool(70)
     pool.ingest(create_batch(draw_features(5000, 70), range(5000), np.arange(5000) // 3))
-    request = create_request(create_scorer(70, jitter=0.3), keep_probability=0.8)
-    keys = scan_shard(pool.segments, request, EncodedCache(None)).list_candidates(0).keys
-    return hashlib.sha256(keys).hexdigest()
+    scan = scan_shard(pool.segments, create_request(create_scorer(70)), EncodedCache(None))
+    counts = scan.count_bins(np.tile(np.arange(20, dtype=np.float32) / 32, (STRATUM_COUNT, 1)))
+    candidates = scan.list_candidates(create_tails(rate=0.8), SALT, has_features=True)
+    return hashlib.sha256(codec.encode((counts, candidates))).hexdigest()
 
 
 @pytest.mark.parametrize("instruction_set", TARGET_FEATURES)
-def test_every_instruction_set_gives_the_same_keys(instruction_set, tmp_path):
+def test_every_instruction_set_gives_the_same_bits(instruction_set, tmp_path):
     if simd.INSTRUCTION_SET in (instruction_set, "portable"):
         pytest.skip(f"{instruction_set} is the default of this CPU, or unsupported")
     environment = os.environ | {
@@ -118,9 +120,9 @@ def test_every_instruction_set_gives_the_same_keys(instruction_set, tmp_path):
     }
     command = [sys.executable, "-m", "tests.pool.test_kernel"]
     output = subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[2])
-    assert output.decode().split() == [instruction_set, compute_key_digest()]
+    assert output.decode().split() == [instruction_set, compute_scan_digest()]
 
 
 if __name__ == "__main__":
     test_dot_products_are_exact_for_extreme_vectors()
-    print(simd.INSTRUCTION_SET, compute_key_digest())
+    print(simd.INSTRUCTION_SET, compute_scan_digest())

@@ -4,7 +4,6 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.learning.model.ranking import key_to_score
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.candidates import merge_candidates
 from fedlabel.storage.pool.hashing import hash_unit
@@ -14,7 +13,13 @@ from fedlabel.storage.pool.merge import merge_segments
 from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.scan import scan_shard
 from fedlabel.storage.pool.upload import Upload
-from tests.support.pools import create_batch, create_request, create_scorer, draw_features
+from tests.support.pools import (
+    create_batch,
+    create_request,
+    create_scorer,
+    create_tails,
+    draw_features,
+)
 
 FEATURE_COUNT = 5
 VECTORS = draw_features(150, FEATURE_COUNT)
@@ -50,12 +55,16 @@ class ShardedPool:
                 shard[-segment_count:] = [merge_segments(shard[-segment_count:], min_sequence)]
 
     def scan_units(self, view):
-        """Return the score and the best frame id of each unit."""
+        """Return the (score, stratum, features) and the id of the best frame of each unit."""
         request = create_request(SCORER, view=view)
         scans = [scan_shard(shard, request, EncodedCache(None)) for shard in self.shards]
-        candidates = merge_candidates([scan.list_candidates(0) for scan in scans])
-        assert len(set(candidates.units)) == len(candidates.units)
-        scores = dict(zip(candidates.units.tolist(), key_to_score(candidates.keys), strict=True))
+        parts = [scan.list_candidates(create_tails(), 0, has_features=True) for scan in scans]
+        candidates = merge_candidates(parts, FEATURE_COUNT)
+        assert (candidates.units[:-1] < candidates.units[1:]).all()
+        results = zip(
+            candidates.scores, candidates.strata, candidates.features.tolist(), strict=True
+        )
+        scores = dict(zip(candidates.units.tolist(), results, strict=True))
         frames = [frame for scan in scans for frame in scan.fetch_frames(candidates.units)]
         return {frame.unit: (scores[frame.unit], int(frame.frame_id)) for frame in frames}
 

@@ -7,11 +7,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from fedlabel.learning.model.encoder import create_initial_encoder
+from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.storage.pool.interface import PoolView, ScanRequest
 from fedlabel.storage.tables.frames import FrameBatch
+from fedlabel.tools.benchmark.scorers import create_random_encoder, create_random_scorer
 
+STRATUM_COUNT = 9
+SALT = 2**64 - 7
 FULL_VIEW = PoolView(0, 2**31)
 
 
@@ -29,30 +32,17 @@ def draw_features(row_count: int, feature_count: int, seed: int = 0) -> np.ndarr
     return np.random.default_rng(seed).standard_normal((row_count, feature_count), np.float32)
 
 
-def create_scorer(
-    feature_count: int, head_sizes: Sequence[int] = (3, 1, 5), **changes: Any
-) -> Scorer:
-    encoder = create_initial_encoder(feature_count)
-    outputs = draw_features(encoder.output_count + 1, sum(head_sizes), seed=101)
-    [head_weights] = draw_features(1, len(head_sizes), seed=102)
-    scorer = Scorer(
-        encoder=encoder,
-        weights=outputs[1:],
-        biases=outputs[0],
-        head_sizes=np.array(head_sizes, np.int64),
-        head_weights=head_weights,
-        margin_weight=0.5 if len(head_sizes) > 1 else 0.0,
-    )
+def create_scorer(feature_count: int, stratum_count: int = STRATUM_COUNT, **changes: Any) -> Scorer:
+    scorer = create_random_scorer(create_random_encoder(feature_count), stratum_count)
     return msgspec.structs.replace(scorer, **changes)
 
 
+def create_tails(
+    stratum_count: int = STRATUM_COUNT, min_score: Any = -np.inf, rate: Any = 1.0
+) -> Tails:
+    return Tails(np.full(stratum_count, min_score, np.float32), np.full(stratum_count, rate))
+
+
 def create_request(scorer: Scorer, **changes: Any) -> ScanRequest:
-    request = ScanRequest(
-        view=FULL_VIEW,
-        scorer=scorer,
-        salt=2**64 - 7,
-        excluded_units=np.empty(0, np.uint64),
-        keep_probability=1.0,
-        deadline_seconds=60.0,
-    )
+    request = ScanRequest(FULL_VIEW, scorer, np.empty(0, np.uint64), deadline_seconds=60.0)
     return msgspec.structs.replace(request, **changes)

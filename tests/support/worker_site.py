@@ -22,7 +22,7 @@ from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.cluster import FEATURE_COUNT
-from tests.support.pools import create_scorer
+from tests.support.pools import SALT, STRATUM_COUNT, create_scorer, create_tails
 
 SITE = "site_0"
 
@@ -40,7 +40,7 @@ def create_batch(seed: int, row_count: int = 2000, group_count: int = 5000) -> F
 
 def create_scan_request(view: PoolView, deadline_seconds: float = 60.0) -> ScanRequest:
     scorer = create_scorer(FEATURE_COUNT)
-    return ScanRequest(view, scorer, 7, np.empty(0, np.uint64), 1.0, deadline_seconds)
+    return ScanRequest(view, scorer, np.empty(0, np.uint64), deadline_seconds)
 
 
 async def wait_until_true(condition: Callable[[], Awaitable[bool]]) -> None:
@@ -49,21 +49,23 @@ async def wait_until_true(condition: Callable[[], Awaitable[bool]]) -> None:
             await asyncio.sleep(0.05)
 
 
+async def list_units(scan: Scan) -> np.ndarray:
+    return (await scan.list_candidates(create_tails(), SALT, has_features=False)).units
+
+
 async def assert_equal_scans(actual: Scan, expected: Scan) -> None:
     assert actual.coverage == 1
-    ranking = await expected.list_candidates(0)
-    for top_count in (20, len(ranking.keys)):
-        edges = np.sort(ranking.keys[:top_count])[:: top_count // 10]
-        assert list(await actual.count_bins(edges)) == list(await expected.count_bins(edges))
-        for min_key, limit in (int(edges[0]), None), (0, top_count):
-            candidates = await actual.list_candidates(min_key, limit)
-            np.testing.assert_array_equal(candidates.units, ranking.units[:top_count])
-            np.testing.assert_array_equal(candidates.keys, ranking.keys[:top_count])
-    units = ranking.units[:50]
-    expected_frames = await expected.fetch_frames(units)
-    assert codec.encode(await actual.fetch_frames(units)) == codec.encode(
-        sorted(expected_frames, key=lambda frame: units.tolist().index(frame.unit))
-    )
+    edges = np.tile(np.linspace(-1, 1, 20, dtype=np.float32), (STRATUM_COUNT, 1))
+    units = np.random.default_rng(0).permutation(await list_units(expected))[:50]
+    for read in (
+        lambda scan: scan.count_bins(edges),
+        lambda scan: scan.list_candidates(create_tails(), SALT, has_features=False),
+        lambda scan: scan.list_candidates(create_tails(min_score=0.5, rate=0.7), SALT, True),
+        lambda scan: scan.fetch_frames(units),
+    ):
+        assert codec.compute_digest(await read(actual)) == codec.compute_digest(
+            await read(expected)
+        )
 
 
 @dataclass

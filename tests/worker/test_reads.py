@@ -7,16 +7,15 @@ from msgspec.structs import replace
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import PoolView
 from tests.support.cluster import FEATURE_COUNT
-from tests.support.worker_site import WorkerSite, assert_equal_scans, create_batch
+from tests.support.worker_site import WorkerSite, assert_equal_scans, create_batch, list_units
 
 LARGE_BATCH = create_batch(0, 30_000, group_count=50_000)
-"""Has more units than the prefetched tails."""
 
 
 async def test_empty_pool_has_full_coverage(site: WorkerSite) -> None:
     scan = await site.pools[0].scan(await site.create_request())
     assert scan.coverage == 1
-    assert list(await scan.count_bins(np.array([0, 5], np.uint64))) == [0, 0]
+    assert len(await list_units(scan)) == 0
     assert (await site.pools[0].sample_features(PoolView(0, 0), 1.0, 0)).shape == (0, FEATURE_COUNT)
 
 
@@ -25,8 +24,8 @@ async def test_reads_match_the_single_process_pool(site: WorkerSite) -> None:
     for batch in LARGE_BATCH, create_batch(1), create_batch(2):
         await site.upload_batch(batch)
     request = replace(await site.create_request(), view=PoolView(0, 2))
-    best = await (await site.reference.scan(request)).list_candidates(0, 500)
-    request = replace(request, excluded_units=np.sort(best.units), keep_probability=0.9)
+    units = await list_units(await site.reference.scan(request))
+    request = replace(request, excluded_units=units[::7].copy())
     await assert_equal_scans(await site.pools[1].scan(request), await site.reference.scan(request))
     np.testing.assert_array_equal(
         await site.pools[1].sample_features(request.view, 0.1, 3),
@@ -34,14 +33,16 @@ async def test_reads_match_the_single_process_pool(site: WorkerSite) -> None:
     )
 
 
-async def test_narrow_steps_need_no_worker(site: WorkerSite) -> None:
+async def test_a_round_can_use_more_scorers_than_workers_cache(site: WorkerSite) -> None:
     await site.upload_batch(LARGE_BATCH)
-    request = await site.create_request()
-    scan = await site.pools[0].scan(request)
-    site.cluster.kill(site.workers[:2])
-    expected = await (await site.reference.scan(request)).list_candidates(0, 1000)
-    np.testing.assert_array_equal((await scan.list_candidates(0, 1000)).units, expected.units)
-    assert list(await scan.count_bins(expected.keys[[999, 9]])) == [990, 10]
+    base = await site.create_request()
+    requests = [
+        replace(base, scorer=replace(base.scorer, weights=np.roll(base.scorer.weights, shift)))
+        for shift in range(4)
+    ]
+    scans = [await site.pools[0].scan(request) for request in requests]
+    for scan, request in zip(scans, requests, strict=True):
+        await assert_equal_scans(scan, await site.reference.scan(request))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -77,6 +78,6 @@ async def test_deadline_fixes_the_set_of_scored_shards(site: WorkerSite) -> None
     shards = (await site.read_manifest()).shards
     is_scored = np.array([site.workers[2] in shard.replicas for shard in shards])
     assert scan.coverage == is_scored.mean() == 8 / 12
-    units = (await (await site.reference.scan(request)).list_candidates(0)).units
+    units = await list_units(await site.reference.scan(request))
     expected_units = units[is_scored[get_shards(units, len(shards))]]
-    np.testing.assert_array_equal((await scan.list_candidates(0)).units, expected_units)
+    np.testing.assert_array_equal(await list_units(scan), expected_units)

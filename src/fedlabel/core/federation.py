@@ -10,7 +10,7 @@ from fedlabel.errors import InvalidInputError
 SECONDS_PER_DAY = 86_400
 MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 32
-MAX_FEATURE_COUNT = 512
+MAX_FEATURE_COUNT = 4096
 MAX_CLASS_COUNT = 64
 FIXED_SETTINGS = ("classes", "feature_count", "learner", "allocation", "privacy")
 

@@ -3,12 +3,14 @@
 import msgspec
 import numpy as np
 
+from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.storage.pool.interface import PoolView, ScanRequest
 from fedlabel.storage.pool.lookup import Probe
 
 READ_PATH = "/v1/read"
 MERGE_PATH = "/v1/merge"
 HEARTBEAT_PATH = "/v1/heartbeat"
+SCORER_PATH = "/v1/scorer"
 SEGMENTS_PATH = "/v1/segments"
 
 
@@ -31,13 +33,18 @@ class FindQuery(msgspec.Struct, frozen=True, tag="find"):
     frame_ids: list[str]
 
 
+class ScoreQuery(msgspec.Struct, frozen=True, tag="score"):
+    """The result is `True` once the shard is scored."""
+
+
 class BinsQuery(msgspec.Struct, frozen=True, tag="bins"):
     edges: np.ndarray
 
 
 class CandidatesQuery(msgspec.Struct, frozen=True, tag="candidates"):
-    min_key: int
-    limit: int | None
+    tails: Tails
+    salt: int
+    has_features: bool
 
 
 class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
@@ -45,7 +52,7 @@ class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
 
 
 SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery
-ScanQuery = BinsQuery | CandidatesQuery | FramesQuery
+ScanQuery = ScoreQuery | BinsQuery | CandidatesQuery | FramesQuery
 Query = SegmentQuery | ScanQuery
 
 
@@ -117,3 +124,5 @@ class WorkerReport(msgspec.Struct, frozen=True):
     is_writable: bool
     free_bytes: int
     corrupt_segment_count: int
+    unencoded_segment_count: int = 0
+    """The backlog of background encoding."""

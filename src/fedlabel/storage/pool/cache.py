@@ -1,14 +1,19 @@
-"""Encoded and quantized features of segments. Every entry can be recomputed."""
+"""The encoded frames of segments, and their latest scores. Every entry can be recomputed."""
 
 import collections
 import contextlib
 import logging
 import threading
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import NamedTuple
+
+import xxhash
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError
 from fedlabel.learning.model.encoder import Encoder
+from fedlabel.learning.model.scorer import Scorer
 from fedlabel.storage.pool.container import (
     map_file,
     pack_arrays,
@@ -18,93 +23,143 @@ from fedlabel.storage.pool.container import (
 )
 from fedlabel.storage.pool.encoding import quantize_frames
 from fedlabel.storage.pool.quantization import QUANTIZATION_VERSION, QuantizedFrames
+from fedlabel.storage.pool.scoring import CompiledScorer, RunScores, compile_scorer, score_runs
 from fedlabel.storage.pool.segment import Segment
 
 CACHE_DIRECTORY_NAME = "encoded"
 """In a worker's data directory. It may be a symbolic link to a faster file system."""
+CACHED_SCORER_COUNT = 2
+MIN_FILE_ROWS = 1000
+"""A smaller segment is encoded faster than a file is created, and needs no descriptor."""
 
 _SUFFIX = ".encoded"
 
 _logger = logging.getLogger(__name__)
 
 
-class _Slot:
-    """The entry of one segment. `name` identifies its encoder and is its file name."""
+def _compute_identifier(value: object) -> str:
+    return xxhash.xxh3_128_hexdigest(codec.encode((QUANTIZATION_VERSION, value)))
+
+
+class _PreparedScorer(NamedTuple):
+    source: Scorer
+    compiled: CompiledScorer
+    identifier: str
+    encoders: Sequence[tuple[str, Encoder]]
+    """The scorer's encoder and then its next one, if any, with their identifiers."""
+
+
+class _Entry:
+    """One segment under one encoder. The lock makes concurrent requests share a computation."""
 
     def __init__(self) -> None:
         self.lock = threading.Lock()
-        self.name = ""
         self.frames: QuantizedFrames | None = None
+        self.scores: dict[str, RunScores] = {}
+        """By scorer identifier, the most recently used last."""
 
 
 class EncodedCache:
-    """Keeps the last requested encoding of each segment. It is thread-safe.
+    """Thread-safe. Scores are kept in memory, so an unchanged scorer reads only new segments.
 
-    With a `directory`, entries are memory-mapped files, so a pool larger than memory streams from
-    disk. They need not be durable: a file that fails its checksum is computed again.
+    With a `directory`, encoded frames are memory-mapped files, so a pool larger than memory streams
+    from disk. They need not be durable: a file that fails its checksum is computed again.
     """
 
     def __init__(self, directory: Path | None) -> None:
         self._directory = directory
         self._lock = threading.Lock()
-        self._slots: dict[str, _Slot] = collections.defaultdict(_Slot)
-        self._last_encoder: tuple[Encoder | None, str] = None, ""
+        self._entries: dict[tuple[str, str], _Entry] = collections.defaultdict(_Entry)
+        self._prepared: collections.deque[_PreparedScorer] = collections.deque(maxlen=4)
 
-    def get(self, segment: Segment, encoder: Encoder, *, sync: bool = False) -> QuantizedFrames:
-        """With `sync`, a new entry leaves no dirty pages to be written back in a burst."""
-        name = f"{segment.digest}.{self._identify_encoder(encoder)}{_SUFFIX}"
-        with self._lock:
-            slot = self._slots[segment.digest]
-        with slot.lock:
-            if slot.frames is None or slot.name != name:
-                if self._directory is not None and slot.name:
-                    (self._directory / slot.name).unlink(missing_ok=True)
-                slot.name, slot.frames = name, None
-                buffer = self._load_entry(name, segment, encoder, sync)
-                slot.frames = QuantizedFrames(**unpack_arrays(buffer))
-            return slot.frames
+    def get_scores(self, segment: Segment, scorer: Scorer) -> RunScores:
+        prepared = self._prepare_scorer(scorer)
+        entry, frames = self._load_entry(segment, *prepared.encoders[0], sync=False)
+        with entry.lock:
+            scores = entry.scores.pop(prepared.identifier, None)
+            if len(entry.scores) == CACHED_SCORER_COUNT:
+                del entry.scores[next(iter(entry.scores))]
+            scores = scores or score_runs(prepared.compiled, frames, segment.run_offsets)
+            entry.scores[prepared.identifier] = scores
+            return scores
+
+    def encode_segment(self, segment: Segment, scorer: Scorer) -> None:
+        """Apply both encoders of `scorer`, and leave no dirty pages to be written in a burst."""
+        for identifier, encoder in self._prepare_scorer(scorer).encoders:
+            self._load_entry(segment, identifier, encoder, sync=True)
 
     def retain(self, segment_digests: set[str]) -> None:
-        """Delete the entries of all other segments, and files of replaced encoders."""
+        """Delete the entries of all other segments."""
+        self._delete_entries(lambda digest, _: digest not in segment_digests)
+
+    def discard_segment(self, segment_digest: str) -> None:
+        self._delete_entries(lambda digest, _: digest == segment_digest)
+
+    def retain_encoders(self, scorer: Scorer) -> None:
+        """Delete the entries of all encoders but those of `scorer`."""
+        encoders = dict(self._prepare_scorer(scorer).encoders)
+        self._delete_entries(lambda _, identifier: identifier not in encoders)
+
+    def _delete_entries(self, is_obsolete: Callable[[str, str], bool]) -> None:
+        """`is_obsolete` takes a segment digest and an encoder identifier."""
         with self._lock:
-            for digest in self._slots.keys() - segment_digests:
-                del self._slots[digest]
-        for path in self._directory.glob(f"*{_SUFFIX}") if self._directory else ():
-            digest = path.name.partition(".")[0]
-            slot = self._slots.get(digest)
-            if digest not in segment_digests or (slot and slot.name not in ("", path.name)):
+            for key in [key for key in self._entries if is_obsolete(*key)]:
+                del self._entries[key]
+        for path in self._directory.glob(f"*.*{_SUFFIX}") if self._directory else ():
+            if is_obsolete(*path.name.split(".")[:2]):
                 path.unlink(missing_ok=True)
 
-    def _identify_encoder(self, encoder: Encoder) -> str:
-        last_encoder, identifier = self._last_encoder
-        if encoder is not last_encoder:
-            identifier = codec.compute_digest((QUANTIZATION_VERSION, encoder))[:16].hex()
-            self._last_encoder = encoder, identifier
-        return identifier
+    def _prepare_scorer(self, scorer: Scorer) -> _PreparedScorer:
+        with self._lock:
+            for prepared in self._prepared:
+                if prepared.source is scorer:
+                    return prepared
+            compiled = compile_scorer(scorer)
+            encoders = [
+                (_compute_identifier(encoder), encoder)
+                for encoder in (scorer.encoder, scorer.next_encoder)
+                if encoder is not None
+            ]
+            prepared = _PreparedScorer(scorer, compiled, _compute_identifier(compiled), encoders)
+            self._prepared.append(prepared)
+            return prepared
 
-    def _load_entry(self, name: str, segment: Segment, encoder: Encoder, sync: bool) -> memoryview:
-        if self._directory is None:
-            return _compute_entry(segment, encoder)
-        path = self._directory / name
-        with contextlib.suppress(OSError, FormatError):
-            buffer = map_file(path)
-            verify_checksum(buffer)
-            return buffer
-        buffer = _compute_entry(segment, encoder)
-        # Truncating a file that a concurrent scan still maps would raise SIGBUS.
-        path.unlink(missing_ok=True)
-        try:
-            self._directory.mkdir(parents=True, exist_ok=True)
-            with path.open("xb") as file:
-                if sync:
-                    write_synced(file, [buffer])
+    def _load_entry(
+        self, segment: Segment, identifier: str, encoder: Encoder, *, sync: bool
+    ) -> tuple[_Entry, QuantizedFrames]:
+        with self._lock:
+            entry = self._entries[segment.digest, identifier]
+        with entry.lock:
+            if entry.frames is None:
+                if self._directory is None or segment.row_count < MIN_FILE_ROWS:
+                    buffer = _compute_entry(segment, encoder)
                 else:
-                    file.write(buffer)
-            return map_file(path)
-        except OSError as error:
-            _logger.warning("keeping cache entry %s in memory: %s", name, error)
-            path.unlink(missing_ok=True)
-            return buffer
+                    path = self._directory / f"{segment.digest}.{identifier}{_SUFFIX}"
+                    buffer = _load_file(path, segment, encoder, sync)
+                entry.frames = QuantizedFrames(**unpack_arrays(buffer))
+            return entry, entry.frames
+
+
+def _load_file(path: Path, segment: Segment, encoder: Encoder, sync: bool) -> memoryview:
+    with contextlib.suppress(OSError, FormatError):
+        buffer = map_file(path)
+        verify_checksum(buffer)
+        return buffer
+    buffer = _compute_entry(segment, encoder)
+    # Truncating a file that a concurrent scan still maps would raise SIGBUS.
+    path.unlink(missing_ok=True)
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("xb") as file:
+            if sync:
+                write_synced(file, [buffer])
+            else:
+                file.write(buffer)
+        return map_file(path)
+    except OSError as error:
+        _logger.warning("keeping cache entry %s in memory: %s", path.name, error)
+        path.unlink(missing_ok=True)
+        return buffer
 
 
 def _compute_entry(segment: Segment, encoder: Encoder) -> memoryview:

@@ -6,15 +6,16 @@ import numpy as np
 
 from fedlabel.storage.pool.interface import Candidates
 
-_EMPTY = np.empty(0, np.uint64)
 
-
-def merge_candidates(parts: Sequence[Candidates], limit: int | None = None) -> Candidates:
-    """Return the best `limit` of the disjoint `parts`, by descending key and then unit."""
-    units = np.concatenate([_EMPTY, *(part.units for part in parts)])
-    keys = np.concatenate([_EMPTY, *(part.keys for part in parts)])
-    if limit is not None and limit < len(keys):
-        is_retained = keys >= np.partition(keys, -limit - 1)[-limit - 1]
-        units, keys = units[is_retained], keys[is_retained]
-    order = np.lexsort((units, keys))[::-1][:limit]
-    return Candidates(units[order], keys[order])
+def merge_candidates(parts: Sequence[Candidates], feature_count: int | None) -> Candidates:
+    """Combine disjoint `parts`. `feature_count` is `None` if they have no features."""
+    units = np.concatenate([np.empty(0, np.uint64), *(part.units for part in parts)])
+    strata = np.concatenate([np.empty(0, np.uint8), *(part.strata for part in parts)])
+    scores = np.concatenate([np.empty(0, np.float32), *(part.scores for part in parts)])
+    # Shards are consecutive hash ranges, so their features need no second copy.
+    order = slice(None) if (units[:-1] < units[1:]).all() else np.argsort(units)
+    features = None
+    if feature_count is not None:
+        blocks = [part.features for part in parts if part.features is not None]
+        features = np.concatenate([np.empty((0, feature_count), np.float32), *blocks])[order]
+    return Candidates(units[order], strata[order], scores[order], features)

@@ -10,10 +10,7 @@ import xxhash
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-_INLINED_MODULES = (
-    *(f"storage/pool/{name}" for name in ("compiler", "hashing", "quantization", "simd")),
-    *(f"learning/model/{name}" for name in ("codebook", "embedding", "encoder")),
-)
+_INLINED_MODULES = "compiler", "hashing", "quantization", "simd"
 
 
 def declare_input(dtype: Any, dimension_count: int = 1) -> Any:
@@ -39,7 +36,7 @@ def compile_kernel(*argument_types: Any, allocates: bool = True) -> Callable[[Fu
 
 @functools.cache
 def _compute_inlined_source_digest() -> str:
-    paths = [Path(__file__).parents[2] / f"{name}.py" for name in _INLINED_MODULES]
+    paths = [Path(__file__).parent / f"{name}.py" for name in _INLINED_MODULES]
     return xxhash.xxh3_64_hexdigest(b"".join(path.read_bytes() for path in paths))
 
 

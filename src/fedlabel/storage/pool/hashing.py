@@ -19,7 +19,6 @@ MIX_ROUNDS = (
 )
 MIX_FINAL_SHIFT = np.uint64(31)
 """With `MIX_ROUNDS` (shift, multiplier), the finalizer of SplitMix64."""
-JITTER_BITS = 24
 
 _GOLDEN_GAMMA = np.uint64(0x9E3779B97F4A7C15)
 _WORD_BYTES = 8
@@ -32,9 +31,7 @@ class Domain(enum.IntEnum):
     FRAME_ID = 1
     GROUP_ID = 2
     VECTOR = 3
-    TIE_BREAK = 4
-    JITTER = 5
-    KEEP = 6
+    TAIL = 6
     SAMPLE = 7
     SAMPLED_ROW = 8
 
@@ -54,7 +51,7 @@ def derive_seed(domain: Domain, salt: int = 0) -> np.uint64:
 
 
 @inline_function
-def _mix_word(word: np.uint64) -> np.uint64:
+def mix_word(word: np.uint64) -> np.uint64:
     for shift, multiplier in MIX_ROUNDS:
         word = (word ^ word >> shift) * multiplier
     return word ^ word >> MIX_FINAL_SHIFT
@@ -65,11 +62,11 @@ def _hash_strings(offsets: np.ndarray, data: np.ndarray, seed: np.uint64) -> np.
     hashes = np.empty(len(offsets) - 1, np.uint64)
     for row in range(len(hashes)):
         end = offsets[row + 1]
-        state = _mix_word(np.uint64(end - offsets[row]) ^ seed)
+        state = mix_word(np.uint64(end - offsets[row]) ^ seed)
         for start in range(offsets[row], end, _WORD_BYTES):
             for index in range(min(_WORD_BYTES, end - start)):
                 state ^= np.uint64(data[np.uint64(start + index)]) << np.uint64(8 * index)
-            state = _mix_word(state)
+            state = mix_word(state)
         hashes[row] = state
     return hashes
 
@@ -96,7 +93,7 @@ def hash_unit(frame_id: str, group_id: str | None) -> int:
 def _hash_pair(low: np.uint32, high: np.uint32, seed: np.uint64) -> np.uint64:
     word = seed ^ np.uint64(np.uint32(0) if low == _NEGATIVE_ZERO_BITS else low)
     word ^= np.uint64(np.uint32(0) if high == _NEGATIVE_ZERO_BITS else high) << np.uint64(32)
-    return _mix_word(word)
+    return mix_word(word)
 
 
 @compile_kernel(declare_input(uint32, 2), declare_input(uint64))
@@ -108,7 +105,7 @@ def _hash_rows(bits: np.ndarray, seeds: np.ndarray) -> np.ndarray:
             total += _hash_pair(bits[row, 2 * pair], bits[row, 2 * pair + 1], seeds[pair])
         if pair_count < len(seeds):
             total += _hash_pair(bits[row, 2 * pair_count], np.uint32(0), seeds[pair_count])
-        hashes[row] = _mix_word(total)
+        hashes[row] = mix_word(total)
     return hashes
 
 
@@ -123,15 +120,9 @@ def hash_with_salt(units: np.ndarray, domain: Domain, salt: int) -> np.ndarray:
     return mix_bits(units ^ derive_seed(domain, salt))
 
 
-def draw_jitter(units: np.ndarray, salt: int) -> np.ndarray:
-    """Return a uniform float32 in [0, 1) for each unit."""
-    draws = hash_with_salt(units, Domain.JITTER, salt) >> np.uint64(64 - JITTER_BITS)
-    return np.asarray(draws / 2**JITTER_BITS, np.float32)
-
-
-def probability_to_threshold(probability: float) -> np.uint64:
-    """Return the value that a uniform 63-bit integer is below with `probability`."""
-    return np.uint64(int(min(max(probability, 0.0), 1.0) * 2**63))
+def probability_to_threshold(probabilities: np.ndarray | float) -> np.ndarray:
+    """Return the value that a uniform 63-bit integer is below with each of `probabilities`."""
+    return np.asarray(np.asarray(probabilities, np.float64).clip(0, 1) * 2.0**63).astype(np.uint64)
 
 
 def sample_units(units: np.ndarray, domain: Domain, salt: int, probability: float) -> np.ndarray:

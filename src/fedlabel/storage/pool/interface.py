@@ -69,7 +69,7 @@ class Scan(Protocol):
         """Return the units of `tails`. The uint64 `salt` seeds the sampling hash."""
 
     async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
-        """Return the best frame of each of `units`, omitting those with no reachable replica."""
+        """Return the best frame of each of `units`, omitting excluded and unreachable ones."""
 
 
 class Pool(Protocol):

@@ -62,7 +62,7 @@ def sample_features(
         lengths = segment.run_offsets[runs + 1] - starts
         rows = starts + hash_with_salt(units, Domain.SAMPLED_ROW, salt) % lengths
         sampled_units.append(units)
-        features.append(segment.features[rows].astype(np.float32, copy=False))
+        features.append(segment.read_features(rows.astype(np.int64)))
         segment.release_pages()
     return np.concatenate(features)[np.argsort(np.concatenate(sampled_units))]
 

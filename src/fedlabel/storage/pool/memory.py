@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.storage.pool import lookup
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.interface import Candidates, Frame, PoolView, ScanRequest
@@ -24,8 +25,8 @@ class MemoryScan:
     async def count_bins(self, edges: np.ndarray) -> np.ndarray:
         return self._scan.count_bins(edges)
 
-    async def list_candidates(self, min_key: int, limit: int | None = None) -> Candidates:
-        return self._scan.list_candidates(min_key, limit)
+    async def list_candidates(self, tails: Tails, salt: int, has_features: bool) -> Candidates:
+        return self._scan.list_candidates(tails, salt, has_features)
 
     async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
         return self._scan.fetch_frames(units)
@@ -63,6 +64,7 @@ class MemoryPool:
         return lookup.sample_features(self.segments, view, sample_rate, salt, self._feature_count)
 
     async def scan(self, request: ScanRequest) -> MemoryScan:
+        self._cache.retain_encoders(request.scorer)
         return MemoryScan(scan_shard(self.segments, request, self._cache))
 
     async def expire_units(self, min_sequence: int) -> None:

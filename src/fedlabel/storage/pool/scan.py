@@ -1,115 +1,120 @@
-"""The scan of one shard: the rank of each unit, kept for the rest of the round."""
+"""The scan of one shard: the stratum, score and best frame of each unit under one scorer."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from fedlabel.learning.model.ranking import TIE_BREAK_BITS
+from fedlabel.core.mechanisms.sums import Tails
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.pool import strata
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.candidates import merge_candidates
-from fedlabel.storage.pool.hashing import (
-    Domain,
-    derive_seed,
-    match_sorted,
-    probability_to_threshold,
-)
+from fedlabel.storage.pool.hashing import Domain, derive_seed, probability_to_threshold
 from fedlabel.storage.pool.interface import Candidates, Frame, ScanRequest
-from fedlabel.storage.pool.quantization import QuantizedFrames
-from fedlabel.storage.pool.ranks import (
-    ABSENT,
-    add_bin_counts,
-    collect_tail,
-    compute_block_maxima,
-    convert_scores,
-)
-from fedlabel.storage.pool.scoring import compile_scorer, score_rows, score_runs
+from fedlabel.storage.pool.probe import find_positions
+from fedlabel.storage.pool.scoring import RunScores
 from fedlabel.storage.pool.segment import Segment
-from fedlabel.storage.pool.text import expand_ranges
+
+
+class _SegmentScan:
+    """Has at most one candidate run for each unit."""
+
+    def __init__(self, segment: Segment, scores: RunScores, request: ScanRequest) -> None:
+        self.segment = segment
+        self.scores = scores
+        is_candidate = (
+            np.ones(segment.run_count, bool)
+            if segment.is_within_view(request.view)
+            else segment.mask_visible_runs(request.view)
+        )
+        self.table = strata.RunTable(segment.run_units, scores.strata, scores.scores, is_candidate)
+        if len(segment.continuation_runs):
+            strata.retain_best_runs(self.table, segment.continuation_runs)
+        start, stop = request.excluded_units.searchsorted(segment.run_units[[0, -1]])
+        is_candidate[self.find_runs(request.excluded_units[start : stop + 1])] = False
+
+    def find_runs(self, units: np.ndarray) -> np.ndarray:
+        first_runs = find_positions(self.table.units, units)
+        return strata.select_candidate_runs(self.table, units, first_runs)
+
+    def list_continued_units(self) -> np.ndarray:
+        """Return the units whose first run is in another segment."""
+        units, runs = self.table.units, self.segment.continuation_runs
+        return np.asarray(units[runs[(runs == 0) | (units[runs - 1] != units[runs])]])
+
+    def create_candidates(self, runs: np.ndarray, has_features: bool) -> Candidates:
+        features = self.segment.read_features(self.scores.get_rows(runs)) if has_features else None
+        table = self.table
+        return Candidates(table.units[runs], table.strata[runs], table.scores[runs], features)
 
 
 class ShardScan:
-    """Answers the later steps of a round without scoring the shard again."""
+    """Answers the queries under one scorer. Each unit is represented by its best run."""
 
-    def __init__(self, frames: dict[Segment, QuantizedFrames], request: ScanRequest) -> None:
-        self._frames = frames
-        self._view = request.view
-        self._scorer = compile_scorer(request.scorer)
-        unit_rules = (
-            request.scorer.jitter,
-            derive_seed(Domain.JITTER, request.salt),
-            probability_to_threshold(request.keep_probability),
-            derive_seed(Domain.KEEP, request.salt),
-        )
-        ranks = {}
-        for segment in frames:
-            scores = score_runs(self._scorer, frames[segment], segment.run_offsets)
-            convert_scores(segment.run_units, scores, *unit_rules)
-            ranks[segment] = scores.view(np.uint32)
-            if not segment.is_within_view(request.view):
-                ranks[segment] *= segment.mask_visible_runs(request.view)
-            ranks[segment][match_sorted(segment.run_units, request.excluded_units)[1]] = ABSENT
-        _fold_continuations(ranks)
-        tie_break_seed = derive_seed(Domain.TIE_BREAK, request.salt)
-        self._tables = [
-            (segment.run_units, values, compute_block_maxima(values), tie_break_seed)
-            for segment, values in ranks.items()
-        ]
+    def __init__(self, scores: dict[Segment, RunScores], request: ScanRequest) -> None:
+        self._stratum_count = len(request.scorer.biases)
+        self._feature_count = request.scorer.encoder.feature_count
+        self._parts = [_SegmentScan(segment, scores[segment], request) for segment in scores]
+        if any(len(segment.continuation_runs) for segment in scores):
+            self._retain_best_segments()
 
     def count_bins(self, edges: np.ndarray) -> np.ndarray:
-        counts = np.zeros(len(edges) + 1, np.int64)
-        for table in self._tables if len(edges) else ():
-            add_bin_counts(*table, np.array(edges, np.uint64), counts)
-        return counts[1:]
+        self._validate_shape("edges", edges, 2)
+        padded = strata.pad_edges(edges)
+        counts = np.zeros((len(edges), edges.shape[1] + 1), np.int64)
+        for part in self._parts:
+            strata.add_bin_counts(part.table, padded, counts)
+        return counts[:, 1:]
 
-    def list_candidates(self, min_key: int, limit: int | None = None) -> Candidates:
-        if limit is not None:
-            min_key = max(min_key, self._bound_top_keys(limit))
-        tails = [Candidates(*collect_tail(*table, np.uint64(min_key))) for table in self._tables]
-        return merge_candidates(tails, limit)
+    def list_candidates(self, tails: Tails, salt: int, has_features: bool) -> Candidates:
+        self._validate_shape("tails.min_scores", tails.min_scores, 1)
+        self._validate_shape("tails.rates", tails.rates, 1)
+        rule = (
+            np.where(tails.rates > 0, tails.min_scores, np.inf).astype(np.float32),
+            probability_to_threshold(tails.rates),
+            derive_seed(Domain.TAIL, salt),
+        )
+        candidates = [
+            part.create_candidates(strata.select_tail_runs(part.table, *rule), has_features)
+            for part in self._parts
+        ]
+        return merge_candidates(candidates, self._feature_count if has_features else None)
 
     def fetch_frames(self, units: np.ndarray) -> list[Frame]:
-        """Return the best frame of each of `units` that is in this shard, in the given order."""
-        best: dict[int, tuple[tuple[float, int], Segment, int]] = {}
-        for segment, frames in self._frames.items():
-            starts = segment.run_units.searchsorted(units)
-            lengths = segment.run_units.searchsorted(units, side="right") - starts
-            if not lengths.any():
-                continue
-            runs = expand_ranges(starts, lengths)
-            for run in runs[segment.mask_visible_runs(self._view, runs)]:
-                start, stop = segment.run_offsets[run : run + 2].tolist()
-                scores = score_rows(self._scorer, frames, start, stop)
-                order = float(scores.max()), -int(segment.run_sequences[run])
-                unit = int(segment.run_units[run])
-                if unit not in best or order > best[unit][0]:
-                    best[unit] = order, segment, start + int(scores.argmax())
-        found = [best[unit] for unit in units.tolist() if unit in best]
-        return [segment.get_frame(row) for _, segment, row in found]
+        """Return the best frame of each of `units` that is a candidate here, in the given order."""
+        units = np.ascontiguousarray(units, np.uint64)
+        found = [
+            part.segment.get_frame(row)
+            for part in self._parts
+            for row in part.scores.get_rows(part.find_runs(units)).tolist()
+        ]
+        frames = {frame.unit: frame for frame in found}
+        return [frames[unit] for unit in units.tolist() if unit in frames]
 
-    def _bound_top_keys(self, count: int) -> int:
-        """Return a key that the best `count` candidates reach, from the block maxima alone."""
-        maxima = np.concatenate([np.empty(0, np.uint32), *(table[2] for table in self._tables)])
-        if len(maxima) <= count:
-            return 0
-        return int(np.partition(maxima, -count - 1)[-count - 1]) << TIE_BREAK_BITS
+    def _validate_shape(self, name: str, array: np.ndarray, dimension_count: int) -> None:
+        """Kernels do not check bounds."""
+        if array.ndim != dimension_count or len(array) != self._stratum_count:
+            raise InvalidInputError(
+                f"{name} has shape {array.shape}; expected {dimension_count} dimensions "
+                f"and {self._stratum_count} strata"
+            )
+
+    def _retain_best_segments(self) -> None:
+        """Of a unit's runs in several segments, retain the earliest with the highest score."""
+        continued = np.unique(np.concatenate([part.list_continued_units() for part in self._parts]))
+        matches = [(part, part.find_runs(continued)) for part in self._parts]
+        units = np.concatenate([part.table.units[runs] for part, runs in matches])
+        scores = np.concatenate([part.table.scores[runs] for part, runs in matches])
+        sequences = np.concatenate([part.segment.run_sequences[runs] for part, runs in matches])
+        order = np.lexsort((sequences, -scores, units))
+        is_best = np.zeros(len(units), bool)
+        is_best[order[np.unique(units[order], return_index=True)[1]]] = True
+        for part, runs in matches:
+            part.table.is_candidate[runs], is_best = is_best[: len(runs)], is_best[len(runs) :]
 
 
 def scan_shard(segments: Sequence[Segment], request: ScanRequest, cache: EncodedCache) -> ShardScan:
-    """Score every frame of `segments` that is in the request's view."""
+    """Score those of `segments` in the request's view for which `cache` has no result yet."""
     visible = [segment for segment in segments if segment.intersects_view(request.view)]
-    encoder = request.scorer.encoder
-    return ShardScan({segment: cache.get(segment, encoder) for segment in visible}, request)
-
-
-def _fold_continuations(ranks: dict[Segment, np.ndarray]) -> None:
-    """Move the best rank of each unit that spans uploads to its first run."""
-    continued = [segment for segment in ranks if len(segment.continuation_runs)]
-    if not continued:
-        return
-    units = np.concatenate([segment.run_units[segment.continuation_runs] for segment in continued])
-    moved = np.concatenate([ranks[segment][segment.continuation_runs] for segment in continued])
-    for segment, values in ranks.items():
-        values[segment.continuation_runs] = ABSENT
-        matches, runs = match_sorted(segment.run_units, units)
-        is_candidate = values[runs] != ABSENT
-        np.maximum.at(values, runs[is_candidate], moved[matches[is_candidate]])
+    scores = {segment: cache.get_scores(segment, request.scorer) for segment in visible}
+    return ShardScan(scores, request)

@@ -89,6 +89,10 @@ class Segment:
         is_live = self.unit_sequences[runs] >= view.min_sequence
         return is_live & (self.run_sequences[runs] <= view.max_sequence)
 
+    def read_features(self, rows: np.ndarray) -> np.ndarray:
+        """Return the float32 features of `rows`."""
+        return self.features.take(rows, axis=0).astype(np.float32, copy=False)
+
     def get_frame(self, row: int) -> Frame:
         run = int(np.searchsorted(self.run_offsets, np.uint32(row), side="right")) - 1
         captured_at = float(self._arrays["captured_at"][row])

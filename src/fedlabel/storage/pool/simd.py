@@ -24,10 +24,11 @@ def _select_instruction_set() -> str:
 
 INSTRUCTION_SET = _select_instruction_set()
 LANE_COUNT = {"avx512vnni": 64, "avx2": 32, "portable": 16}[INSTRUCTION_SET]
-"""A vector is 4 registers, so the accumulators of a tile are 8."""
-PREFIX_LANE_COUNT = 32
+"""A vector is 4 registers."""
+TILE_OUTPUTS = 4 if INSTRUCTION_SET == "avx512vnni" else 2
+"""The accumulators of a tile take half of the registers."""
+EDGE_LANE_COUNT = 16
 BLOCK_ROWS = 64
-TILE_OUTPUTS = 2
 SPAN_QUADS = 16
 
 _I8, _I16, _I32 = ir.IntType(8), ir.IntType(16), ir.IntType(32)
@@ -121,13 +122,11 @@ def store_vector(builder: Any, data: Any, index: Any, vector: Any) -> None:
     builder.store(vector, _emit_address(builder, data, index), align=4)
 
 
-def _emit_prefetch(builder: Any, data: Any, index: Any) -> None:
+@_returns_nothing
+def prefetch_element(builder: Any, data: Any, index: Any) -> None:
     """Request a cache line. An `index` beyond the array is harmless."""
     address = builder.bitcast(builder.gep(data, [index]), _I8.as_pointer())
     _call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), address, _I32(0), _I32(3), _I32(1))
-
-
-prefetch_element = _returns_nothing(_emit_prefetch)
 
 
 @_define_operation(_Vector)
@@ -146,40 +145,27 @@ def multiply_lanes(builder: Any, left: Any, right: Any) -> Any:
 
 
 @_returns_first_type
-def subtract_lanes(builder: Any, left: Any, right: Any) -> Any:
-    return builder.fsub(left, right)
-
-
-@_returns_first_type
 def multiply_add(builder: Any, left: Any, right: Any, addend: Any) -> Any:
     return _call_llvm(builder, f"llvm.fma.v{LANE_COUNT}f32", _FLOATS, left, right, addend)
 
 
-@_returns_first_type
-def select_maximum(builder: Any, left: Any, right: Any) -> Any:
-    return builder.select(builder.fcmp_ordered(">", left, right), left, right)
+@_define_operation(lambda _, selected, __: selected)
+def select_where_greater(builder: Any, compared: Any, selected: Any, other: Any) -> Any:
+    """Return `selected` in the lanes where `compared[0] > compared[1]`, and `other` elsewhere."""
+    is_greater = builder.fcmp_ordered(">", *cgutils.unpack_tuple(builder, compared))
+    return builder.select(is_greater, selected, other)
 
 
-@_returns_first_type
-def select_minimum(builder: Any, left: Any, right: Any) -> Any:
-    return builder.select(builder.fcmp_ordered("<", left, right), left, right)
-
-
-@_define_operation(lambda *_: types.float32)
-def find_prefix_maximum(builder: Any, data: Any, index: Any, length: Any) -> Any:
-    """Read `PREFIX_LANE_COUNT` floats from `index`. Return the largest of the first `length`."""
-    count = PREFIX_LANE_COUNT
-    values = builder.load(_emit_address(builder, data, index, count), align=4)
-    limits = _emit_broadcast(builder, builder.trunc(length, _I32), count)
-    mask = builder.icmp_signed("<", _create_constant(_I32, range(count)), limits)
-    values = builder.select(mask, values, _create_constant(ir.FloatType(), [-np.inf] * count))
-    maximum = _call_llvm(builder, f"llvm.vector.reduce.fmax.v{count}f32", ir.FloatType(), values)
-    maximum.fastmath.add("nnan")
-    return maximum
+@_define_operation(lambda *_: types.uint16)
+def count_reached_edges(builder: Any, data: Any, index: Any, value: Any) -> Any:
+    """Return how many of the `EDGE_LANE_COUNT` floats from `index` are at most `value`."""
+    edges = builder.load(_emit_address(builder, data, index, EDGE_LANE_COUNT), align=4)
+    mask = builder.fcmp_ordered("<=", edges, _emit_broadcast(builder, value, EDGE_LANE_COUNT))
+    return builder.ctpop(builder.bitcast(mask, _I16))
 
 
 def create_accumulators(half_sums: np.ndarray) -> np.ndarray:
-    """Return int32 initial values for `multiply_quads` from `[..., 2]` integers."""
+    """Return int32 initial values for `multiply_tile` from `[..., 2]` integers."""
     if INSTRUCTION_SET == "avx512vnni":
         return np.asarray(half_sums.sum(axis=-1), np.int32)
     return np.ascontiguousarray(half_sums.astype(np.int16)).view(np.int32)[..., 0]
@@ -248,10 +234,8 @@ def _disable_unrolling(branch: Any) -> None:
     branch.set_metadata("llvm.loop", loop_id)
 
 
-def _emit_span(
-    builder: Any, codes: Any, weights: Any, ahead: Any, stride: Any, length: Any, output_count: int
-) -> list[Any]:
-    """Return the dot products over `length` quads. `codes`, `weights` and `ahead` are pointers."""
+def _emit_span(builder: Any, codes: Any, weights: Any, length: Any) -> list[Any]:
+    """Return the dot products over `length` quads. `codes` and `weights` are pointers."""
 
     def load_weight(row: Any, output: int) -> Any:
         offset = builder.add(builder.mul(row, row.type(TILE_OUTPUTS)), row.type(output))
@@ -259,12 +243,11 @@ def _emit_span(
 
     slots = [
         cgutils.alloca_once_value(builder, load_weight(length.type(0), output))
-        for output in range(output_count)
+        for output in range(TILE_OUTPUTS)
     ]
     builder.assume(builder.icmp_signed(">", length, length.type(0)))
     with cgutils.for_range(builder, length) as loop:
         quad, body = loop.index, builder.block
-        _emit_prefetch(builder, ahead, builder.mul(quad, stride))
         address = _emit_address(builder, codes, builder.mul(quad, quad.type(BLOCK_ROWS)))
         frames = builder.load(address, align=4)
         for output, slot in enumerate(slots):
@@ -275,45 +258,24 @@ def _emit_span(
 
 
 @_define_operation(lambda *_: types.UniTuple(_Vector(types.float32), TILE_OUTPUTS))
-def multiply_tile(
-    builder: Any, codes: Any, weights: Any, indexes: Any, shape: Any, prefetch: Any
-) -> Any:
+def multiply_tile(builder: Any, codes: Any, weights: Any, indexes: Any, quad_count: Any) -> Any:
     """Return the exact dot products of `LANE_COUNT` frames and a tile of weight vectors.
 
-    `shape` is the number of quads and of outputs; further results are undefined. From the two flat
-    `indexes` on, `codes` is `[quad, BLOCK_ROWS]` and `weights` is a tile of `QuantizedWeights`.
-    `prefetch` is the first index and the stride of the codes that each quad requests.
+    From the two flat `indexes` on, `codes` is `[quad, BLOCK_ROWS]` and `weights` is a tile of
+    `QuantizedWeights`. `quad_count` is at most two spans.
     """
-    quad_count, output_count = cgutils.unpack_tuple(builder, shape)
-    ahead, stride = cgutils.unpack_tuple(builder, prefetch)
-    starts, integer = [*cgutils.unpack_tuple(builder, indexes), ahead], quad_count.type
-    span_strides = (
-        integer(SPAN_QUADS * BLOCK_ROWS),
-        integer((1 + SPAN_QUADS) * TILE_OUTPUTS),
-        builder.mul(stride, integer(SPAN_QUADS)),
-    )
-    span_count = builder.udiv(builder.add(quad_count, integer(SPAN_QUADS - 1)), integer(SPAN_QUADS))
-
-    def emit_span(span: Any, size: int) -> list[Any]:
-        codes_start, weights_start, ahead_start = (
-            builder.gep(data, [builder.add(start, builder.mul(span, step))])
-            for data, start, step in zip((codes, weights, codes), starts, span_strides, strict=True)
-        )
-        remaining = builder.sub(quad_count, builder.mul(span, integer(SPAN_QUADS)))
-        length = _call_llvm(builder, "llvm.smin.i64", integer, remaining, integer(SPAN_QUADS))
-        return _emit_span(builder, codes_start, weights_start, ahead_start, stride, length, size)
-
+    code_index, weight_index = cgutils.unpack_tuple(builder, indexes)
+    codes, weights = builder.gep(codes, [code_index]), builder.gep(weights, [weight_index])
+    integer = quad_count.type
+    length = _call_llvm(builder, "llvm.smin.i64", integer, quad_count, integer(SPAN_QUADS))
     totals = [
-        cgutils.alloca_once_value(builder, _FLOATS(ir.Undefined)) for _ in range(TILE_OUTPUTS)
+        cgutils.alloca_once_value(builder, value)
+        for value in _emit_span(builder, codes, weights, length)
     ]
-    for size in range(TILE_OUTPUTS, 0, -1):
-        with builder.if_then(builder.icmp_signed("==", output_count, integer(size))):
-            for slot, value in zip(totals, emit_span(integer(0), size), strict=False):
-                builder.store(value, slot)
-            with (
-                cgutils.if_unlikely(builder, builder.icmp_signed(">", span_count, integer(1))),
-                cgutils.for_range(builder, span_count, start=integer(1)) as loop,
-            ):
-                for slot, value in zip(totals, emit_span(loop.index, size), strict=False):
-                    builder.store(builder.fadd(builder.load(slot), value), slot)
+    with cgutils.if_unlikely(builder, builder.icmp_signed(">", quad_count, length)):
+        codes = builder.gep(codes, [integer(SPAN_QUADS * BLOCK_ROWS)])
+        weights = builder.gep(weights, [integer((1 + SPAN_QUADS) * TILE_OUTPUTS)])
+        values = _emit_span(builder, codes, weights, builder.sub(quad_count, length))
+        for slot, value in zip(totals, values, strict=True):
+            builder.store(builder.fadd(builder.load(slot), value), slot)
     return cgutils.pack_array(builder, [builder.load(slot) for slot in totals])

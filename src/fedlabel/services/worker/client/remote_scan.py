@@ -1,4 +1,4 @@
-"""The ranking keys of one round, held by the workers that scored each shard."""
+"""The strata and scores under one scorer, held by the workers that scored each shard."""
 
 import secrets
 from collections.abc import Callable, Mapping
@@ -9,6 +9,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.services.worker.messages import (
@@ -17,22 +18,15 @@ from fedlabel.services.worker.messages import (
     FramesQuery,
     Query,
     ScanReference,
+    ScoreQuery,
 )
 from fedlabel.storage.pool.candidates import merge_candidates
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import Candidates, Frame, ScanRequest
 
-SITE_TAIL_LENGTH = 8192
-"""How many of a site's best units the scan returns, divided equally among its shards."""
-MIN_SHARD_TAIL_LENGTH = 64
 MIN_STEP_TIMEOUT_SECONDS = 5.0
 
 T = TypeVar("T")
-
-
-def _filter_candidates(candidates: Candidates, min_key: int) -> Candidates:
-    count = np.count_nonzero(candidates.keys >= np.uint64(min_key))
-    return Candidates(candidates.units[:count], candidates.keys[:count])
 
 
 class RemoteScan:
@@ -44,8 +38,7 @@ class RemoteScan:
         self._request = request
         self._scan_id = secrets.randbits(63)
         shard_count = manifest.shard_count
-        self._tail_length = max(MIN_SHARD_TAIL_LENGTH, SITE_TAIL_LENGTH // shard_count)
-        self._tails: dict[int, Candidates] = {}
+        self._scored_indexes: list[int] = []
         self._workers: dict[int, str] = {}
         shard_starts = np.searchsorted(
             get_shards(request.excluded_units, shard_count), np.arange(1, shard_count)
@@ -53,56 +46,33 @@ class RemoteScan:
         self._excluded_units = np.split(request.excluded_units, shard_starts)
 
     async def score_shards(self) -> None:
-        """Score the pool and fetch each shard's best units. This fixes the set of shards."""
-        query = CandidatesQuery(0, self._tail_length)
-        queries = dict.fromkeys(range(self._manifest.shard_count), query)
-        self._tails = await self._read(
-            queries,
-            Candidates,
-            partial(merge_candidates, limit=self._tail_length),
-            min_timeout_seconds=0.0,
-        )
+        """Score the pool. This fixes the set of shards."""
+        queries = dict.fromkeys(range(self._manifest.shard_count), ScoreQuery())
+        self._scored_indexes = sorted(await self._read(queries, bool, all, min_timeout_seconds=0.0))
 
     @property
     def coverage(self) -> float:
-        return len(self._tails) / self._manifest.shard_count
+        return len(self._scored_indexes) / self._manifest.shard_count
 
     async def count_bins(self, edges: np.ndarray) -> np.ndarray:
-        local, remote_indexes = self._partition_shards(int(edges[0]))
-        remote = await self._read(
-            dict.fromkeys(remote_indexes, BinsQuery(edges)), np.ndarray, np.add.reduce
-        )
-        keys = np.concatenate([np.empty(0, np.uint64), *(tail.keys for tail in local)])
-        counts = np.bincount(np.searchsorted(edges, keys, side="right") - 1, minlength=len(edges))
-        return sum(remote.values(), counts)
+        queries = dict.fromkeys(self._scored_indexes, BinsQuery(edges))
+        counts = await self._read(queries, np.ndarray, np.add.reduce)
+        return sum(counts.values(), np.zeros(edges.shape, np.int64))
 
-    async def list_candidates(self, min_key: int, limit: int | None = None) -> Candidates:
-        if limit:
-            best = merge_candidates(list(self._tails.values()), limit)
-            if len(best.keys) == limit:
-                min_key = max(min_key, int(best.keys[-1]))
-        local, remote_indexes = self._partition_shards(min_key)
-        queries = dict.fromkeys(remote_indexes, CandidatesQuery(min_key, limit))
-        remote = await self._read(queries, Candidates, merge_candidates)
-        return merge_candidates([*local, *remote.values()], limit)
+    async def list_candidates(self, tails: Tails, salt: int, has_features: bool) -> Candidates:
+        feature_count = self._request.scorer.encoder.feature_count if has_features else None
+        merge = partial(merge_candidates, feature_count=feature_count)
+        queries = dict.fromkeys(self._scored_indexes, CandidatesQuery(tails, salt, has_features))
+        results = await self._read(queries, Candidates, merge)
+        return merge([results[index] for index in sorted(results)])
 
     async def fetch_frames(self, units: np.ndarray) -> list[Frame]:
         shards = get_shards(units, self._manifest.shard_count)
-        indexes = self._tails.keys() & set(shards.tolist())
+        indexes = set(self._scored_indexes) & set(shards.tolist())
         queries = {index: FramesQuery(units[shards == index]) for index in indexes}
         results = await self._read(queries, list[Frame], lambda parts: list(chain(*parts)))
         frames = {frame.unit: frame for result in results.values() for frame in result}
         return [frames[unit] for unit in units.tolist() if unit in frames]
-
-    def _partition_shards(self, min_key: int) -> tuple[list[Candidates], list[int]]:
-        """Return the keys from `min_key` of each tail that has them all, and the other shards."""
-        local, remote_indexes = [], []
-        for index, tail in self._tails.items():
-            if len(tail.keys) < self._tail_length or int(tail.keys[-1]) < min_key:
-                local.append(_filter_candidates(tail, min_key))
-            else:
-                remote_indexes.append(index)
-        return local, remote_indexes
 
     async def _read(
         self,

@@ -1,7 +1,6 @@
 """The worker process. It stores segments and answers the nodes of its own site."""
 
 import asyncio
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from aiohttp import web
@@ -12,6 +11,7 @@ from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker import messages, transport
 from fedlabel.services.worker.manifest import SegmentEntry, describe_segment
+from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
 from fedlabel.services.worker.server.queries import QueryRunner
 from fedlabel.services.worker.server.replica import Replica
 from fedlabel.services.worker.storage import FileName, SegmentStorage, parse_file_name
@@ -46,13 +46,13 @@ class _WorkerApi:
     def __init__(
         self,
         storage: SegmentStorage,
-        cache: EncodedCache,
+        encoder: BackgroundEncoder,
         queries: QueryRunner,
         replica: Replica,
         witness: Witness,
     ) -> None:
         self._storage = storage
-        self._cache = cache
+        self._encoder = encoder
         self._queries = queries
         self._replica = replica
         self._witness = witness
@@ -73,6 +73,7 @@ class _WorkerApi:
                 web.post(messages.MERGE_PATH, self._merge_segments),
                 web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
                 web.post(WITNESS_PATH, self._exchange_watermark),
+                web.get(messages.SCORER_PATH, self._get_scorer),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
                 web.get(segment_path, self._get_segment),
                 web.put(segment_path, self._put_segment),
@@ -85,7 +86,12 @@ class _WorkerApi:
 
     async def _read_shards(self, request: web.Request) -> web.Response:
         read_request = codec.decode(await request.read(), messages.ReadRequest)
+        if read_request.scan and read_request.scan.request:
+            self._encoder.set_scorer(read_request.scan.request.scorer)
         return _create_response(await self._queries.run_request(read_request))
+
+    async def _get_scorer(self, _: web.Request) -> web.Response:
+        return _create_response([self._encoder.scorer] if self._encoder.scorer else [])
 
     async def _handle_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat = codec.decode(await request.read(), messages.Heartbeat)
@@ -109,15 +115,9 @@ class _WorkerApi:
             if request.content.total_bytes > MAX_REQUEST_BYTES:
                 raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_BYTES, request.content.total_bytes)
         name = request.match_info["name"]
-        await asyncio.wrap_future(self._writers.submit(self._store_segment, name, chunks))
+        await asyncio.wrap_future(self._writers.submit(self._storage.write, name, chunks))
         self._trimmer.schedule_trim()
         return _create_response(None)
-
-    def _store_segment(self, name: str, chunks: Sequence[bytes | memoryview]) -> None:
-        """Encode before the acknowledgement, so that an upload leaves no work for the next scan."""
-        self._storage.write(name, chunks)
-        if (encoder := self._queries.latest_encoder) is not None:
-            self._cache.get(self._storage.open(name), encoder, sync=True)
 
     async def _merge_segments(self, request: web.Request) -> web.Response:
         merge_request = codec.decode(await request.read(), messages.MergeRequest)
@@ -130,7 +130,10 @@ class _WorkerApi:
         sources = [self._storage.verify(name) for name in request.file_names]
         merged = merge_segments(sources, request.min_sequence, request.shard)
         pool_id = parse_file_name(request.file_names[0]).pool_id
-        self._store_segment(str(FileName(pool_id, request.epoch, merged.digest)), [merged.buffer])
+        name = str(FileName(pool_id, request.epoch, merged.digest))
+        self._storage.write(name, [merged.buffer])
+        # The result replaces encoded segments, so the next scan may need it at once.
+        self._encoder.encode_file(name)
         return describe_segment(merged, request.epoch)
 
 
@@ -138,11 +141,12 @@ async def run_worker(config: NodeConfig) -> None:
     """Serve until cancelled."""
     storage = SegmentStorage(config.data_directory)
     cache = EncodedCache(config.data_directory / CACHE_DIRECTORY_NAME)
+    encoder = BackgroundEncoder(storage, cache, config.data_directory / CACHE_DIRECTORY_NAME)
     queries = QueryRunner(storage, cache)
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
-        replica = Replica(storage, cache, session)
-        api = _WorkerApi(storage, cache, queries, replica, Witness(config.data_directory))
+        replica = Replica(storage, cache, encoder, session)
+        api = _WorkerApi(storage, encoder, queries, replica, Witness(config.data_directory))
         runner = web.AppRunner(
             api.create_application(),
             access_log=None,
@@ -157,13 +161,10 @@ async def run_worker(config: NodeConfig) -> None:
             await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
             await asyncio.gather(
                 run_periodically("repair", replica.reconcile_files, RECONCILE_INTERVAL_SECONDS),
-                run_periodically(
-                    "encoding",
-                    lambda: replica.encode_files(queries.latest_encoder),
-                    RECONCILE_INTERVAL_SECONDS,
-                ),
+                run_periodically("encoding", replica.encode_files, RECONCILE_INTERVAL_SECONDS),
                 run_periodically("scrubbing", replica.scrub_files, SCRUB_INTERVAL_SECONDS),
             )
         finally:
             await runner.cleanup()
             queries.close()
+            encoder.close()

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from fedlabel.errors import NotFoundError
-from fedlabel.learning.model.encoder import Encoder
 from fedlabel.services.worker import messages
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.pool.cache import EncodedCache
@@ -48,10 +47,12 @@ def _query_segments(segments: list[Segment], query: messages.SegmentQuery) -> ob
 
 def _query_scan(scan: ShardScan, query: messages.ScanQuery) -> object:
     match query:
+        case messages.ScoreQuery():
+            return True
         case messages.BinsQuery(edges):
             return scan.count_bins(edges)
-        case messages.CandidatesQuery(min_key, limit):
-            return scan.list_candidates(min_key, limit)
+        case messages.CandidatesQuery(tails, salt, has_features):
+            return scan.list_candidates(tails, salt, has_features)
         case messages.FramesQuery(units):
             return scan.fetch_frames(units)
 
@@ -62,7 +63,6 @@ class QueryRunner:
         self._cache = cache
         self._executor = ThreadPoolExecutor(os.cpu_count(), "query")
         self._scans: dict[int, defaultdict[int, _CachedScan]] = {}
-        self.latest_encoder: Encoder | None = None
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -70,8 +70,6 @@ class QueryRunner:
     async def run_request(self, request: messages.ReadRequest) -> list[object]:
         """Return the result of each task that finishes within the request's timeout."""
         scan_request = request.scan.request if request.scan else None
-        if scan_request is not None:
-            self.latest_encoder = scan_request.scorer.encoder
         scans = self._get_cached_scans(request.scan)
         loop = asyncio.get_running_loop()
         futures = [
@@ -114,13 +112,12 @@ class QueryRunner:
     def _get_scan(
         self, task: messages.ShardTask, request: ScanRequest | None, cached: _CachedScan
     ) -> ShardScan:
-        if isinstance(task.query, messages.FramesQuery):
-            # This query reads the files again, so detect corruption since the scan.
-            self._open_segments(task)
+        # Every query reads the mapped files again, so detect corruption since the scan.
+        segments = self._open_segments(task)
         with cached.lock:
             if cached.scan is None or cached.corrupt_count != self._storage.corrupt_count:
                 if request is None:
                     raise NotFoundError("the scan is no longer cached")
                 cached.scan, cached.corrupt_count = None, self._storage.corrupt_count
-                cached.scan = scan_shard(self._open_segments(task), request, self._cache)
+                cached.scan = scan_shard(segments, request, self._cache)
             return cached.scan

@@ -8,9 +8,11 @@ import time
 
 import aiohttp
 
+from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError
-from fedlabel.learning.model.encoder import Encoder
-from fedlabel.services.worker.messages import Assignment, Heartbeat, WorkerReport
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.services.worker.messages import SCORER_PATH, Assignment, Heartbeat, WorkerReport
+from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
 from fedlabel.services.worker.storage import SegmentStorage, is_fenced, parse_file_name
 from fedlabel.services.worker.transport import get_segment_url_path, send_request
 from fedlabel.storage.pool.cache import EncodedCache
@@ -25,16 +27,20 @@ _logger = logging.getLogger(__name__)
 
 class Replica:
     def __init__(
-        self, storage: SegmentStorage, cache: EncodedCache, session: aiohttp.ClientSession
+        self,
+        storage: SegmentStorage,
+        cache: EncodedCache,
+        encoder: BackgroundEncoder,
+        session: aiohttp.ClientSession,
     ) -> None:
         self._storage = storage
         self._cache = cache
+        self._encoder = encoder
         self._session = session
         self._assignment: Assignment | None = None
         self._fencing_token = secrets.randbits(63)
         self._heartbeat_times: dict[str, float] = {}
         self._previously_listed: set[str] = set()
-        self._encoded: tuple[Encoder, Assignment] | None = None
 
     def handle_heartbeat(self, heartbeat: Heartbeat) -> WorkerReport:
         """Adopt the assignment unless it may be older than the current one.
@@ -64,6 +70,7 @@ class Replica:
             is_writable=self._storage.is_writable,
             free_bytes=self._storage.get_free_bytes(),
             corrupt_segment_count=self._storage.corrupt_count,
+            unencoded_segment_count=len(self._encoder.list_pending_names(assignment)),
         )
 
     async def reconcile_files(self) -> None:
@@ -83,15 +90,9 @@ class Replica:
                 if failed_urls and assignment is not self._assignment:
                     return
 
-    async def encode_files(self, encoder: Encoder | None) -> None:
+    async def encode_files(self) -> None:
         """Encode new segments and second replicas before a round or a failover needs them."""
-        assignment = self._assignment
-        if assignment is None or encoder is None:
-            return
-        if self._encoded and self._encoded[0] is encoder and self._encoded[1] is assignment:
-            return
-        await asyncio.to_thread(self._fill_cache, assignment, encoder)
-        self._encoded = encoder, assignment
+        await self._encoder.encode_files(self._assignment)
 
     async def scrub_files(self) -> None:
         """Recompute all checksums at a limited rate, to find corruption that `stat` cannot show."""
@@ -135,15 +136,17 @@ class Replica:
                 missing.add(name)
         return missing
 
-    def _fill_cache(self, assignment: Assignment, encoder: Encoder) -> None:
-        for name in assignment.list_file_names():
-            with contextlib.suppress(NotFoundError):
-                self._cache.get(self._storage.open(name), encoder)
-
     async def _copy_file(self, name: str, peer_url: str) -> bool:
         try:
             data = await send_request(self._session, "GET", peer_url + get_segment_url_path(name))
+            # Cache entries may have been computed from a corrupt copy.
+            await asyncio.to_thread(self._encoder.discard_file, name)
             await asyncio.to_thread(self._storage.write, name, [data])
+            if self._encoder.scorer is None:
+                # A new worker has seen no scan, and its first one must not wait for the encoding.
+                reply = await send_request(self._session, "GET", peer_url + SCORER_PATH)
+                scorers = codec.decode(reply, list[Scorer])
+                self._encoder.scorer = self._encoder.scorer or next(iter(scorers), None)
         except FedlabelError as error:
             _logger.debug("cannot copy segment %s: %s", name, error)
             return False

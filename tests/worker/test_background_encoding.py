@@ -1,0 +1,45 @@
+"""Workers encode every replica between scans."""
+
+from msgspec.structs import replace
+
+from tests.support.worker_site import assert_equal_scans, create_batch, wait_until_true
+
+
+async def wait_for_encodings(site, encoder_count):
+    """Return the files, once each replica of each segment has `encoder_count` encodings."""
+
+    def list_encoded(name):
+        return sorted(site.get_directory(name).glob("encoded/*.encoded"))
+
+    async def is_encoded():
+        shards = (await site.read_manifest()).shards
+        digests = [entry.digest.hex() for shard in shards for entry in shard.segments]
+        return all(
+            [path.name.split(".")[0] for path in list_encoded(name)]
+            == sorted(digests * encoder_count)
+            for name in site.workers[:2]
+        )
+
+    await wait_until_true(is_encoded)
+    return {path for name in site.workers[:2] for path in list_encoded(name)}
+
+
+async def test_next_encoder_is_applied_to_uploads_after_restarts_and_on_new_disks(site):
+    site.start_maintenance()
+    await site.upload_batch(create_batch(0, 12_000))
+    request = await site.create_request()
+    scorer = request.scorer
+    encoder = replace(scorer.encoder, scales=2 * scorer.encoder.scales)
+    await site.pools[0].scan(replace(request, scorer=replace(scorer, next_encoder=encoder)))
+    await wait_for_encodings(site, 2)
+
+    site.cluster.kill(site.workers[:2])
+    site.erase_disk(site.workers[1])
+    for name in site.workers[:2]:
+        await site.restart_worker(name)
+    await site.upload_batch(create_batch(1, 12_000))
+    paths = await wait_for_encodings(site, 2)
+
+    request = replace(await site.create_request(), scorer=replace(scorer, encoder=encoder))
+    await assert_equal_scans(await site.pools[0].scan(request), await site.reference.scan(request))
+    assert await wait_for_encodings(site, 1) < paths
