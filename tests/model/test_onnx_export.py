@@ -5,7 +5,7 @@ import pytest
 
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.onnx_export import INPUT_NAME, export_onnx
-from tests.support.central_run import CentralRun
+from experiments.learning.central_run import CentralRun
 from tests.support.defect_data import draw_defects, run_rounds
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.metrics import compute_class_average_precision
-from tests.support.central_run import CentralRun
+from experiments.learning.central_run import CentralRun
 
 
 def draw_defects(

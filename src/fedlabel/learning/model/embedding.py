@@ -38,12 +38,17 @@ class Embedding(msgspec.Struct, frozen=True):
         return len(self.centers)
 
     @property
+    def direction_count(self) -> int:
+        return len(self.offsets)
+
+    @property
     def product_count(self) -> int:
-        return self.has_products * self.feature_count * (self.feature_count + 1) // 2
+        return self.has_products * self.direction_count * (self.direction_count + 1) // 2
 
     @property
     def output_count(self) -> int:
-        return self.feature_count * (1 + len(self.outlier_thresholds)) + self.product_count + 1
+        outlier_count = self.feature_count * len(self.outlier_thresholds)
+        return self.direction_count + self.product_count + outlier_count + 1
 
 
 class ProductTerms(NamedTuple):
@@ -89,6 +94,10 @@ def whiten_compressed(embedding: Embedding, compressed: np.ndarray) -> np.ndarra
     whitened: np.ndarray = compressed @ embedding.projection
     whitened += embedding.offsets
     return whitened
+
+
+def whiten_features(embedding: Embedding, raw: np.ndarray) -> np.ndarray:
+    return whiten_compressed(embedding, compress_features(embedding, raw))
 
 
 def _compute_products(directions: np.ndarray) -> np.ndarray:

@@ -29,6 +29,11 @@ class Encoder(msgspec.Struct, frozen=True):
         return len(self.offsets) + 1
 
 
+def create_encoder(embedding: Embedding) -> Encoder:
+    """Its first outputs are the direction columns of `embedding`, divided by `DIRECTION_GAIN`."""
+    return Encoder(embedding.centers, embedding.scales, embedding.projection, embedding.offsets)
+
+
 def encode_features(encoder: Encoder, raw: np.ndarray) -> np.ndarray:
     """Return the float32 unit vector `[z, 1] / sqrt(|z|^2 + 1)` of each projected row z."""
     compressed = compress_features(Embedding(*msgspec.structs.astuple(encoder)), raw)

@@ -1,37 +1,84 @@
-"""Selection strategies turn the default learner's public state into the scorer of one round."""
+"""Selection strategies decide, from the learner's public state, which units deserve a label."""
 
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from fedlabel.learning.model.encoder import Encoder
-from fedlabel.learning.model.scorer import Scorer
-from fedlabel.learning.selection import scorers
-from fedlabel.learning.training.components import Components, compute_confidences, create_components
-from fedlabel.learning.training.interface import LearnerSettings, LearnerState, RoundContext
+from fedlabel.learning.interface import LearnerSettings
+from fedlabel.learning.model.embedding import DIRECTION_GAIN, Embedding, embed_features
+from fedlabel.learning.selection import tails
+from fedlabel.learning.selection.calibration import Allocation, UnitScores
+from fedlabel.learning.selection.tails import Strata
+from fedlabel.learning.training.components import Components, compute_confidences
+from fedlabel.learning.training.naming import Candidates
 from fedlabel.learning.training.plugins import Factory, find_factory
-from fedlabel.learning.training.state import read_section
-from fedlabel.learning.training.survey import Survey
-from fedlabel.learning.training.yields import BAND_EDGES, Yields, estimate_yields
 
-# Frequencies of rounds, relative to a total of at most 1 for the rounds that seek examples.
-EXPLORATION_WEIGHT = 0.07
-MARGIN_WEIGHT = 2.0
-MARGIN_EXPONENT = 2.5
-"""Margin rounds take over only once most classes are known."""
-ABUNDANCE_WEIGHT = 15.0
-ABUNDANCE_EXPONENT = 6
-"""If most ordinary frames are defects, margin and random rounds replace the search for them."""
-ADDITIONAL_COMPONENT_WEIGHT = 0.33
-NEED_SATURATION = 0.1
-IDLE_PENALTY = 0.5
-_SEQUENCE_STEPS = np.array([(5**0.5 - 1) / 2, 2**0.5 - 1])
+MAX_STRATUM_COUNT = 32
+MIN_DEFECT_LOGIT = -2.0
+CANDIDATE_PICKS = 7
+
+
+class ModelView(NamedTuple):
+    """What a strategy may know. All of it is public."""
+
+    embedding: Embedding
+    components: Components
+    candidates: Candidates
+    version: int
 
 
 class Strategy(Protocol):
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        """Every site calls this with the same arguments, and must get the same result."""
+    """Every site calls these with the same arguments, and must get the same results."""
+
+    def create_strata(self, model: ModelView) -> Strata:
+        """Return the linear strata whose tails hold the units worth scoring."""
+
+    def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
+        """Row i of the result may depend only on row i of the raw `features`."""
+
+    def allocate_picks(self, model: ModelView, count: float, class_limit: float) -> Allocation:
+        """Divide `count` picks. No defect class may expect more than `class_limit` of them."""
+
+
+def _get_gains(model: ModelView) -> np.ndarray:
+    """Return each component's change of logit for a unit change of cosine."""
+    weights = model.components.weights[: model.embedding.direction_count]
+    return np.asarray(DIRECTION_GAIN * np.maximum(np.linalg.norm(weights, axis=0), 1))
+
+
+def create_component_strata(model: ModelView, max_count: int = MAX_STRATUM_COUNT - 1) -> Strata:
+    """Return the strata of the trained components, in rotation if more than `max_count`."""
+    components, gains = model.components, _get_gains(model)
+    indices = np.roll(np.flatnonzero(components.information), model.version * max_count)[:max_count]
+    directions = DIRECTION_GAIN * components.weights[: model.embedding.direction_count] / gains
+    thresholds = (MIN_DEFECT_LOGIT - components.biases) / gains
+    return tails.create_direction_strata(directions.T[indices], thresholds[indices])
+
+
+def _score_components(model: ModelView, embedded: np.ndarray, slope: float) -> UnitScores:
+    components, gains = model.components, _get_gains(model)
+    logits = embedded @ components.weights + components.biases
+    peaks = np.clip(-components.biases / gains, 0.2, 0.95)
+    cosines = logits / gains + np.where(gains > 10, peaks, -components.biases / gains)
+    cosines -= components.information == 0
+    is_normal = logits.max(axis=1) < MIN_DEFECT_LOGIT
+    groups = np.where(is_normal, cosines.argmax(axis=1), logits.argmax(axis=1))
+    rows = np.arange(len(groups))
+    rivals = np.where(components.classes == components.classes[groups, None], 0, logits)
+    excess = cosines[rows, groups] - peaks[groups] - rivals.max(axis=1) / gains[groups]
+    return UnitScores(groups, peaks[groups] + np.minimum(excess, -slope * excess), is_normal)
+
+
+def allocate_by_component(
+    components: Components, weights: np.ndarray, count: float, class_limit: float
+) -> Allocation:
+    """Divide `count` picks in proportion to `weights`, with at most `class_limit` for a class."""
+    weights = weights * (components.information > 0)
+    class_weights = np.bincount(components.classes, weights)[components.classes]
+    max_counts = class_limit * weights / (class_weights + 1e-12)
+    counts = np.minimum(count * weights / (weights.sum() + 1e-12), max_counts)
+    return Allocation(count, counts, max_counts)
 
 
 @dataclass(frozen=True)
@@ -40,85 +87,84 @@ class RandomStrategy:
 
     settings: LearnerSettings
 
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        return scorers.assemble_scorer(read_section(state, Encoder), [], [])
+    def create_strata(self, model: ModelView) -> Strata:
+        return tails.create_direction_strata(
+            np.zeros((1, model.embedding.direction_count)), np.full(1, -1.0)
+        )
+
+    def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
+        zeros = np.zeros(len(features), np.int64)
+        return UnitScores(zeros, zeros, zeros == 0)
+
+    def allocate_picks(self, model: ModelView, count: float, class_limit: float) -> Allocation:
+        return Allocation(count, np.zeros(1), np.zeros(1))
 
 
-@dataclass(frozen=True)
-class MarginStrategy:
-    """Uncertainty sampling. It is random until a class has been trained."""
+class MarginStrategy(RandomStrategy):
+    """Uncertainty sampling, evenly over the components. It is random until one is trained."""
 
-    settings: LearnerSettings
+    def create_strata(self, model: ModelView) -> Strata:
+        is_trained = model.components.information.any()
+        return create_component_strata(model) if is_trained else super().create_strata(model)
 
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        encoder, components = read_section(state, Encoder), read_section(state, Components)
-        if context.min_sampled_unit_count or not components.information.any():
-            return scorers.assemble_scorer(encoder, [], [])
-        return scorers.create_margin_scorer(encoder, components)
+    def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
+        return _score_components(model, embed_features(model.embedding, features), 1)
+
+    def allocate_picks(self, model: ModelView, count: float, class_limit: float) -> Allocation:
+        weights = np.ones(len(model.components.classes))
+        return allocate_by_component(model.components, weights, count, class_limit)
 
 
 @dataclass(frozen=True)
 class DefaultStrategy:
-    """Each round seeks examples of a component, or samples the margin, a novelty band or the pool.
-
-    A round has one purpose because it has one threshold, and scores of different purposes are not
-    comparable. Rounds follow a low-discrepancy sequence, so any few of them have the intended mix.
-    """
+    """Its groups are the components, the most promising candidate clusters, and the outliers."""
 
     settings: LearnerSettings
 
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        encoder, components = read_section(state, Encoder), read_section(state, Components)
-        confidences = compute_confidences(components, self.settings.feature_count)
-        yields = estimate_yields(read_section(state, Yields))
-        purpose_position, band_position = (context.round_index + 1) * _SEQUENCE_STEPS % 1
-        if context.min_sampled_unit_count:
-            pool_share = read_section(state, Survey).unit_count / context.min_sampled_unit_count
-            band = _choose_index(_compute_even_weights(pool_share), band_position)
-            untrained = create_components(encoder.embedding, components.classes[:1])
-            return scorers.create_exploration_scorer(encoder, untrained, band)
-        weights = _compute_weights(components, confidences, yields[0])
-        index = _choose_index(weights, purpose_position)
-        if index == len(weights) - 1 or not components.information.any():
-            band = _choose_index(yields**2, band_position)
-            return scorers.create_exploration_scorer(encoder, components, band)
-        if index < len(confidences):
-            confidence = float(confidences[index])
-            return scorers.create_example_scorer(encoder, components, index, yields, confidence)
-        if index == len(confidences):
-            return scorers.create_margin_scorer(encoder, components)
-        return scorers.assemble_scorer(encoder, [], [])
+    def _select_candidates(self, model: ModelView) -> np.ndarray:
+        count = max(8, MAX_STRATUM_COUNT - 1 - np.count_nonzero(model.components.information))
+        return np.argsort(-model.candidates.log_odds.max(axis=1), kind="stable")[:count]
 
+    def create_strata(self, model: ModelView) -> Strata:
+        centroids = model.candidates.centroids[self._select_candidates(model)]
+        return tails.join_strata(
+            create_component_strata(model, MAX_STRATUM_COUNT - 1 - len(centroids)),
+            tails.create_direction_strata(centroids, np.ones(len(centroids))),
+            tails.create_norm_stratum(model.embedding.direction_count, 0.01),
+        )
 
-def _compute_even_weights(pool_share: float) -> np.ndarray:
-    """Return each band's share of the rounds, if the whole pool may get at most `pool_share`."""
-    preferred = estimate_yields(Yields()) ** 2
-    limits = -np.diff(np.exp(-BAND_EDGES)) * pool_share
-    # A band that is too small for its share passes the excess to the next less novel one.
-    weights = preferred / preferred.sum()
-    for band in range(len(weights) - 1, 0, -1):
-        excess = max(0.0, weights[band] - limits[band])
-        weights[band - 1 : band + 1] += excess, -excess
-    return np.asarray(weights)
+    def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
+        embedded = embed_features(model.embedding, features)
+        points = embedded[:, : model.embedding.direction_count] / DIRECTION_GAIN
+        groups, scores, is_normal = _score_components(model, embedded, 0.1)
+        candidates, indices = model.candidates, self._select_candidates(model)
+        projections = points @ candidates.centroids[indices].T
+        projections[projections < candidates.radii[indices]] = -1
+        outlier_scores = np.minimum(np.linalg.norm(points, axis=1) - 0.6, 0.2)
+        others = np.column_stack([projections, outlier_scores])
+        is_other = is_normal & (others.max(axis=1) > scores)
+        other_groups = len(model.components.classes) + np.append(indices, len(candidates.radii))
+        return UnitScores(
+            np.where(is_other, other_groups[others.argmax(axis=1)], groups),
+            np.where(is_other, others.max(axis=1), scores),
+            is_normal,
+        )
 
-
-def _compute_weights(
-    components: Components, confidences: np.ndarray, ordinary_yield: float
-) -> np.ndarray:
-    """Return the frequency of each component's rounds, then of margin, random and exploration."""
-    needs = (1 - confidences) ** 2 / (1 + IDLE_PENALTY * components.idle_epochs)
-    needs[components.is_additional] *= ADDITIONAL_COMPONENT_WEIGHT
-    mean_confidence = confidences[~components.is_additional].mean()
-    abundance = ABUNDANCE_WEIGHT * ordinary_yield**ABUNDANCE_EXPONENT
-    margin = (MARGIN_WEIGHT + abundance) * mean_confidence**MARGIN_EXPONENT
-    other_weights = [margin, abundance * (1 - mean_confidence), EXPLORATION_WEIGHT]
-    return np.append(needs / (needs.sum() + NEED_SATURATION), other_weights)
-
-
-def _choose_index(weights: np.ndarray, position: float) -> int:
-    """Map `position` in [0, 1) to an index, in proportion to `weights`."""
-    bounds = np.cumsum(weights)
-    return int(np.searchsorted(bounds[:-1], position * bounds[-1], side="right"))
+    def allocate_picks(self, model: ModelView, count: float, class_limit: float) -> Allocation:
+        components = model.components
+        confidences = compute_confidences(components, model.embedding.direction_count)
+        share = 0.15 + 0.4 * np.mean(1 - confidences[~components.is_additional])
+        share = share if components.information.any() else 0.9
+        indices = self._select_candidates(model)[: int(share * count / CANDIDATE_PICKS + 0.5)]
+        others = np.zeros(len(model.candidates.radii) + 1)
+        others[indices] = CANDIDATE_PICKS
+        others[-1] = 0.08 * count if components.information.any() else count - others.sum()
+        others = np.clip(others, 0, class_limit)
+        needs = (0.15 + (1 - confidences) ** 2) / (1 + 0.2 * components.idle_epochs)
+        needs[components.is_additional] *= 0.4
+        known = allocate_by_component(components, needs, max(count - others.sum(), 0), class_limit)
+        max_counts = np.append(known.max_counts, np.full(len(others), class_limit))
+        return Allocation(count, np.append(known.counts, others), max_counts)
 
 
 BUILT_IN_STRATEGIES: dict[str, Factory[Strategy]] = {
@@ -128,6 +174,6 @@ BUILT_IN_STRATEGIES: dict[str, Factory[Strategy]] = {
 }
 
 
-def create_strategy(name: str, settings: LearnerSettings) -> Strategy:
+def create_strategy(settings: LearnerSettings) -> Strategy:
     """Return a built-in strategy, or one from the entry point group `fedlabel.strategies`."""
-    return find_factory("fedlabel.strategies", BUILT_IN_STRATEGIES, name)(settings)
+    return find_factory("fedlabel.strategies", BUILT_IN_STRATEGIES, settings.strategy)(settings)

@@ -25,7 +25,7 @@ PRIOR_INFORMATION_OFFSET = 75.0
 
 
 class Components(msgspec.Struct, frozen=True):
-    """One column or element for each component. The first `class_count - 1` are one per class."""
+    """One column or element for each component."""
 
     classes: np.ndarray
     weights: np.ndarray
@@ -38,7 +38,7 @@ class Components(msgspec.Struct, frozen=True):
     @property
     def is_additional(self) -> np.ndarray:
         """Whether each component follows another of its class."""
-        return np.arange(len(self.classes)) >= int(self.classes.max())
+        return np.asarray(np.tril(self.classes[:, None] == self.classes, -1).any(axis=1))
 
 
 def create_components(embedding: Embedding, classes: np.ndarray) -> Components:
@@ -54,26 +54,26 @@ def create_components(embedding: Embedding, classes: np.ndarray) -> Components:
     )
 
 
-def get_prior_information(feature_count: int) -> float:
+def get_prior_information(direction_count: int) -> float:
     """Return the information at which signal and privacy noise in the weights are about equal."""
-    return PRIOR_INFORMATION_PER_FEATURE * feature_count + PRIOR_INFORMATION_OFFSET
+    return PRIOR_INFORMATION_PER_FEATURE * direction_count + PRIOR_INFORMATION_OFFSET
 
 
-def compute_confidences(components: Components, feature_count: int) -> np.ndarray:
+def compute_confidences(components: Components, direction_count: int) -> np.ndarray:
     """Return, in [0, 1), the estimated share of signal in each component's squared weights."""
-    prior = get_prior_information(feature_count)
+    prior = get_prior_information(direction_count)
     return np.asarray(components.information / (components.information + prior))
 
 
-def compute_published_biases(components: Components, feature_count: int) -> np.ndarray:
+def compute_published_biases(components: Components, direction_count: int) -> np.ndarray:
     """Lower the bias of each additional component until labels have confirmed it."""
-    penalties = UNCONFIRMED_PENALTY * (1 - compute_confidences(components, feature_count))
+    penalties = UNCONFIRMED_PENALTY * (1 - compute_confidences(components, direction_count))
     return np.asarray(components.biases - components.is_additional * penalties, np.float32)
 
 
 def compute_weight_scales(embedding: Embedding) -> np.ndarray:
     """Return a column with the effect of each weight on a logit, relative to a direction's."""
-    scales, size = np.ones((embedding.output_count, 1)), embedding.feature_count
+    scales, size = np.ones((embedding.output_count, 1)), embedding.direction_count
     scales[size : size + embedding.product_count] = math.sqrt(2 / (size + 1))
     return scales
 
@@ -86,7 +86,7 @@ def compute_prior_biases(
     A rare class has too few labels to learn its bias through the noise, so only the difference
     from this prior is learned.
     """
-    squared_cosine = BOUNDARY_DISTANCE**2 / (BOUNDARY_DIMENSIONS + embedding.feature_count)
+    squared_cosine = BOUNDARY_DISTANCE**2 / (BOUNDARY_DIMENSIONS + embedding.direction_count)
     scaled = squared_cosine * compute_weight_scales(embedding) ** 2 * weights
     biases = -np.sqrt(np.sum(scaled * weights, axis=0) + UNTRAINED_LOGIT**2)
     return biases, scaled / biases
@@ -94,12 +94,19 @@ def compute_prior_biases(
 
 def grow_components(components: Components, embedding: Embedding) -> Components:
     """Give each well-known class an untrained component, for the labels that the others miss."""
-    is_confident = compute_confidences(components, embedding.feature_count) > GROWTH_CONFIDENCE
+    is_confident = compute_confidences(components, embedding.direction_count) > GROWTH_CONFIDENCE
     counts = np.bincount(components.classes)
     is_known = np.bincount(components.classes, is_confident) == counts
     classes = np.flatnonzero(is_known & (counts > 0) & (counts < MAX_COMPONENTS_PER_CLASS))
-    parts = map(msgspec.structs.astuple, (components, create_components(embedding, classes)))
-    return Components(*map(np.hstack, zip(*parts, strict=True)))
+    return join_components(components, create_components(embedding, classes))
+
+
+def join_components(*parts: Components) -> Components:
+    return Components(*map(np.hstack, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+
+
+def select_components(components: Components, indices: np.ndarray) -> Components:
+    return Components(*(array[..., indices] for array in msgspec.structs.astuple(components)))
 
 
 def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:
@@ -107,10 +114,10 @@ def transfer_components(components: Components, old: Embedding, new: Embedding) 
     if not components.information.any():
         return create_components(new, components.classes)
     # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
-    rng, size = np.random.RandomState(0), new.feature_count
+    rng, size = np.random.RandomState(0), new.direction_count
     row_count = 4000 + 8 * size
     whitened = rng.normal(size=(row_count, size)) * rng.lognormal(0.3, 0.4, (row_count, 1))
-    inverse = np.linalg.inv(new.projection.astype(np.float64))
+    inverse = np.linalg.pinv(new.projection.astype(np.float64))
     compressed = (whitened / math.sqrt(size) - new.offsets) @ inverse
     if new.outlier_thresholds:
         compressed += rng.normal(0, 3, compressed.shape) * (rng.rand(row_count, size) < 0.2 / size)

@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.model.classifier import compute_softmax
 from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.training.components import (
@@ -25,15 +26,15 @@ from fedlabel.learning.training.components import (
     get_prior_information,
     grow_components,
 )
-from fedlabel.learning.training.emphasis import Emphasis, apply_emphasis, update_emphasis
-from fedlabel.learning.training.interface import LabelBatch
+from fedlabel.learning.training.preconditioner import (
+    Preconditioner,
+    apply_preconditioner,
+    update_preconditioner,
+)
 
-STEP_COUNT = 8
-LARGE_STEP_COUNT = 24
-LARGE_LABEL_COUNT = 1300
-"""Daily training and imports bring this many labels at once, and take more, smaller steps."""
-BUDGET_SHARE = 0.6
-"""A misclassified label spends this share of its remaining budget in an epoch."""
+STEP_COUNT_RANGE = (3, 16)
+NEW_LABEL_SHARES = (0.5, 0.7)
+POOLED_LABEL_COUNT = 300
 LEARNING_RATE = 36.0
 MAX_WEIGHT_NORM = 72.0
 WIDTH_EXPONENT = 0.33
@@ -71,25 +72,32 @@ class Epoch(msgspec.Struct, frozen=True):
 
     weights: np.ndarray
     biases: np.ndarray
-    emphasis: np.ndarray
-    """The `Emphasis.matrix`. `gradient_sum` has been multiplied by it once."""
+    preconditioner: np.ndarray
+    """The `Preconditioner.matrix`. `gradient_sum` has been multiplied by it once."""
     gradient_sum: np.ndarray
     mass_sum: np.ndarray
+    new_share: float
+    old_share: float
+    version: int
     step_count: int
     step_index: int = 0
 
 
-def start_epoch(components: Components, emphasis: Emphasis, new_label_count: float) -> Epoch:
-    step_count = STEP_COUNT if new_label_count < LARGE_LABEL_COUNT else LARGE_STEP_COUNT
-    weights, biases = components.weights, components.biases
+def start_epoch(
+    components: Components, preconditioner: Preconditioner, label_count: float, version: int
+) -> Epoch:
+    share = -math.expm1(-label_count / POOLED_LABEL_COUNT)
     return Epoch(
-        weights, biases, emphasis.matrix, np.zeros_like(weights), np.zeros(len(biases)), step_count
+        weights=components.weights,
+        biases=components.biases,
+        preconditioner=preconditioner.matrix,
+        gradient_sum=np.zeros_like(components.weights),
+        mass_sum=np.zeros(len(components.biases)),
+        new_share=float(np.clip(share, *NEW_LABEL_SHARES)),
+        old_share=min(share, NEW_LABEL_SHARES[1]),
+        version=version,
+        step_count=int(np.clip(math.sqrt(label_count) / 3, *STEP_COUNT_RANGE)),
     )
-
-
-def get_step_share(epoch: Epoch) -> float:
-    """Return the share of a label's remaining budget that makes all steps cost the same."""
-    return BUDGET_SHARE / (epoch.step_count - BUDGET_SHARE * epoch.step_index)
 
 
 def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarray) -> np.ndarray:
@@ -111,12 +119,15 @@ def compute_gradient_vectors(
     """Return each label's gradient, then the positive and the negative part of its residuals."""
     embedded = embed_features(embedding, batch.features)
     residuals = compute_residuals(embedded @ epoch.weights + epoch.biases, classes, batch.labels)
-    emphasized = apply_emphasis(epoch.emphasis, embedded.T).T
-    squared_norms = np.sum(emphasized**2, axis=1) + MASS_WEIGHT**2
-    residuals *= np.sqrt(2 * get_step_share(epoch) * batch.remaining_rho / squared_norms)[:, None]
+    preconditioned = apply_preconditioner(epoch.preconditioner, embedded.T).T
+    squared_norms = np.sum(preconditioned**2, axis=1) + MASS_WEIGHT**2
+    shares = np.where(batch.versions == epoch.version, epoch.new_share, epoch.old_share)
+    # With this share of the remaining budget, all steps cost the same.
+    shares /= epoch.step_count - shares * epoch.step_index
+    residuals *= np.sqrt(2 * shares * batch.remaining_rho / squared_norms)[:, None]
     masses = np.maximum(np.hstack([residuals, -residuals]), 0)
     return [
-        OuterProduct(emphasized, residuals),
+        OuterProduct(preconditioned, residuals),
         OuterProduct(np.full((len(masses), 1), MASS_WEIGHT), masses),
     ]
 
@@ -131,14 +142,14 @@ def _estimate_masses(epoch: Epoch, components: Components) -> np.ndarray:
 
 
 def _compute_gains(
-    epoch: Epoch, components: Components, feature_count: int
+    epoch: Epoch, components: Components, direction_count: int
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return each component's Kalman gain, its new information, and the epoch's share of that."""
     masses = _estimate_masses(epoch, components)
-    # Beyond about `feature_count` labels, sampling error exceeds the privacy noise.
-    reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (feature_count + 1))
-    prior, added = get_prior_information(feature_count), masses * reliable_masses
-    decay = INFORMATION_DECAY * (1 - compute_confidences(components, feature_count)) ** 2
+    # Beyond about `direction_count` labels, sampling error exceeds the privacy noise.
+    reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (direction_count + 1))
+    prior, added = get_prior_information(direction_count), masses * reliable_masses
+    decay = INFORMATION_DECAY * (1 - compute_confidences(components, direction_count)) ** 2
     retention = 1 - decay - FORGETTING * (added / (added + prior)) ** 2
     information = retention * components.information + added
     return reliable_masses / (information + prior), information, added / (information + prior)
@@ -151,7 +162,9 @@ def apply_gradient_sum(
     rows = total.reshape(-1, len(epoch.biases))
     positive, negative = rows[-2:] / MASS_WEIGHT
     prior_biases, bias_derivatives = compute_prior_biases(epoch.weights, embedding)
-    gradient = rows[:-2] + (positive - negative) * apply_emphasis(epoch.emphasis, bias_derivatives)
+    gradient = rows[:-2] + (positive - negative) * apply_preconditioner(
+        epoch.preconditioner, bias_derivatives
+    )
     epoch = replace(
         epoch,
         gradient_sum=(epoch.gradient_sum + gradient / math.sqrt(epoch.step_count)).astype(
@@ -160,9 +173,9 @@ def apply_gradient_sum(
         mass_sum=epoch.mass_sum + positive,
         step_index=epoch.step_index + 1,
     )
-    scale = (embedding.feature_count / 64) ** WIDTH_EXPONENT
-    gains, _, shares = _compute_gains(epoch, components, embedding.feature_count)
-    filtered = apply_emphasis(epoch.emphasis, epoch.gradient_sum)
+    scale = (embedding.direction_count / 64) ** WIDTH_EXPONENT
+    gains, _, shares = _compute_gains(epoch, components, embedding.direction_count)
+    filtered = apply_preconditioner(epoch.preconditioner, epoch.gradient_sum)
     weights = components.weights * (1 - WEIGHT_DECAY * shares)
     weights += scale * LEARNING_RATE * gains * filtered
     norms = np.linalg.norm(weights * compute_weight_scales(embedding), axis=0)
@@ -174,12 +187,18 @@ def apply_gradient_sum(
 
 
 def finish_epoch(
-    epoch: Epoch, components: Components, emphasis: Emphasis, embedding: Embedding, noise_std: float
-) -> tuple[Components, Emphasis]:
-    gains, information, _ = _compute_gains(epoch, components, embedding.feature_count)
+    epoch: Epoch,
+    components: Components,
+    preconditioner: Preconditioner,
+    embedding: Embedding,
+    noise_std: float,
+) -> tuple[Components, Preconditioner]:
+    gains, information, _ = _compute_gains(epoch, components, embedding.direction_count)
     masses = epoch.mass_sum / math.sqrt(epoch.step_count)
     idle_epochs = (components.idle_epochs + 1) * (masses < SIGNIFICANT_MASS)
     trained = Components(components.classes, epoch.weights, epoch.biases, information, idle_epochs)
-    weights = gains * masses / (masses**2 + get_prior_information(embedding.feature_count))
-    emphasis = update_emphasis(emphasis, embedding, epoch.gradient_sum, masses, weights, noise_std)
-    return grow_components(trained, embedding), emphasis
+    weights = gains * masses / (masses**2 + get_prior_information(embedding.direction_count))
+    preconditioner = update_preconditioner(
+        preconditioner, embedding, epoch.gradient_sum, masses, weights, noise_std
+    )
+    return grow_components(trained, embedding), preconditioner

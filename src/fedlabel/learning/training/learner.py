@@ -1,184 +1,376 @@
 """The default learner. docs/learning.md describes the algorithm.
 
-A round runs, in this order and each only if it is due: a survey of the pool, the intake of new
-labels, and an epoch, which starts by measuring the yields of exploration.
+A round runs, in this order and each only if it is due: an encoder fit, training on the closed
+batch, a cluster search, and the calibration of new picks.
 """
 
-from enum import IntEnum
+import math
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.mechanisms.sums import (
+    CountQuery,
+    HistogramQuery,
+    LabelQuery,
+    LearnerQuery,
+    SampleQuery,
+    TailQuery,
+)
+from fedlabel.learning.interface import (
+    LabelBatch,
+    LearnerSettings,
+    LearnerState,
+    PickPlan,
+    RoundContext,
+    UnitBatch,
+)
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.model.encoder import Encoder
-from fedlabel.learning.training import epoch, intake, survey, yields
+from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.model.encoder import create_encoder, encode_features
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.learning.selection import calibration, tails
+from fedlabel.learning.selection.calibration import Allocation, Calibration, Stage
+from fedlabel.learning.selection.strategies import ModelView, create_strategy
+from fedlabel.learning.selection.tails import Strata, TailSample
+from fedlabel.learning.training import clustering, encoder_fitting, epoch, naming
+from fedlabel.learning.training.clustering import Search
 from fedlabel.learning.training.components import (
     Components,
     compute_published_biases,
     create_components,
+    join_components,
     transfer_components,
 )
-from fedlabel.learning.training.emphasis import Emphasis, create_emphasis
+from fedlabel.learning.training.encoder_fitting import EncoderFit
 from fedlabel.learning.training.epoch import Epoch
-from fedlabel.learning.training.intake import Intake
-from fedlabel.learning.training.interface import (
-    CountQuery,
-    LabelBatch,
-    LabelQuery,
-    LearnerQuery,
-    LearnerSettings,
-    LearnerState,
-    PoolQuery,
-    RoundContext,
-)
+from fedlabel.learning.training.naming import Candidates
+from fedlabel.learning.training.options import parse_options
+from fedlabel.learning.training.preconditioner import Preconditioner, create_preconditioner
 from fedlabel.learning.training.state import read_section, write_sections
-from fedlabel.learning.training.survey import Survey
-from fedlabel.learning.training.yields import Yields
 
-RETIREMENT_AGE = 100
-"""In queries: about 4 epochs. Labels retire only at the end of an epoch, so none misses one."""
-_UNLIMITED_AGE = 30_000
-
-
-class Phase(IntEnum):
-    INTAKE = 0
-    YIELDS = 1
-    GRADIENT = 2
+ENCODER_NOTICE_ROUNDS = 3
+LABEL_COUNT_SHARE = 0.003
+RETAINED_LABEL_COUNT = 10_000
+MAX_RETAINED_VERSIONS = 100
+MIN_BATCH_COUNT = 240
+RAMP_LABEL_COUNT = 2000
+RAMP_DAYS = 2.5
+ROUND_QUERY_COUNT = 6
 
 
 class Schedule(msgspec.Struct, frozen=True):
-    phase: Phase = Phase.INTAKE
-    """The kind of the next label query, once the round's new labels have been counted."""
+    version: int = 0
+    training_round_index: int = -1
+    trained_estimate: float = 0.0
+    """`RoundContext.assigned_estimate` in that round."""
+    first_retained_version: int = 0
+    is_epoch_running: bool = False
+    encoder_round_index: int = -1
+    """If not negative, the fit's draft replaces the embedding in this round."""
+
+
+def _get_length(blocks: list[OuterProduct]) -> int:
+    return sum(left.shape[1] * right.shape[1] for left, right in blocks)
 
 
 class DefaultLearner:
-    """Implements `fedlabel.learning.training.interface.Learner`."""
+    """Implements `fedlabel.learning.interface.Learner`."""
+
+    version = 2
 
     def __init__(self, settings: LearnerSettings) -> None:
         self._settings = settings
+        self._options = parse_options(settings.options)
+        self._strategy = create_strategy(settings)
 
-    def create_state(self) -> LearnerState:
-        first_survey = survey.create_survey(self._settings.feature_count)
-        encoder = first_survey.draft
-        components = create_components(encoder.embedding, np.arange(1, self._settings.class_count))
-        emphasis = create_emphasis(encoder.embedding)
+    def update_state(self, state: LearnerState) -> LearnerState:
+        class_count = self._settings.class_count
+        if not state:
+            fit = encoder_fitting.create_encoder_fit(self._settings.feature_count)
+            components = create_components(fit.draft, np.arange(1, class_count))
+            picks = calibration.start_calibration(-1, Allocation(0, np.zeros(1), np.zeros(1)))
+            arrays = write_sections(fit, Schedule(), picks, tails.create_tail_sample())
+            return arrays | self._install_embedding(fit.draft, components)
+        embedding, components, candidates, _ = self._read_model(state)
+        added = np.arange(components.classes.max() + 1, class_count)
+        if not len(added):
+            return {}
         return write_sections(
-            first_survey, encoder, components, emphasis, Intake(), Yields(), Schedule()
+            join_components(components, create_components(embedding, added)),
+            naming.create_candidates(candidates.centroids, candidates.radii, class_count),
+            replace(read_section(state, Schedule), is_epoch_running=False),
         )
 
     def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
-        if query := survey.plan_survey_query(read_section(state, Survey), self._settings, context):
-            return query
-        if not context.is_training_round:
-            return None
-        row_count, component_count = read_section(state, Components).weights.shape
-        if read_section(state, Intake).round_index != context.round_index:
-            return _create_label_query(Phase.INTAKE, row_count * component_count + 2)
-        match read_section(state, Schedule).phase:
-            case Phase.INTAKE:
+        settings, schedule = self._settings, read_section(state, Schedule)
+        if schedule.encoder_round_index < 0:
+            fit = read_section(state, EncoderFit)
+            if query := encoder_fitting.plan_fit_query(fit, settings, context):
+                return query
+        elif schedule.encoder_round_index <= context.round_index:
+            return CountQuery("encoder_change", 1e-6 * settings.statistics_rho)
+        no_rows = np.zeros((0, settings.feature_count), np.float32), *np.zeros((3, 0), np.int64)
+        is_counted = schedule.training_round_index == context.round_index
+        if context.is_training_round and (schedule.is_epoch_running or not is_counted):
+            rho = settings.training_rho + settings.tail_rho
+            name = "gradient" if is_counted else "naming"
+            labels = LabelQuery(name, rho, 0, schedule.first_retained_version)
+            blocks = self.compute_label_vectors(state, labels, LabelBatch(*no_rows))
+            return replace(labels, length=_get_length(blocks))
+        search, picks = read_section(state, Search), read_section(state, Calibration)
+        if search.is_running:
+            name, has_tails = "clusters", search.histogram_round_index == context.round_index
+        elif self._get_pick_count(schedule, context) > 0:
+            name, has_tails = picks.stage.name.lower(), picks.round_index == context.round_index
+            if has_tails and picks.stage == Stage.DONE:
                 return None
-            case Phase.YIELDS:
-                return _create_label_query(Phase.YIELDS, 2 * yields.BAND_COUNT)
-            case Phase.GRADIENT:
-                running = read_section(state, Epoch)
-                is_last = running.step_index + 1 == running.step_count
-                max_age = RETIREMENT_AGE if is_last else _UNLIMITED_AGE
-                length = (row_count + 2) * component_count
-                return _create_label_query(Phase.GRADIENT, length, max_age)
-
-    def compute_pool_vectors(
-        self, state: LearnerState, query: PoolQuery, features: np.ndarray
-    ) -> list[OuterProduct]:
-        return survey.compute_survey_vectors(read_section(state, Survey), query.rho, features)
-
-    def compute_label_vectors(
-        self, state: LearnerState, query: LabelQuery, batch: LabelBatch
-    ) -> list[OuterProduct]:
-        encoder, components = read_section(state, Encoder), read_section(state, Components)
-        embedding, settings = encoder.embedding, self._settings
-        match Phase[query.name.upper()]:
-            case Phase.INTAKE:
-                return intake.compute_intake_vectors(embedding, components, settings, batch)
-            case Phase.YIELDS:
-                max_age, rho = read_section(state, Intake).query_count, settings.training_rho
-                return yields.compute_yield_vectors(encoder, components, batch, max_age, rho)
-            case Phase.GRADIENT:
-                running = read_section(state, Epoch)
-                return epoch.compute_gradient_vectors(running, embedding, components.classes, batch)
+        else:
+            return None
+        sample = read_section(state, TailSample)
+        if not has_tails:
+            return tails.plan_histogram(
+                "strata", self._get_strata(state), sample, settings, context
+            )
+        tail = TailQuery(name, settings.tail_rho, 0, sample.tails)
+        blocks = self.compute_pool_vectors(state, tail, UnitBatch(*no_rows))
+        return replace(tail, length=_get_length(blocks))
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
     ) -> LearnerState:
-        if not isinstance(query, LabelQuery):
-            arrays = self._apply_pool_sum(state, context, query, total)
-        elif Phase[query.name.upper()] == Phase.INTAKE:
-            arrays = self._apply_intake_sum(state, context, total)
-        elif Phase[query.name.upper()] == Phase.YIELDS:
+        if query.name == "encoder_change":
+            arrays = self._change_encoder(state, read_section(state, EncoderFit).draft, context)
+        elif isinstance(query, CountQuery | SampleQuery):
+            arrays = self._apply_fit_sum(state, context, query, total)
+        elif isinstance(query, HistogramQuery):
+            arrays = self._apply_histogram(state, context, query, total)
+        elif query.name == "naming":
             arrays = self._start_epoch(state, context, total)
+        elif query.name == "gradient":
+            arrays = self._apply_gradient_sum(state, context, total)
+        elif query.name == "clusters":
+            arrays = self._apply_search_sum(state, total)
         else:
-            arrays = self._apply_gradient_sum(state, total)
-        return {name: array for name, array in arrays.items() if array is not state.get(name)}
+            picks = read_section(state, Calibration)
+            arrays = write_sections(calibration.apply_calibration_sum(picks, self._settings, total))
+        return {
+            name: array
+            for name, array in arrays.items()
+            if name not in state or not np.array_equal(array, state[name])
+        }
+
+    def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
+        picks, sample = read_section(state, Calibration), read_section(state, TailSample)
+        if picks.round_index != context.round_index or picks.stage != Stage.DONE:
+            return None
+        return PickPlan(sample.tails, picks.expected_count, sample.counts)
+
+    def create_scorer(self, state: LearnerState) -> Scorer:
+        strata = self._get_strata(state)
+        is_announced = read_section(state, Schedule).encoder_round_index >= 0
+        return Scorer(
+            create_encoder(read_section(state, Embedding)),
+            np.ascontiguousarray(strata.weights, np.float32),
+            strata.biases.astype(np.float32),
+            np.ones(len(strata.biases), np.float32),
+            np.zeros(len(strata.biases), np.float32),
+            create_encoder(read_section(state, EncoderFit).draft) if is_announced else None,
+        )
+
+    def compute_pool_vectors(
+        self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
+    ) -> list[OuterProduct]:
+        if isinstance(query, SampleQuery):
+            fit = read_section(state, EncoderFit)
+            return encoder_fitting.compute_fit_vectors(fit, query.rho, batch.features)
+        if query.name == "clusters":
+            search, points = read_section(state, Search), self._get_points(state, batch.features)
+            return clustering.compute_search_vectors(search, points, batch.remaining_rho)
+        units = self._strategy.score_units(self._read_model(state), batch.features)
+        return calibration.compute_calibration_vectors(
+            read_section(state, Calibration), self._settings, units, batch.remaining_rho
+        )
+
+    def compute_label_vectors(
+        self, state: LearnerState, query: LabelQuery, batch: LabelBatch
+    ) -> list[OuterProduct]:
+        embedding, components, candidates, version = self._read_model(state)
+        if query.name == "gradient":
+            running = read_section(state, Epoch)
+            return epoch.compute_gradient_vectors(running, embedding, components.classes, batch)
+        is_new = 1.0 * (batch.versions[:, None] > version)
+        classes = is_new * np.eye(self._settings.class_count)[batch.labels]
+        points = self._get_points(state, batch.features)
+        amplitude = math.sqrt(2 * LABEL_COUNT_SHARE * self._settings.training_rho)
+        return [
+            naming.compute_naming_vectors(candidates, self._settings, points, classes),
+            OuterProduct(is_new, amplitude * is_new),
+        ]
+
+    def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        units = self._strategy.score_units(self._read_model(state), batch.features)
+        picks = read_section(state, Calibration)
+        return calibration.compute_probabilities(picks, self._settings, units, batch.remaining_rho)
 
     def export_classifier(self, state: LearnerState) -> Classifier:
-        embedding, trained = read_section(state, Encoder).embedding, read_section(state, Components)
-        biases = compute_published_biases(trained, embedding.feature_count)
+        embedding, trained = read_section(state, Embedding), read_section(state, Components)
+        biases = compute_published_biases(trained, embedding.direction_count)
         return Classifier(embedding, trained.weights, biases, trained.classes)
 
-    def _apply_pool_sum(
+    def _read_model(self, state: LearnerState) -> ModelView:
+        return ModelView(
+            read_section(state, Embedding),
+            read_section(state, Components),
+            read_section(state, Candidates),
+            read_section(state, Schedule).version,
+        )
+
+    def _get_points(self, state: LearnerState, features: np.ndarray) -> np.ndarray:
+        return encode_features(create_encoder(read_section(state, Embedding)), features)[:, :-1]
+
+    def _get_strata(self, state: LearnerState) -> Strata:
+        search = read_section(state, Search)
+        if not search.is_running:
+            return self._strategy.create_strata(self._read_model(state))
+        fraction = clustering.POOL_FRACTIONS[search.search_index % len(clustering.POOL_FRACTIONS)]
+        return tails.create_norm_stratum(search.centroids.shape[1], fraction)
+
+    def _get_pick_count(self, schedule: Schedule, context: RoundContext) -> float:
+        max_count = context.pick_limits.max_count
+        open_count = context.assigned_estimate - schedule.trained_estimate
+        share = self._options.first_batch_share + schedule.trained_estimate / RAMP_LABEL_COUNT
+        if share >= 1 or context.age_days >= RAMP_DAYS or max_count < MIN_BATCH_COUNT / 2:
+            return max_count
+        count = max(share * (max_count + open_count), MIN_BATCH_COUNT) - open_count
+        return min(count, max_count) if count >= MIN_BATCH_COUNT / 4 else 0
+
+    def _install_embedding(self, embedding: Embedding, components: Components) -> LearnerState:
+        search = clustering.create_search(embedding.direction_count)
+        class_count = self._settings.class_count
+        candidates = naming.create_candidates(search.centroids, search.radii, class_count)
+        preconditioner = create_preconditioner(embedding)
+        return write_sections(embedding, components, preconditioner, search, candidates)
+
+    def _change_encoder(
+        self, state: LearnerState, new: Embedding, context: RoundContext
+    ) -> LearnerState:
+        old, components = read_section(state, Embedding), read_section(state, Components)
+        arrays = self._install_embedding(new, transfer_components(components, old, new))
+        schedule = read_section(state, Schedule)
+        arrays |= write_sections(replace(schedule, encoder_round_index=-1, is_epoch_running=False))
+        return arrays | self._start_search(read_section(arrays, Search), context)
+
+    def _start_search(self, last: Search, context: RoundContext) -> LearnerState:
+        if self._settings.strategy != "default":
+            return {}
+        return write_sections(
+            clustering.start_search(last, context.age_days, context.assigned_estimate)
+        )
+
+    def _apply_fit_sum(
         self,
         state: LearnerState,
         context: RoundContext,
-        query: CountQuery | PoolQuery,
+        query: CountQuery | SampleQuery,
         total: np.ndarray,
     ) -> LearnerState:
-        current, settings = read_section(state, Survey), self._settings
+        fit, settings = read_section(state, EncoderFit), self._settings
         if isinstance(query, CountQuery):
             return write_sections(
-                survey.apply_unit_count(current, settings, context, query.rho, total.item())
+                encoder_fitting.apply_unit_count(fit, settings, context, query.rho, total.item())
             )
-        current = survey.apply_survey_sum(current, context, query.rho, total / settings.noise_std)
-        if current.is_running:
-            return write_sections(current)
-        old, new = read_section(state, Encoder).embedding, current.draft.embedding
-        components = transfer_components(read_section(state, Components), old, new)
-        # An epoch that an aborted round left unfinished is in the old embedding, so it is dropped.
-        return write_sections(current, current.draft, components, create_emphasis(new), Schedule())
+        fit = encoder_fitting.apply_fit_sum(fit, context, query.rho, total / settings.noise_std)
+        if fit.is_running:
+            return write_sections(fit)
+        if not read_section(state, Embedding).centers.any():
+            return write_sections(fit) | self._change_encoder(state, fit.draft, context)
+        round_index = context.round_index + ENCODER_NOTICE_ROUNDS
+        schedule = replace(read_section(state, Schedule), encoder_round_index=round_index)
+        return write_sections(fit, schedule)
 
-    def _apply_intake_sum(
-        self, state: LearnerState, context: RoundContext, total: np.ndarray
+    def _apply_histogram(
+        self, state: LearnerState, context: RoundContext, query: HistogramQuery, total: np.ndarray
     ) -> LearnerState:
-        counts, components = read_section(state, Intake), read_section(state, Components)
-        counts, components = intake.apply_intake_sum(
-            counts, components, self._settings, context, total
+        search, model = read_section(state, Search), self._read_model(state)
+        if search.is_running:
+            unit_count = float(clustering.UNIT_COUNT)
+            arrays = write_sections(replace(search, histogram_round_index=context.round_index))
+        else:
+            count = float(self._get_pick_count(read_section(state, Schedule), context))
+            unit_count = min(15_000 + 20 * count, 40_000)
+            limit = max(context.pick_limits.compute_exclusive_limit(count), 0)
+            allocation = self._strategy.allocate_picks(model, count, limit)
+            added = allocation.counts[len(model.components.classes) : -1]
+            candidates = model.candidates
+            if len(added) == len(candidates.radii):
+                candidates = replace(candidates, pick_counts=candidates.pick_counts + added)
+            picks = calibration.start_calibration(context.round_index, allocation)
+            arrays = write_sections(picks, candidates)
+        amplitude = math.sqrt(2 * query.rho)
+        counts = total.reshape(query.edges.shape) / amplitude
+        count_std = self._settings.noise_std / amplitude
+        strata = self._get_strata(state)
+        sample = tails.choose_tails(strata, counts, count_std, unit_count, context.age_days)
+        return arrays | write_sections(sample)
+
+    def _apply_search_sum(self, state: LearnerState, total: np.ndarray) -> LearnerState:
+        settings = self._settings
+        search = clustering.apply_search_sum(
+            read_section(state, Search), total / settings.noise_std
         )
-        schedule = read_section(state, Schedule)
-        if schedule.phase == Phase.INTAKE and intake.is_epoch_due(counts, context):
-            schedule = Schedule(Phase.YIELDS)
-        return write_sections(counts, components, schedule)
+        if search.is_running:
+            return write_sections(search)
+        candidates = naming.create_candidates(search.centroids, search.radii, settings.class_count)
+        return write_sections(search, candidates)
 
     def _start_epoch(
         self, state: LearnerState, context: RoundContext, total: np.ndarray
     ) -> LearnerState:
-        counts, components = read_section(state, Intake), read_section(state, Components)
-        label_count = intake.estimate_new_labels(counts, context)
-        return write_sections(
-            yields.apply_yield_sum(read_section(state, Yields), self._settings.training_rho, total),
-            intake.record_epoch(counts, context),
-            epoch.start_epoch(components, read_section(state, Emphasis), label_count),
-            Schedule(Phase.GRADIENT),
+        embedding, components, candidates, _ = self._read_model(state)
+        schedule, preconditioner = (
+            read_section(state, Schedule),
+            read_section(state, Preconditioner),
         )
+        if schedule.is_epoch_running and read_section(state, Epoch).step_index:
+            components, preconditioner = self._finish_epoch(state, read_section(state, Epoch))
+        candidates, components = naming.apply_naming_sum(
+            candidates, components, embedding, self._settings, total[:-1]
+        )
+        amplitude = math.sqrt(2 * LABEL_COUNT_SHARE * self._settings.training_rho)
+        counted = (total[-1] - 3 * self._settings.noise_std) / amplitude
+        label_count = max(context.new_label_estimate, counted, 1)
+        retained_count = min(2 + int(RETAINED_LABEL_COUNT / label_count), MAX_RETAINED_VERSIONS)
+        schedule = replace(
+            schedule,
+            version=context.version,
+            training_round_index=context.round_index,
+            trained_estimate=float(context.assigned_estimate),
+            first_retained_version=max(context.version - retained_count, 0),
+            is_epoch_running=True,
+        )
+        running = epoch.start_epoch(components, preconditioner, label_count, context.version)
+        return write_sections(candidates, components, preconditioner, schedule, running)
 
-    def _apply_gradient_sum(self, state: LearnerState, total: np.ndarray) -> LearnerState:
-        running, components = read_section(state, Epoch), read_section(state, Components)
-        embedding = read_section(state, Encoder).embedding
-        running = epoch.apply_gradient_sum(running, components, embedding, total)
+    def _finish_epoch(self, state: LearnerState, last: Epoch) -> tuple[Components, Preconditioner]:
+        embedding, components = read_section(state, Embedding), read_section(state, Components)
+        preconditioner, noise_std = read_section(state, Preconditioner), self._settings.noise_std
+        return epoch.finish_epoch(last, components, preconditioner, embedding, noise_std)
+
+    def _apply_gradient_sum(
+        self, state: LearnerState, context: RoundContext, total: np.ndarray
+    ) -> LearnerState:
+        embedding, components = read_section(state, Embedding), read_section(state, Components)
+        running = epoch.apply_gradient_sum(read_section(state, Epoch), components, embedding, total)
         if running.step_index < running.step_count:
             return write_sections(running)
-        emphasis, noise_std = read_section(state, Emphasis), self._settings.noise_std
-        trained = epoch.finish_epoch(running, components, emphasis, embedding, noise_std)
-        return write_sections(*trained, Schedule())
-
-
-def _create_label_query(phase: Phase, length: int, max_age: int = _UNLIMITED_AGE) -> LabelQuery:
-    return LabelQuery(phase.name.lower(), length, max_age)
+        schedule = replace(read_section(state, Schedule), is_epoch_running=False)
+        arrays = write_sections(*self._finish_epoch(state, running), schedule)
+        search = read_section(state, Search)
+        if context.assigned_estimate - search.assigned_estimate > min(
+            500 + search.assigned_estimate, 1900
+        ):
+            arrays |= self._start_search(search, context)
+        return arrays

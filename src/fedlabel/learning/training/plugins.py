@@ -5,7 +5,7 @@ from importlib.metadata import entry_points
 from typing import TypeVar
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.training.interface import LearnerSettings
+from fedlabel.learning.interface import LearnerSettings
 
 T = TypeVar("T")
 Factory = Callable[[LearnerSettings], T]

@@ -1,6 +1,6 @@
 """Finds a learner by the name in the federation file."""
 
-from fedlabel.learning.training.interface import Learner, LearnerSettings
+from fedlabel.learning.interface import Learner, LearnerSettings
 from fedlabel.learning.training.learner import DefaultLearner
 from fedlabel.learning.training.plugins import Factory, find_factory
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.training.subspace import create_initial_projection
 
 LINEAR_BIN_COUNT = 14
 MIN_RESOLVED_BINS = 3
@@ -86,11 +87,12 @@ def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
         widths > np.abs(centers) * np.finfo(np.float32).eps + _MAGNITUDES[1]
     )
     default_width = np.median(widths[is_varying]) if is_varying.any() else 1.0
+    projection = create_initial_projection(size)
     return Embedding(
         centers=centers.astype(np.float32),
         scales=np.where(is_varying, widths, np.maximum(widths, default_width)).astype(np.float32),
-        projection=4 * np.eye(size, dtype=np.float32),
-        offsets=np.zeros(size, np.float32),
+        projection=projection,
+        offsets=np.zeros(projection.shape[1], np.float32),
         outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],
         has_products=size <= MAX_PRODUCT_FEATURES,
     )

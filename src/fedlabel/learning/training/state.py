@@ -6,7 +6,7 @@ from typing import Any, TypeVar, get_origin, get_type_hints
 import msgspec
 import numpy as np
 
-from fedlabel.learning.training.interface import LearnerState
+from fedlabel.learning.interface import LearnerState
 
 SectionT = TypeVar("SectionT", bound=msgspec.Struct)
 

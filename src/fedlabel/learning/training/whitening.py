@@ -47,12 +47,18 @@ def _compose_embedding(embedding: Embedding, means: np.ndarray, transform: np.nd
     )
 
 
+def estimate_means(total: np.ndarray) -> np.ndarray:
+    """`total` is a sum of `append_weight_column` rows, in noise standard deviations."""
+    weight = total[-1] / _get_weight_scale(len(total) - 1)
+    return np.asarray(total[:-1] / max(weight, 4))
+
+
 def standardize_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
     """Center and scale each output. `total` is in noise standard deviations."""
     weight = total[-1] / _get_weight_scale(len(total) - 1)
     if weight < 4:
         return embedding
-    means, half_excess = total[:-1].reshape(2, -1) / weight
+    means, half_excess = estimate_means(total).reshape(2, -1)
     variances = np.maximum(2 * half_excess + 1 - means**2, max(MIN_VARIANCE, 4 / weight))
     return _compose_embedding(embedding, means, np.diag(variances**-0.5))
 
@@ -63,7 +69,7 @@ def whiten_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
     `total` is the sum of the outer products of `append_weight_column` rows, in noise standard
     deviations.
     """
-    size = embedding.feature_count
+    size = embedding.direction_count
     weight_scale = _get_weight_scale(size)
     moments = total.reshape(size + 1, size + 1)
     weight = moments[-1, -1] / weight_scale**2
@@ -85,7 +91,7 @@ def whiten_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
 def restore_variance(embedding: Embedding) -> Embedding:
     """Undo part of the whitening, and scale the outputs to a mean squared norm of 1."""
     projection = embedding.projection.astype(np.float64)
-    _, gains, directions = np.linalg.svd(projection)
+    _, gains, directions = np.linalg.svd(projection, full_matrices=False)
     scales = gains ** (-2 * RESTORED_EXPONENT)
     transform = (directions.T * (scales / np.linalg.norm(scales))) @ directions
     return _compose_embedding(embedding, np.zeros(len(scales)), transform)
@@ -102,5 +108,5 @@ def rescale_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
     if np.linalg.norm(total) < 4:
         return embedding
     gain = np.exp(-np.arctan2(*total) / _RADIANS_PER_LOG_NORM / 2)
-    size = embedding.feature_count
+    size = embedding.direction_count
     return _compose_embedding(embedding, np.zeros(size), gain * np.eye(size))

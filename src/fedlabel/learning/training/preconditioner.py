@@ -19,43 +19,43 @@ _SAMPLING_POWER = 1.3
 """The squared norm that one label's own variation adds to a sum."""
 
 
-class Emphasis(msgspec.Struct, frozen=True):
+class Preconditioner(msgspec.Struct, frozen=True):
     matrix: np.ndarray
     """Symmetric float32, with one row for each direction column of the embedding."""
     powers: np.ndarray
     """The smoothed signal power in each principal direction, by increasing pool variance."""
 
 
-def create_emphasis(embedding: Embedding) -> Emphasis:
-    matrix = np.eye(embedding.feature_count, dtype=np.float32)
-    return Emphasis(matrix, np.zeros(embedding.feature_count))
+def create_preconditioner(embedding: Embedding) -> Preconditioner:
+    matrix = np.eye(embedding.direction_count, dtype=np.float32)
+    return Preconditioner(matrix, np.zeros(embedding.direction_count))
 
 
-def apply_emphasis(matrix: np.ndarray, vectors: np.ndarray) -> np.ndarray:
+def apply_preconditioner(matrix: np.ndarray, vectors: np.ndarray) -> np.ndarray:
     """Multiply the direction part of each column of `vectors` by `matrix`."""
     return np.vstack([matrix @ vectors[: len(matrix)], vectors[len(matrix) :]])
 
 
-def update_emphasis(
-    emphasis: Emphasis,
+def update_preconditioner(
+    preconditioner: Preconditioner,
     embedding: Embedding,
     gradients: np.ndarray,
     masses: np.ndarray,
     weights: np.ndarray,
     noise_std: float,
-) -> Emphasis:
+) -> Preconditioner:
     """Add the weighted power of each column of `gradients`, which sums `masses` labels."""
-    size = embedding.feature_count
-    _, gains, directions = np.linalg.svd(embedding.projection.astype(np.float64))
+    size = embedding.direction_count
+    _, gains, directions = np.linalg.svd(embedding.projection.astype(np.float64), False)
     log_variances = -2 * np.log(gains) / (1 - 2 * RESTORED_EXPONENT)
     variances = np.exp(2 * RESTORED_EXPONENT * log_variances)
     variances /= variances.sum()
-    scales = np.sum(directions @ emphasis.matrix * directions, axis=1)
+    scales = np.sum(directions @ preconditioner.matrix * directions, axis=1)
     observed = ((directions @ gradients[:size]) ** 2 - noise_std**2) @ weights / scales**2
     signal = observed - _SAMPLING_POWER * variances * (masses @ weights)
     # Smoothing also removes the dependence on the basis chosen among directions of equal variance.
     kernel = np.exp(-(np.subtract.outer(log_variances, log_variances) ** 2) / 2)
-    powers = DECAY * emphasis.powers + kernel @ signal / (kernel @ variances)
+    powers = DECAY * preconditioner.powers + kernel @ signal / (kernel @ variances)
     squares = np.maximum(powers, 0) + POWER_FLOOR
     matrix = (directions.T * np.sqrt(squares / (squares @ variances))) @ directions
-    return Emphasis(matrix.astype(np.float32), powers)
+    return Preconditioner(matrix.astype(np.float32), powers)

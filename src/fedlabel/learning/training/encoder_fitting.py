@@ -1,0 +1,247 @@
+"""Learns the embedding, and with it the encoder, from private sums over the unlabeled pool.
+
+A fit is a sequence of queries within one round. It reads only the units that were admitted after
+the previous fit, so each unit pays for one fit in its life.
+"""
+
+import math
+from enum import StrEnum, auto
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.mechanisms.sums import CountQuery, SampleQuery
+from fedlabel.learning.interface import LearnerSettings, RoundContext
+from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
+from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT
+from fedlabel.learning.training import scaling, subspace, whitening
+
+FIT_SHARE = 0.55
+"""Of the statistics budget. Histograms need the rest."""
+COUNT_SHARE = 0.002
+"""Detects a pool of 250 units. The count intervals grow, so a unit pays for about 40 counts."""
+MAX_COUNT_INTERVAL = 96
+GROWTH_FACTOR = 2
+"""A fit is repeated once this many times its number of units have been admitted."""
+MAX_SAMPLE_COUNT = 200_000
+SUFFICIENT_UNITS_PER_DIRECTION = 1000
+"""With this many units, the noise of the covariance is a tenth of its eigenvalues."""
+MAX_RANGE_QUERIES = 9
+MAX_RANGE_FEATURES = 512
+"""Wider features come from a neural network. They share one range, which a subset determines."""
+_RANGE_SIGNAL = 100
+"""A range histogram needs no larger total than this, in noise standard deviations."""
+_MAX_SAMPLE_VALUES = 128 * MAX_SAMPLE_COUNT
+_MAX_RANGE_VALUES = 64 * 50_000
+
+
+class Step(StrEnum):
+    RANGES = auto()
+    MEANS = auto()
+    SUBSPACE = auto()
+    VARIANCE = auto()
+    COVARIANCE = auto()
+    FINAL_COVARIANCE = auto()
+    NORM = auto()
+
+
+_STEPS = (
+    (Step.MEANS, 0.03),
+    (Step.SUBSPACE, 0.15),
+    (Step.SUBSPACE, 0.3),
+    (Step.VARIANCE, 0.05),
+    (Step.COVARIANCE, 0.08),
+    (Step.COVARIANCE, 0.14),
+    (Step.FINAL_COVARIANCE, 0.26),
+    (Step.NORM, 0.02),
+)
+"""The steps after the range search, with their relative budgets. Later ones correct earlier."""
+_FIRST_WHITENING_INDEX = 3
+
+
+class EncoderFit(msgspec.Struct, frozen=True):
+    """The state of the running or last fit."""
+
+    draft: Embedding
+    ranges: np.ndarray
+    means: np.ndarray
+    """Of the compressed features."""
+    is_running: bool = False
+    is_range_final: bool = False
+    step_index: int = 0
+    """It counts the range queries, then restarts as an index into `_STEPS`."""
+    rho_left: float = 0.0
+    unit_count: float = 0.0
+    """A noisy count of the units that the fit reads."""
+    first_round_index: int = 0
+    """Units that were admitted in this round or later have not paid for a completed fit."""
+    count_round_index: int = -1
+    """The round of the last count of those units."""
+    age_days: float = 0.0
+
+    @property
+    def step(self) -> Step:
+        return _STEPS[self.step_index][0] if self.is_range_final else Step.RANGES
+
+
+def create_encoder_fit(feature_count: int) -> EncoderFit:
+    """Its draft suits standardized features, and stays finite for all others."""
+    zeros = np.zeros(feature_count, np.float32)
+    projection = subspace.create_initial_projection(feature_count)
+    width = projection.shape[1]
+    draft = Embedding(zeros, zeros + 4, projection * width**-0.5, zeros[:width])
+    return EncoderFit(draft, np.tile([-2.0, 2.0], (_select_range_features(zeros).size, 1)), zeros)
+
+
+def _select_range_features(features: np.ndarray) -> np.ndarray:
+    count = features.shape[-1]
+    return features if count <= MAX_RANGE_FEATURES else features[..., :: count // 32]
+
+
+def _get_range_edges(fit: EncoderFit) -> np.ndarray:
+    if fit.step_index == 0:
+        return scaling.create_logarithmic_edges(len(fit.ranges))
+    return scaling.create_linear_edges(fit.ranges)
+
+
+def _compute_unit_vectors(fit: EncoderFit, features: np.ndarray) -> list[OuterProduct]:
+    if fit.step == Step.RANGES:
+        values = _select_range_features(features)
+        return scaling.compute_histogram_vectors(_get_range_edges(fit), values)
+    compressed = compress_features(fit.draft, features)
+    whitened = whiten_compressed(fit.draft, compressed)
+    match fit.step:
+        case Step.MEANS:
+            rows = whitening.append_weight_column(subspace.COMPRESSED_GAIN * compressed)
+        case Step.SUBSPACE:
+            return [subspace.compute_iteration_vectors(fit.draft, compressed - fit.means)]
+        case Step.VARIANCE:
+            rows = whitening.compute_diagonal_rows(whitened)
+        case Step.NORM:
+            rows = whitening.compute_norm_rows(whitened)
+        case _:
+            rows = whitening.append_weight_column(whitened)
+            return [OuterProduct(rows, rows)]
+    return [OuterProduct(np.ones((len(rows), 1), np.float32), rows)]
+
+
+def compute_fit_vectors(fit: EncoderFit, rho: float, features: np.ndarray) -> list[OuterProduct]:
+    """Return the vectors of the running fit's next query. Each costs at most `rho`."""
+    blocks = _compute_unit_vectors(fit, features)
+    return [OuterProduct(left * math.sqrt(2 * rho), right) for left, right in blocks]
+
+
+def _is_sufficient(fit: EncoderFit) -> bool:
+    return fit.unit_count >= SUFFICIENT_UNITS_PER_DIRECTION * fit.draft.direction_count
+
+
+def _get_required_count(fit: EncoderFit, settings: LearnerSettings, age_days: float) -> float:
+    """Return the number of new units that starts a fit. Drift needs one for each generation."""
+    if age_days - fit.age_days >= settings.unit_lifetime_days:
+        return min(fit.unit_count, MAX_SAMPLE_COUNT) / 2
+    return math.inf if _is_sufficient(fit) else GROWTH_FACTOR * fit.unit_count
+
+
+def _is_count_due(fit: EncoderFit, settings: LearnerSettings, context: RoundContext) -> bool:
+    age = context.round_index - fit.first_round_index
+    # Before the first fit, a late count costs more than a frequent one.
+    interval = min(1 + age // (4 if fit.unit_count else 32), MAX_COUNT_INTERVAL)
+    return (
+        context.admission_round_index > fit.count_round_index
+        and context.round_index >= fit.count_round_index + interval
+        and _get_required_count(fit, settings, context.age_days) < math.inf
+    )
+
+
+def plan_fit_query(
+    fit: EncoderFit, settings: LearnerSettings, context: RoundContext
+) -> CountQuery | SampleQuery | None:
+    if not fit.is_running:
+        if not _is_count_due(fit, settings, context):
+            return None
+        return CountQuery("new_units", COUNT_SHARE * settings.statistics_rho, fit.first_round_index)
+    blocks = _compute_unit_vectors(fit, np.zeros((0, settings.feature_count), np.float32))
+    length = sum(left.shape[1] * right.shape[1] for left, right in blocks)
+    max_values = _MAX_SAMPLE_VALUES if fit.is_range_final else _MAX_RANGE_VALUES
+    sample_count = min(
+        fit.unit_count, MAX_SAMPLE_COUNT, max_values / min(settings.feature_count, 512)
+    )
+    if fit.is_range_final:
+        shares = [share for _, share in _STEPS[fit.step_index :]]
+        rho = fit.rho_left * shares[0] / sum(shares)
+    else:
+        rho = min(0.1 * fit.rho_left, len(fit.ranges) * (_RANGE_SIGNAL / sample_count) ** 2 / 2)
+    sample_rate = sample_count / fit.unit_count
+    return SampleQuery(fit.step.value, rho, length, sample_rate, fit.first_round_index)
+
+
+def apply_unit_count(
+    fit: EncoderFit, settings: LearnerSettings, context: RoundContext, rho: float, total: float
+) -> EncoderFit:
+    """Start a fit if enough units have been admitted."""
+    unit_count = total / math.sqrt(2 * rho)
+    is_significant = total > scaling.SIGNIFICANCE * settings.noise_std
+    if not is_significant or unit_count < _get_required_count(fit, settings, context.age_days):
+        return replace(fit, count_round_index=context.round_index)
+    # A sufficient fit is only whitened again. That is invertible, so the model loses nothing.
+    return replace(
+        fit,
+        is_running=True,
+        is_range_final=_is_sufficient(fit),
+        step_index=_FIRST_WHITENING_INDEX if _is_sufficient(fit) else 0,
+        rho_left=FIT_SHARE * settings.statistics_rho,
+        unit_count=unit_count,
+    )
+
+
+def _apply_range_sum(fit: EncoderFit, total: np.ndarray) -> EncoderFit:
+    counts = total.reshape(len(fit.ranges), -1)
+    min_mass_share = scaling.MIN_MASS_SHARE
+    if fit.step_index == 0:
+        # Any significant bin is a better guess than the initial range.
+        counts, min_mass_share = scaling.pool_sparse_counts(counts), 0.0
+    edges = _get_range_edges(fit)
+    ranges, is_resolved = scaling.narrow_ranges(fit.ranges, edges, counts, min_mass_share)
+    fit = replace(fit, ranges=ranges, step_index=fit.step_index + 1)
+    if fit.step_index < MAX_RANGE_QUERIES and not (fit.step_index > 1 and is_resolved.all()):
+        return fit
+    size = fit.draft.feature_count
+    if size > MAX_RANGE_FEATURES:
+        ranges, is_resolved = np.tile(ranges.mean(axis=0), (size, 1)), np.ones(size, bool)
+    # A random subspace of almost all dimensions is as good as the principal one.
+    step_index = 0 if size > 1.25 * MAX_PROJECTED_COUNT else _FIRST_WHITENING_INDEX
+    draft = scaling.create_embedding(ranges, is_resolved)
+    return replace(fit, draft=draft, is_range_final=True, step_index=step_index)
+
+
+def apply_fit_sum(
+    fit: EncoderFit, context: RoundContext, rho: float, total: np.ndarray
+) -> EncoderFit:
+    """`total` is in noise standard deviations. When the fit stops, its draft is final."""
+    fit, draft = replace(fit, rho_left=fit.rho_left - rho), fit.draft
+    match fit.step:
+        case Step.RANGES:
+            return _apply_range_sum(fit, total)
+        case Step.MEANS:
+            means = whitening.estimate_means(total) / subspace.COMPRESSED_GAIN
+            fit = replace(fit, means=means.astype(np.float32))
+        case Step.SUBSPACE:
+            draft = subspace.apply_iteration_sum(draft, fit.means, total)
+        case Step.VARIANCE:
+            draft = whitening.standardize_embedding(draft, total)
+        case Step.COVARIANCE:
+            draft = whitening.whiten_embedding(draft, total)
+        case Step.FINAL_COVARIANCE:
+            draft = whitening.restore_variance(whitening.whiten_embedding(draft, total))
+        case Step.NORM:
+            return replace(
+                fit,
+                draft=whitening.rescale_embedding(draft, total),
+                is_running=False,
+                first_round_index=context.round_index + 1,
+                count_round_index=context.round_index,
+                age_days=context.age_days,
+            )
+    return replace(fit, draft=draft, step_index=fit.step_index + 1)

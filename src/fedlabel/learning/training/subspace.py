@@ -1,0 +1,53 @@
+"""Reduces wide features to their principal subspace, by private subspace iteration."""
+
+import functools
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.model.embedding import Embedding, compute_squared_norms
+from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT
+
+SKETCH_WIDTH = 512
+"""Wider features are first projected at random to this width, which bounds the vector length."""
+COMPRESSED_GAIN = 4.0
+"""Gives a compressed feature, whose central 90% have a width of 1, a variance of about 1."""
+
+
+def normalize_rows(rows: np.ndarray) -> np.ndarray:
+    return np.asarray(rows / np.sqrt(compute_squared_norms(rows) + 1e-20))
+
+
+def _orthonormalize_columns(matrix: np.ndarray) -> np.ndarray:
+    """Return the polar factor, which does not depend on the signs of singular vectors."""
+    left, _, right = np.linalg.svd(matrix, full_matrices=False)
+    return np.asarray(left @ right, np.float32)
+
+
+@functools.lru_cache(maxsize=4)
+def _create_random_basis(feature_count: int, max_width: int) -> np.ndarray:
+    if feature_count <= max_width:
+        return np.eye(feature_count, dtype=np.float32)
+    # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
+    return _orthonormalize_columns(np.random.RandomState(0).randn(feature_count, max_width))
+
+
+def create_initial_projection(feature_count: int) -> np.ndarray:
+    return COMPRESSED_GAIN * _create_random_basis(feature_count, MAX_PROJECTED_COUNT)
+
+
+def compute_iteration_vectors(embedding: Embedding, centered: np.ndarray) -> OuterProduct:
+    """Their sum is the covariance of the compressed features `centered`, times the projection."""
+    sketched = centered @ _create_random_basis(embedding.feature_count, SKETCH_WIDTH)
+    return OuterProduct(normalize_rows(sketched), normalize_rows(centered @ embedding.projection))
+
+
+def apply_iteration_sum(embedding: Embedding, means: np.ndarray, total: np.ndarray) -> Embedding:
+    basis = _orthonormalize_columns(total.reshape(-1, embedding.direction_count))
+    # The subspace holds most of the variance of all features.
+    basis *= COMPRESSED_GAIN * math.sqrt(basis.shape[1] / basis.shape[0])
+    projection = _create_random_basis(embedding.feature_count, SKETCH_WIDTH) @ basis
+    offsets = (-means @ projection).astype(np.float32)
+    return replace(embedding, projection=projection, offsets=offsets)
