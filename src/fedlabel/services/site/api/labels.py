@@ -1,6 +1,7 @@
 """Claims, labels and their lists."""
 
 from datetime import date
+from typing import Annotated
 
 import msgspec
 
