@@ -9,6 +9,10 @@ class InvalidInputError(FedlabelError):
     """A file, setting or request is invalid (HTTP 400)."""
 
 
+class TooLargeError(InvalidInputError):
+    """A file or a request body exceeds its size limit (HTTP 413)."""
+
+
 class ForbiddenError(FedlabelError):
     """The caller may not perform the operation (HTTP 403)."""
 

@@ -98,10 +98,11 @@ def test_unknown_label_is_refused(label, classes):
         read_labeled_frames(f"frame_id,a,label\nx,1,{label}\n".encode(), 1, classes)
 
 
-def test_oversized_labeled_file_is_refused(monkeypatch):
-    monkeypatch.setattr(labeled, "MAX_TABLE_BYTES", 1000)
-    with pytest.raises(InvalidInputError, match="may hold 1,000 bytes"):
-        labeled.read_table(b"a,label\n" + b"1,normal\n" * 200)
+def test_oversized_labeled_file_is_refused():
+    with pytest.raises(InvalidInputError, match="and 1,000 bytes"):
+        labeled.read_table(
+            b"a,label\n" + b"1,normal\n" * 200, limits=labeled.TableLimits(byte_count=1000)
+        )
 
 
 @settings(derandomize=True, deadline=None, max_examples=200)

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.cli.rows import print_rejections, write_rows
+from fedlabel.cli.rows import print_ignored_columns, print_rejections, write_rows
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
 from fedlabel.learning.model.onnx_inference import OnnxModel
@@ -52,11 +52,13 @@ def predict(file: Path, model_file: Path, output: Path, as_json: bool) -> None:
         {"frame_id": pa.string(), "prediction": pa.string()}
         | {f"probability_{name}": pa.float32() for name in classifier.classes}
     )
-    result = IngestResult()
+    result, rule = IngestResult(), FeatureOrder(classifier.feature_names).create_rule()
 
     def predict_batches() -> Iterator[pa.Table]:
         nonlocal result
-        for batch in read_frame_batches(file, classifier.feature_count, require_ids=False):
+        for batch in read_frame_batches(
+            file, classifier.feature_count, require_ids=False, rule=rule
+        ):
             result += batch.create_result(len(batch))
             if len(batch):
                 probabilities = _predict_batch(classifier, batch)
@@ -72,6 +74,7 @@ def predict(file: Path, model_file: Path, output: Path, as_json: bool) -> None:
         "row_count": result.accepted_count,
         "rejected_count": result.rejected_count,
         "rejections": result.rejections,
+        "ignored_columns": result.ignored_columns,
     }
     text = f"{output}: {result.accepted_count:,} predicted, {result.rejected_count:,} rejected"
     print_result(document, text, as_json)
@@ -89,7 +92,11 @@ def evaluate(file: Path, model_file: Path, as_json: bool) -> None:
     """Print average precision (AP) on FILE, which has features and a label column."""
     classifier = OnnxModel(model_file.read_bytes())
     classes = classifier.classes
-    batch, labels = read_labeled_frames(file, classifier.feature_count, classes, require_ids=False)
+    rule = FeatureOrder(classifier.feature_names).create_rule()
+    batch, labels = read_labeled_frames(
+        file, classifier.feature_count, classes, require_ids=False, rule=rule
+    )
+    print_ignored_columns(batch.ignored_columns)
     precisions = compute_class_average_precision(labels, _predict_batch(classifier, batch))
     macro_precision, worst_precision = summarize_quality(precisions)
     row_counts = np.bincount(labels, minlength=len(classes))

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
 from fedlabel.cli.output import format_table, json_option, print_progress, print_result
-from fedlabel.cli.rows import write_rows
+from fedlabel.cli.rows import print_ignored_columns, write_rows
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import NotFoundError
 
@@ -40,6 +40,7 @@ def labels() -> None:
 def import_labels(client: Client, file: Path, replace: bool, confirm: bool, as_json: bool) -> None:
     """Import FILE: frame_id, label and, unless the frames are already ingested, features."""
     result = client.import_labels(file, replace=replace, confirm=confirm)
+    print_ignored_columns(result.get("ignored_columns", ()))
     text = f"Imported {result['imported_count']:,} labels."
     if replace:
         text += f" Replaced {result['replaced_count']:,}."

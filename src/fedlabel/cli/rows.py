@@ -1,6 +1,6 @@
 """Rejected rows on the terminal, and result rows in CSV or Parquet files."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import pyarrow as pa
@@ -10,13 +10,20 @@ import pyarrow.parquet
 
 from fedlabel.cli.output import print_progress
 from fedlabel.errors import InvalidInputError
+from fedlabel.storage.tables.chunk import format_names
 from fedlabel.storage.tables.frames import IngestResult
 
 _PRINTED_REJECTION_COUNT = 10
 _WRITERS = {".csv": pyarrow.csv.CSVWriter, ".parquet": pyarrow.parquet.ParquetWriter}
 
 
+def print_ignored_columns(names: Sequence[str]) -> None:
+    if names:
+        print_progress(f"  ignored columns: {format_names(names)}")
+
+
 def print_rejections(result: IngestResult) -> None:
+    print_ignored_columns(result.ignored_columns)
     rejections = result.rejections[:_PRINTED_REJECTION_COUNT]
     for rejection in rejections:
         print_progress(f"  row {rejection.row}: {rejection.reason}")

@@ -6,8 +6,9 @@ from typing import Any, TypeVar
 
 import click
 
-from fedlabel.cli.options import FiniteFloatRange
+from fedlabel.cli.options import FiniteFloatRange, feature_names_option
 from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.rows import print_ignored_columns
 from fedlabel.core.federation import (
     MAX_CLASS_COUNT,
     MAX_FEATURE_COUNT,
@@ -100,6 +101,13 @@ def create_synthetic(output: Path, as_json: bool, **values: Any) -> None:
 @_output_argument
 @click.option("--label-column", default="label", help="The column that holds the class.")
 @click.option(
+    "--normal-class",
+    metavar="NAME",
+    show_default="normal, ok, good, no_defect or healthy, or else the most frequent class",
+    help="The class without a defect.",
+)
+@feature_names_option
+@click.option(
     "--test-fraction",
     type=_OPEN_FRACTION,
     default=DEFAULT_TEST_FRACTION,
@@ -108,13 +116,18 @@ def create_synthetic(output: Path, as_json: bool, **values: Any) -> None:
 @_add_options(_ALLIANCE_OPTIONS, AllianceSettings())
 @json_option
 def create_from_table(
-    file: Path, output: Path, label_column: str, test_fraction: float, as_json: bool, **values: Any
+    file: Path,
+    output: Path,
+    label_column: str,
+    normal_class: str | None,
+    feature_names: tuple[str, ...] | None,
+    test_fraction: float,
+    as_json: bool,
+    **values: Any,
 ) -> None:
-    """Split the labeled CSV or Parquet FILE unevenly over sites, into the directory OUTPUT.
-
-    The most frequent class becomes the normal class.
-    """
-    table = load_labeled_table(file, label_column)
+    """Split the labeled CSV or Parquet FILE unevenly over sites, into the directory OUTPUT."""
+    table = load_labeled_table(file, label_column, normal_class, feature_names or ())
+    print_ignored_columns(table.ignored_columns)
     result = split_table(output, table, AllianceSettings(**values), test_fraction)
     _print_summary(output, result, as_json)
 

@@ -27,7 +27,7 @@ from fedlabel.storage.node.heap import IdleTrimmer, trim_heap
 from fedlabel.storage.node.logs import configure_logging
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.tables.feature_order import FeatureOrder
-from fedlabel.storage.tables.frames import IngestResult, read_frame_batches
+from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.storage.tables.partial_file import PartialFile
 
 _MAX_LINE_BYTES = 1 << 24
@@ -61,10 +61,12 @@ async def _serve_requests(config: NodeConfig, feature_count: int, channel: socke
 
     async def answer_request(pool: WorkerPool, request: _Request) -> None:
         path, sizes = Path(os.fsdecode(request.path)), request.partial_sizes
-        batches = read_frame_batches(PartialFile(path, *sizes) if sizes else path, feature_count)
+        source = PartialFile(path, *sizes) if sizes else path
         order = FeatureOrder(request.feature_names, config.feature_order_file)
         try:
-            reply = _Reply(request.request_id, await pool.ingest(map(order.align_batch, batches)))
+            reply = _Reply(
+                request.request_id, await pool.ingest(order.read_batches(source, feature_count))
+            )
         except Exception as error:
             reply = _Reply(request.request_id, problem=describe_error(error, "an upload"))
         writer.write(msgspec.json.encode(reply) + b"\n")

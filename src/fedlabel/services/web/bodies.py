@@ -11,13 +11,12 @@ from typing import NamedTuple
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.errors import InvalidInputError, TooLargeError, UnavailableError
 from fedlabel.services.web.problems import (
     CSV_TYPE,
     JSON_TYPE,
     PARQUET_TYPE,
     RateLimitError,
-    TooLargeError,
     UnsupportedMediaTypeError,
 )
 

@@ -11,6 +11,7 @@ from fedlabel.errors import (
     ForbiddenError,
     InvalidInputError,
     NotFoundError,
+    TooLargeError,
     UnavailableError,
 )
 
@@ -22,10 +23,6 @@ CSV_TYPE = "text/csv"
 
 class UnauthorizedError(ForbiddenError):
     """The token is missing, unknown or revoked (HTTP 401)."""
-
-
-class TooLargeError(InvalidInputError):
-    """The request body exceeds its size limit (HTTP 413)."""
 
 
 class UnsupportedMediaTypeError(InvalidInputError):

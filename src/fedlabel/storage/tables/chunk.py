@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,19 +20,33 @@ class MalformedRow(NamedTuple):
 
 
 class TableChunk(NamedTuple):
-    """Consecutive non-empty rows. A numeric column has a numeric type, also in a CSV file."""
+    """Consecutive non-empty rows. A feature column has a numeric type, also in a CSV file."""
 
     columns: dict[str, pa.Array]
-    """By normalized name, in file order."""
+    """By normalized name."""
     row_numbers: np.ndarray
     malformed_rows: Sequence[MalformedRow] = ()
 
     def get_column(self, name: str) -> pa.Array:
-        if name not in self.columns:
-            raise InvalidInputError(
-                f"the file has no column {name!r}; its columns are {format_names(self.columns)}"
-            )
+        require_column(name, self.columns)
         return self.columns[name]
+
+
+def require_column(name: str, names: Collection[str]) -> None:
+    if name not in names:
+        raise InvalidInputError(
+            f"the file has no column {name!r}; its columns are {format_names(names)}"
+        )
+
+
+def is_numeric_type(data_type: pa.DataType) -> bool:
+    checks = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal)
+    return any(check(data_type) for check in checks)
+
+
+def is_numeric_list_type(data_type: pa.DataType) -> bool:
+    is_list = isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
+    return is_list and is_numeric_type(data_type.value_type)
 
 
 def normalize_name(name: str) -> str:
@@ -51,7 +65,7 @@ def select_columns(names: Sequence[str]) -> dict[str, int]:
     return {name: normalized.index(name) for name in kept}
 
 
-def format_names(names: Sequence[str] | dict[str, pa.Array]) -> str:
+def format_names(names: Collection[str]) -> str:
     """List column names for an error message, eliding the middle of a long list."""
     quoted = [repr(name[:40]) for name in names]
     if len(quoted) > 8:

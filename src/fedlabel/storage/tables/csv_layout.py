@@ -1,5 +1,6 @@
 """Inference of a CSV file's header line, delimiter and numeric columns from its first lines."""
 
+import contextlib
 import csv
 import io
 import itertools
@@ -16,6 +17,7 @@ ZERO_FRACTION = r"[.,]0+$"
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINE_COUNT = 50
 _SAMPLE_ROW_COUNT = 200
+_NUMBER_LIST = re.compile(r"\s*\[\s*[-+.\d]")
 _MISSING_VALUES = {"", "na", "n/a", "#n/a", "null", "none", "-"}
 
 
@@ -25,9 +27,24 @@ class CsvLayout(NamedTuple):
     field_count: int
     column_indices: dict[str, int]
     numeric_columns: frozenset[str]
+    list_columns: frozenset[str]
     integer_columns: frozenset[str]
     """Text columns such as `7.0`, which is how pandas writes integers if one is missing."""
-    number_format: NumberFormat
+    sample_rows: dict[int, list[str]]
+    """By line number."""
+
+    def detect_number_format(self, names: Collection[str]) -> NumberFormat:
+        """Use the columns `names`, and the other numeric ones only to resolve an ambiguity."""
+
+        def list_cells(columns: Collection[str]) -> list[tuple[int, str]]:
+            indices = sorted(self.column_indices[name] for name in columns)
+            return [
+                (line, row[index]) for line, row in self.sample_rows.items() for index in indices
+            ]
+
+        with contextlib.suppress(InvalidInputError):
+            return detect_number_format(list_cells(names), self.delimiter)
+        return detect_number_format(list_cells({*names, *self.numeric_columns}), self.delimiter)
 
 
 def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
@@ -47,20 +64,25 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         for name, index in column_indices.items()
         if name not in text_columns and _is_numeric([row[index] for row in rows.values()])
     }
+    list_columns = [
+        name
+        for name, index in column_indices.items()
+        if 2 * sum(bool(_NUMBER_LIST.match(row[index])) for row in rows.values()) > len(rows)
+    ]
     integer_columns = [
         name
         for name, index in column_indices.items()
         if name in text_columns and _has_only_zero_fractions([row[index] for row in rows.values()])
     ]
-    cells = ((line, row[index]) for line, row in rows.items() for index in numeric_indices.values())
     return CsvLayout(
         delimiter,
         header_index + 1,
         len(header),
         column_indices,
         frozenset(numeric_indices),
+        frozenset(list_columns),
         frozenset(integer_columns),
-        detect_number_format(cells, delimiter),
+        rows,
     )
 
 

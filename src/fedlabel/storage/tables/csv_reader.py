@@ -1,18 +1,24 @@
-"""Streaming of a CSV file whose layout is known."""
+"""Streaming of a CSV file in blocks of bounded decoded size."""
 
+import codecs
 import functools
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import MalformedRow, TableChunk
-from fedlabel.storage.tables.csv_layout import ZERO_FRACTION, CsvLayout
+from fedlabel.storage.tables.csv_layout import ZERO_FRACTION, CsvLayout, detect_layout
 from fedlabel.storage.tables.numbers import parse_numbers
 
-_BLOCK_BYTES = 8 << 20
+_SAMPLE_BYTES = 1 << 20
+_BLOCK_BYTES = 4 << 20
+_MAX_BLOCK_CELL_COUNT = 1 << 24
+_MAX_SKIPPED_LINE_COUNT = 100_000
+"""Between two chunks. More lines with a wrong field count end the file with an error."""
 
 
 class _RowCounter:
@@ -25,6 +31,8 @@ class _RowCounter:
         self._malformed_rows: list[MalformedRow] = []
 
     def skip_row(self, row: pyarrow.csv.InvalidRow) -> str:
+        if len(self._skipped_lines) >= _MAX_SKIPPED_LINE_COUNT:
+            return "error"
         self._skipped_lines.append(row.number)
         if row.text.strip(self._blank_characters):
             reason = f"has {row.actual_columns} fields, but the header has {row.expected_columns}"
@@ -43,18 +51,69 @@ class _RowCounter:
         return rows
 
 
-def read_csv_chunks(stream: pa.NativeFile, layout: CsvLayout) -> Iterator[TableChunk]:
-    """Yield the rows of `stream`. The last chunk has no rows, so there always is one."""
-    counter = _RowCounter(layout)
-    schema = pa.schema([(str(index), pa.string()) for index in range(layout.field_count)])
-    reader = pyarrow.csv.open_csv(
+class CsvTable:
+    def __init__(
+        self, open_stream: Callable[[], pa.NativeFile], text_columns: Collection[str]
+    ) -> None:
+        self._open_stream = open_stream
+        with open_stream() as stream:
+            sample = codecs.getincrementaldecoder("utf-8-sig")().decode(stream.read(_SAMPLE_BYTES))
+        self._layout = layout = detect_layout(sample, text_columns)
+        self.column_types = (
+            dict.fromkeys(layout.column_indices, pa.string())
+            | dict.fromkeys(layout.numeric_columns, pa.float64())
+            | dict.fromkeys(layout.list_columns, pa.list_(pa.float64()))
+        )
+
+    def read_chunks(
+        self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
+    ) -> Iterator[TableChunk]:
+        """The last chunk has no rows, so there always is one."""
+        layout, counter = self._layout, _RowCounter(self._layout)
+        number_format, numeric_names = layout.detect_number_format(numeric_names), {*numeric_names}
+        schema = pa.schema([(str(layout.column_indices[name]), pa.string()) for name in names])
+
+        def convert_column(name: str, texts: pa.Array) -> pa.Array:
+            if name in numeric_names:
+                return parse_numbers(texts, number_format)
+            if name in layout.integer_columns:
+                return pc.replace_substring_regex(_trim_texts(texts), ZERO_FRACTION, "")
+            return _trim_texts(texts)
+
+        def convert_batch(batch: pa.RecordBatch) -> TableChunk:
+            columns = map(convert_column, names, batch.columns)
+            return _create_chunk(dict(zip(names, columns, strict=True)), len(batch), counter)
+
+        with self._open_stream() as stream, self._open_stream() as lookahead:
+            _check_next_block(lookahead, layout.field_count)
+            for index, batch in enumerate(_open_reader(stream, layout, schema, counter)):
+                for start in range(1 if index == 0 else 0, len(batch), max_row_count):
+                    yield convert_batch(batch.slice(start, max_row_count))
+                _check_next_block(lookahead, layout.field_count)
+        yield convert_batch(pa.RecordBatch.from_pylist([], schema))
+
+
+def _check_next_block(stream: pa.NativeFile, field_count: int) -> None:
+    """Arrow expands each empty line of a block to `field_count` cells."""
+    block = np.frombuffer(stream.read_buffer(_BLOCK_BYTES), np.uint8)
+    line_count = max(int(np.count_nonzero(block == ending)) for ending in b"\r\n")
+    if line_count * field_count > _MAX_BLOCK_CELL_COUNT:
+        raise InvalidInputError(
+            f"{len(block):,} bytes of the file have {line_count:,} lines; remove the empty lines"
+        )
+
+
+def _open_reader(
+    stream: pa.NativeFile, layout: CsvLayout, schema: pa.Schema, counter: _RowCounter
+) -> pyarrow.csv.CSVStreamingReader:
+    return pyarrow.csv.open_csv(
         stream,
         # The header is parsed as a row, because Arrow refuses a file with no rows.
         pyarrow.csv.ReadOptions(
             use_threads=False,
             block_size=_BLOCK_BYTES,
             skip_rows=layout.header_line - 1,
-            column_names=schema.names,
+            column_names=list(map(str, range(layout.field_count))),
         ),
         pyarrow.csv.ParseOptions(
             delimiter=layout.delimiter,
@@ -62,30 +121,19 @@ def read_csv_chunks(stream: pa.NativeFile, layout: CsvLayout) -> Iterator[TableC
             ignore_empty_lines=False,
             invalid_row_handler=counter.skip_row,
         ),
-        pyarrow.csv.ConvertOptions(column_types=schema),
+        pyarrow.csv.ConvertOptions(column_types=schema, include_columns=schema.names),
     )
-    for batch_index, batch in enumerate(reader):
-        yield _convert_batch(batch.slice(1) if batch_index == 0 else batch, layout, counter)
-    yield _convert_batch(pa.RecordBatch.from_pylist([], schema), layout, counter)
 
 
-def _convert_batch(batch: pa.RecordBatch, layout: CsvLayout, counter: _RowCounter) -> TableChunk:
-    columns = {
-        name: parse_numbers(batch.column(index), layout.number_format)
-        if name in layout.numeric_columns
-        else _trim_texts(batch.column(index))
-        for name, index in layout.column_indices.items()
-    }
-    for name in layout.integer_columns:
-        columns[name] = pc.replace_substring_regex(columns[name], ZERO_FRACTION, "")
+def _create_chunk(columns: dict[str, pa.Array], row_count: int, counter: _RowCounter) -> TableChunk:
     has_value = functools.reduce(
         np.logical_or,
         (np.asarray(column.is_valid()) for column in columns.values()),
-        np.zeros(len(batch), bool),
+        np.zeros(row_count, bool),
     )
     if not has_value.all():
         columns = {name: column.filter(has_value) for name, column in columns.items()}
-    line_numbers = counter.take_line_numbers(len(batch))[has_value]
+    line_numbers = counter.take_line_numbers(row_count)[has_value]
     return TableChunk(columns, line_numbers, counter.take_malformed_rows())
 
 

@@ -4,7 +4,7 @@ Column names never leave a site, so the order comes from the public federation f
 """
 
 import fcntl
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -12,8 +12,9 @@ from fedlabel.core import codec
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.files import write_file
 from fedlabel.storage.tables.chunk import format_names, normalize_name
-from fedlabel.storage.tables.features import sort_numbered_names
-from fedlabel.storage.tables.frames import FrameBatch
+from fedlabel.storage.tables.feature_columns import FeatureRule, sort_numbered_names
+from fedlabel.storage.tables.frames import FrameBatch, read_frame_batches
+from fedlabel.storage.tables.source import TableSource
 
 
 def list_unnumbered_names(batch: FrameBatch) -> tuple[str, ...]:
@@ -71,6 +72,19 @@ class FeatureOrder:
         if self.declared_names or self.shared_file is None:
             return self.declared_names
         return next(iter(_read_orders(self.shared_file)), ())
+
+    def create_rule(self, *, accepts_new_names: bool = True) -> FeatureRule:
+        """Return the rule that finds this order's columns among the others of a file."""
+        if self.declared_names:
+            orders = [tuple(map(normalize_name, self.declared_names))]
+        else:
+            orders = _read_orders(self.shared_file) if self.shared_file else []
+        return FeatureRule(orders, accepts_new_names)
+
+    def read_batches(self, source: TableSource, feature_count: int) -> Iterator[FrameBatch]:
+        """Stream a frame file with its features in this order."""
+        batches = read_frame_batches(source, feature_count, rule=self.create_rule())
+        yield from map(self.align_batch, batches)
 
     def align_batch(self, batch: FrameBatch) -> FrameBatch:
         """Match columns by name. A list column and other numbered columns are positional."""

@@ -1,6 +1,6 @@
 """Frame files as validated columnar batches."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -8,18 +8,24 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedlabel.storage.tables.chunk import TableChunk
-from fedlabel.storage.tables.features import extract_features, list_feature_names
+from fedlabel.storage.tables.chunk import TableChunk, require_column
+from fedlabel.storage.tables.feature_columns import (
+    DEFAULT_RULE,
+    FeatureColumns,
+    FeatureRule,
+    select_features,
+)
+from fedlabel.storage.tables.features import count_features, extract_features
 from fedlabel.storage.tables.prefetch import prefetch_items
-from fedlabel.storage.tables.source import TableSource, read_chunks
+from fedlabel.storage.tables.source import Table, TableSource, open_table
 from fedlabel.storage.tables.texts import MAX_ID_BYTES, MAX_URI_BYTES, extract_ids, extract_texts
 from fedlabel.storage.tables.times import TimeParser
 from fedlabel.storage.tables.validation import RowErrors
 
 MAX_REPORTED_REJECTIONS = 100
-RESERVED_COLUMNS = frozenset(
-    {"frame_id", "group_id", "captured_at", "image_uri", "features", "label"}
-)
+_MAX_REPORTED_COLUMNS = 100
+_FRAME_COLUMNS = ("frame_id", "group_id", "captured_at", "image_uri")
+RESERVED_COLUMNS = frozenset({*_FRAME_COLUMNS, "features", "label"})
 _SUMMARY_ROW_NAMES = ("Total", "TOTAL", "Grand Total", "Sum", "Average")
 _BATCH_VALUE_COUNT = 1 << 23
 
@@ -39,13 +45,16 @@ class IngestResult(msgspec.Struct, frozen=True):
     duplicate_count: int = 0
     rejected_count: int = 0
     rejections: tuple[RejectedRow, ...] = ()
+    ignored_columns: tuple[str, ...] = ()
 
     def __add__(self, other: "IngestResult") -> "IngestResult":
+        ignored_columns = tuple(dict.fromkeys(self.ignored_columns + other.ignored_columns))
         return IngestResult(
             self.accepted_count + other.accepted_count,
             self.duplicate_count + other.duplicate_count,
             self.rejected_count + other.rejected_count,
             (self.rejections + other.rejections)[:MAX_REPORTED_REJECTIONS],
+            ignored_columns[:_MAX_REPORTED_COLUMNS],
         )
 
 
@@ -68,6 +77,7 @@ class FrameBatch:
     """As in `RejectedRow`, or `None` if the batch is not from a file."""
     feature_names: tuple[str, ...] = ()
     """Empty unless each feature has its own column."""
+    ignored_columns: tuple[str, ...] = ()
 
     def __len__(self) -> int:
         return len(self.features)
@@ -86,23 +96,86 @@ class FrameBatch:
     def create_result(self, accepted_count: int) -> IngestResult:
         """Return the outcome of ingesting this batch. Valid rows not accepted are duplicates."""
         return IngestResult(
-            accepted_count, len(self) - accepted_count, self.rejected_count, self.rejections
+            accepted_count,
+            len(self) - accepted_count,
+            self.rejected_count,
+            self.rejections,
+            self.ignored_columns,
         )
 
 
-class FrameParser:
-    """Validates the chunks of one file. `reserved_columns` are not features."""
+def concatenate_batches(batches: Sequence[FrameBatch]) -> FrameBatch:
+    """Join batches with equal feature orders. A column that one of them lacks is empty there."""
+    if len(batches) == 1:
+        return batches[0]
+
+    def join_column(name: str, data_type: pa.DataType) -> pa.Array | None:
+        parts = [getattr(batch, name) for batch in batches]
+        if all(part is None for part in parts):
+            return None
+        return pa.concat_arrays(
+            pa.nulls(len(batch), data_type) if part is None else pa.array(part, data_type)
+            for batch, part in zip(batches, parts, strict=True)
+        )
+
+    times, rows = join_column("captured_at", pa.float64()), join_column("row_numbers", pa.int64())
+    rejections = [rejection for batch in batches for rejection in batch.rejections]
+    return replace(
+        batches[0],
+        frame_ids=join_column("frame_ids", pa.string()),
+        features=np.concatenate([batch.features for batch in batches]),
+        group_ids=join_column("group_ids", pa.string()),
+        captured_at=None if times is None else np.asarray(times),
+        image_uris=join_column("image_uris", pa.string()),
+        rejected_count=sum(batch.rejected_count for batch in batches),
+        rejections=tuple(rejections[:MAX_REPORTED_REJECTIONS]),
+        row_numbers=None if rows is None or rows.null_count else np.asarray(rows),
+    )
+
+
+class FrameReader:
+    """Reads and validates the columns of one file that describe frames.
+
+    `reserved_columns` are never features. Without `feature_count`, the first row defines it.
+    Unless `require_features` is set, a file without feature columns has a feature count of 0.
+    """
 
     def __init__(
         self,
-        feature_count: int,
-        require_ids: bool = True,
+        table: Table,
+        feature_count: int | None,
+        rule: FeatureRule,
+        *,
+        require_ids: bool,
+        require_features: bool = True,
         reserved_columns: Collection[str] = RESERVED_COLUMNS,
     ) -> None:
+        if require_ids:
+            require_column("frame_id", table.column_types)
+        candidates = {
+            name: data_type
+            for name, data_type in table.column_types.items()
+            if name == "features" or name not in reserved_columns
+        }
+        columns, is_identified = select_features(candidates, feature_count, rule)
+        is_complete = not columns.is_list and len(columns.names) == feature_count
+        if not (require_features or is_identified or is_complete):
+            columns, feature_count = FeatureColumns(), 0
+        used_names = set(columns.names)
+        ignored_names = [name[:MAX_ID_BYTES] for name in candidates if name not in used_names]
+        self.feature_columns = columns
+        self._ignored_columns = tuple(ignored_names[:_MAX_REPORTED_COLUMNS])
+        self._table = table
         self._feature_count = feature_count
-        self._require_ids = require_ids
-        self._reserved_columns = reserved_columns
         self._time_parser = TimeParser()
+
+    def read_chunks(self, max_row_count: int, *extra_names: str) -> Iterator[TableChunk]:
+        feature_names, is_list = self.feature_columns
+        names = [name for name in _FRAME_COLUMNS if name in self._table.column_types]
+        names = list(dict.fromkeys([*names, *feature_names, *extra_names]))
+        if not names:
+            require_column("features", self._table.column_types)
+        return self._table.read_chunks(names, () if is_list else feature_names, max_row_count)
 
     def parse_chunk(self, chunk: TableChunk) -> FrameBatch:
         errors = RowErrors(len(chunk.row_numbers))
@@ -122,18 +195,20 @@ class FrameParser:
             batch.take_rows(np.flatnonzero(~errors.is_invalid)) if len(invalid_indices) else batch,
             rejected_count=len(invalid_indices) + len(chunk.malformed_rows),
             rejections=tuple(rejections[:MAX_REPORTED_REJECTIONS]),
-            feature_names=list_feature_names(chunk, self._reserved_columns),
+            feature_names=() if self.feature_columns.is_list else self.feature_columns.names,
+            ignored_columns=self._ignored_columns,
         )
 
     def _extract_columns(self, chunk: TableChunk, errors: RowErrors) -> FrameBatch:
         columns = chunk.columns
-        has_ids = self._require_ids or "frame_id" in columns
-        id_column = chunk.get_column("frame_id") if has_ids else pa.array(chunk.row_numbers)
+        id_column = columns["frame_id"] if "frame_id" in columns else pa.array(chunk.row_numbers)
         frame_ids = extract_ids(id_column, "frame_id", errors)
         errors.reject_rows(frame_ids.is_null(), "frame_id is empty")
         is_summary = pc.is_in(frame_ids, pa.array(_SUMMARY_ROW_NAMES))
         errors.reject_rows(is_summary, "is a spreadsheet's summary row, not a frame")
-        features = extract_features(chunk, self._feature_count, self._reserved_columns, errors)
+        if self._feature_count is None:
+            self._feature_count = count_features(chunk, self.feature_columns)
+        features = extract_features(chunk, self._feature_count, self.feature_columns, errors)
         group_ids = times = image_uris = None
         if "group_id" in columns:
             group_ids = extract_ids(columns["group_id"], "group_id", errors)
@@ -146,16 +221,36 @@ class FrameParser:
         )
 
 
+def compute_batch_row_count(feature_count: int) -> int:
+    return _BATCH_VALUE_COUNT // max(feature_count, 64)
+
+
+def _join_small_batches(batches: Iterable[FrameBatch], min_row_count: int) -> Iterator[FrameBatch]:
+    """Each batch costs a commit and a segment for each shard, whatever its size."""
+    pending, row_count = [], 0
+    for batch in batches:
+        if len(batch) or batch.rejected_count:
+            pending.append(batch)
+            row_count += len(batch) + batch.rejected_count
+        if row_count >= min_row_count:
+            yield concatenate_batches(pending)
+            pending, row_count = [], 0
+    if pending:
+        yield concatenate_batches(pending)
+
+
 def read_frame_batches(
-    source: TableSource, feature_count: int, require_ids: bool = True
+    source: TableSource,
+    feature_count: int,
+    require_ids: bool = True,
+    rule: FeatureRule = DEFAULT_RULE,
 ) -> Iterator[FrameBatch]:
     """Stream a frame file. Without `require_ids`, row numbers replace a missing id column.
 
     Invalid rows are reported in the batches. An unreadable file raises `InvalidInputError`.
     """
-    parser = FrameParser(feature_count, require_ids)
-    chunk_row_count = _BATCH_VALUE_COUNT // max(feature_count, 64)
-    for chunk in prefetch_items(read_chunks(source, RESERVED_COLUMNS, chunk_row_count)):
-        batch = parser.parse_chunk(chunk)
-        if len(batch) or batch.rejected_count:
-            yield batch
+    row_count = compute_batch_row_count(feature_count)
+    with open_table(source, RESERVED_COLUMNS) as table:
+        reader = FrameReader(table, feature_count, rule, require_ids=require_ids)
+        chunks = prefetch_items(reader.read_chunks(row_count))
+        yield from _join_small_batches(map(reader.parse_chunk, chunks), row_count // 2)

@@ -1,20 +1,46 @@
 """Files with features and a label in each row. They are read whole, and must have no bad row."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import TableChunk, format_names, normalize_name
-from fedlabel.storage.tables.features import count_features
-from fedlabel.storage.tables.frames import RESERVED_COLUMNS, FrameBatch, FrameParser
+from fedlabel.core.federation import MAX_FEATURE_COUNT
+from fedlabel.errors import InvalidInputError, TooLargeError
+from fedlabel.storage.tables.chunk import TableChunk, format_names, normalize_name, require_column
+from fedlabel.storage.tables.feature_columns import DEFAULT_RULE, FeatureRule
+from fedlabel.storage.tables.frames import (
+    RESERVED_COLUMNS,
+    FrameBatch,
+    FrameReader,
+    compute_batch_row_count,
+    concatenate_batches,
+)
 from fedlabel.storage.tables.numbers import is_number
-from fedlabel.storage.tables.source import TableSource, read_chunks
-from fedlabel.storage.tables.texts import convert_to_texts
+from fedlabel.storage.tables.source import TableSource, open_table
+from fedlabel.storage.tables.texts import MAX_ID_BYTES, convert_to_texts
 
-MAX_TABLE_BYTES = 2 << 30
 _EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version", "expert"}
+
+
+class TableLimits(NamedTuple):
+    """Bounds on the labeled rows of a file. Reading stops at the first chunk that exceeds one."""
+
+    row_count: int = 20_000_000
+    byte_count: int = 2 << 30
+    """After decompression."""
+
+    def check_size(self, row_count: int, byte_count: int) -> None:
+        if row_count > self.row_count or byte_count > self.byte_count:
+            raise TooLargeError(
+                f"the file is too large; split it into files of at most {self.row_count:,} labels "
+                f"and {self.byte_count:,} bytes uncompressed"
+            )
+
+
+_DEFAULT_LIMITS = TableLimits()
 
 
 def read_table(
@@ -23,30 +49,37 @@ def read_table(
     feature_count: int | None = None,
     require_ids: bool = False,
     require_features: bool = True,
+    rule: FeatureRule = DEFAULT_RULE,
+    limits: TableLimits = _DEFAULT_LIMITS,
 ) -> tuple[FrameBatch, pa.StringArray]:
     """Return the frames that have a label, and the labels as text."""
     label_column = normalize_name(label_column)
     reserved_columns = RESERVED_COLUMNS | _EXPORT_COLUMNS | {label_column}
-    chunks, byte_count = [], 0
-    for chunk in read_chunks(source, reserved_columns):
-        chunks.append(_drop_unlabeled_rows(chunk, label_column))
-        byte_count += sum(column.nbytes for column in chunk.columns.values())
-        if byte_count > MAX_TABLE_BYTES:
-            raise InvalidInputError(
-                f"a labeled file may hold {MAX_TABLE_BYTES:,} bytes uncompressed; split it"
-            )
-    first_chunk = next((chunk for chunk in chunks if len(chunk.row_numbers)), None)
-    if first_chunk is None:
+    batches, labels, row_count, byte_count = [], [], 0, 0
+    with open_table(source, reserved_columns) as table:
+        require_column(label_column, table.column_types)
+        reader = FrameReader(
+            table,
+            feature_count,
+            rule,
+            require_ids=require_ids,
+            require_features=require_features,
+            reserved_columns=reserved_columns,
+        )
+        if require_features and not reader.feature_columns.names:
+            raise InvalidInputError("the file has neither a 'features' column nor numeric columns")
+        chunk_row_count = compute_batch_row_count(feature_count or MAX_FEATURE_COUNT)
+        for chunk in reader.read_chunks(chunk_row_count, label_column):
+            chunk = _drop_unlabeled_rows(chunk, label_column)
+            row_count += len(chunk.row_numbers)
+            byte_count += sum(column.nbytes for column in chunk.columns.values())
+            limits.check_size(row_count, byte_count)
+            if len(chunk.row_numbers) or chunk.malformed_rows:
+                batches.append(_check_no_rejections(reader.parse_chunk(chunk)))
+                labels.append(chunk.columns[label_column])
+    if not batches:
         raise InvalidInputError(f"no complete row has a value in column {label_column!r}")
-    found_count = count_features(first_chunk, reserved_columns)
-    if found_count == 0 and require_features:
-        raise InvalidInputError("the file has neither a 'features' column nor numeric columns")
-    expected_count = feature_count if feature_count and found_count else found_count
-    parser = FrameParser(expected_count, require_ids, reserved_columns)
-    batches = [parser.parse_chunk(chunk) for chunk in chunks]
-    check_no_rejections(batches)
-    labels = pa.concat_arrays([chunk.columns[label_column] for chunk in chunks])
-    return _concatenate_batches(batches), labels
+    return concatenate_batches(batches), pa.concat_arrays(labels)
 
 
 def read_labeled_frames(
@@ -55,29 +88,35 @@ def read_labeled_frames(
     classes: Sequence[str],
     require_ids: bool = True,
     require_features: bool = True,
+    rule: FeatureRule = DEFAULT_RULE,
+    limits: TableLimits = _DEFAULT_LIMITS,
 ) -> tuple[FrameBatch, np.ndarray]:
     """Return frames and int64 class indices. Column `label` holds class names or indices.
 
     Unless `require_features` is set, a file without features gives a matrix with no columns.
     """
-    batch, texts = read_table(source, "label", feature_count, require_ids, require_features)
+    batch, texts = read_table(
+        source, "label", feature_count, require_ids, require_features, rule, limits
+    )
     encoded = texts.dictionary_encode()
     class_indices = [_find_class(text, classes) for text in encoded.dictionary.to_pylist()]
     return batch, np.array(class_indices, np.int64)[np.asarray(encoded.indices)]
 
 
-def check_no_rejections(batches: Sequence[FrameBatch]) -> None:
-    """Raise `InvalidInputError` for the first rejected row of `batches`."""
-    rejected_count = sum(batch.rejected_count for batch in batches)
-    if rejected_count:
-        first = next(batch.rejections[0] for batch in batches if batch.rejections)
+def _check_no_rejections(batch: FrameBatch) -> FrameBatch:
+    if batch.rejections:
+        first = batch.rejections[0]
         raise InvalidInputError(
-            f"row {first.row}: {first.reason} ({rejected_count} invalid in all; fix or remove them)"
+            f"row {first.row}: {first.reason} "
+            f"(at least {batch.rejected_count} invalid; fix or remove them)"
         )
+    return batch
 
 
 def _drop_unlabeled_rows(chunk: TableChunk, label_column: str) -> TableChunk:
     labels = convert_to_texts(chunk.get_column(label_column), label_column)
+    if pc.greater(pc.binary_length(labels), MAX_ID_BYTES).true_count:
+        raise InvalidInputError(f"column {label_column!r} has a value over {MAX_ID_BYTES} bytes")
     has_label = np.asarray(labels.is_valid())
     columns = chunk.columns | {label_column: labels}
     return chunk._replace(
@@ -97,18 +136,3 @@ def _find_class(text: str, classes: Sequence[str]) -> int:
     if text.removesuffix(".0") in index_texts:
         return int(float(text))
     raise InvalidInputError(f"label {text[:60]!r} is not one of {format_names(classes)}")
-
-
-def _concatenate_batches(batches: Sequence[FrameBatch]) -> FrameBatch:
-    def concatenate_texts(columns: list[pa.Array | None]) -> pa.Array | None:
-        return None if columns[0] is None else pa.concat_arrays(columns)
-
-    times = [batch.captured_at for batch in batches if batch.captured_at is not None]
-    return FrameBatch(
-        concatenate_texts([batch.frame_ids for batch in batches]),
-        np.concatenate([batch.features for batch in batches]),
-        concatenate_texts([batch.group_ids for batch in batches]),
-        np.concatenate(times) if times else None,
-        concatenate_texts([batch.image_uris for batch in batches]),
-        feature_names=batches[0].feature_names,
-    )

@@ -1,52 +1,74 @@
 """Opening of a Parquet, CSV or gzip-compressed CSV file, recognized by its first bytes."""
 
-import codecs
+import contextlib
 import csv
-from collections.abc import Collection, Iterator
+import functools
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
-import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import TableChunk, normalize_name, select_columns
-from fedlabel.storage.tables.csv_layout import detect_layout
-from fedlabel.storage.tables.csv_reader import read_csv_chunks
+from fedlabel.storage.tables.chunk import TableChunk
+from fedlabel.storage.tables.csv_reader import CsvTable
+from fedlabel.storage.tables.parquet_reader import ParquetTable
 from fedlabel.storage.tables.partial_file import PartialFile, PartialFileReader
 
 TableSource = Path | bytes | PartialFile
 
-_SAMPLE_BYTES = 1 << 20
-_READ_BUFFER_BYTES = 16 << 20
-"""For all columns of a Parquet file together."""
-_WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+_SIGNATURE_BYTES = 8
+_SEND_TABLE = "send Parquet or CSV with the columns frame_id and features"
+_UNSUPPORTED_FORMATS = {
+    (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"): (
+        "a workbook or an archive (.xlsx, .zip, .npz, .pt); save it as CSV UTF-8 or as Parquet"
+    ),
+    (b"\x93NUMPY",): f"a NumPy array (.npy); {_SEND_TABLE}",
+    (b"\x89HDF",): f"an HDF5 file; {_SEND_TABLE}",
+    (b"ARROW1\0",): f"an Arrow IPC (Feather) file; {_SEND_TABLE}",
+    (b"\x80\x04", b"\x80\x05"): f"a Python pickle; {_SEND_TABLE}",
+    (b'{"', b"[{", b"[\n", b"{\n"): f"JSON; {_SEND_TABLE}",
+    (b"\x28\xb5\x2f\xfd", b"\xfd7zXZ", b"BZh9"): "compressed with zstd, xz or bzip2; use gzip",
+    (b"\x89PNG", b"\xff\xd8\xff", b"II*\0", b"MM\0*"): (
+        "an image; compute its features with `fedlabel ingest --extractor`"
+    ),
+}
 
 
-class _PandasMetadata(msgspec.Struct):
-    index_columns: list[object] = []
+class Table(Protocol):
+    column_types: dict[str, pa.DataType]
+    """By normalized name, in file order."""
+
+    def read_chunks(
+        self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
+    ) -> Iterator[TableChunk]:
+        """Yield at least one chunk of the columns `names`, and decode no other column.
+
+        A format without types parses `numeric_names` as numbers.
+        """
 
 
-def read_chunks(
-    source: TableSource, text_columns: Collection[str], chunk_row_count: int = 32_768
-) -> Iterator[TableChunk]:
-    """Yield at least one chunk, in bounded memory. `text_columns` of a CSV file stay text."""
+@contextlib.contextmanager
+def open_table(source: TableSource, text_columns: Collection[str]) -> Iterator[Table]:
+    """Read errors in the block become `InvalidInputError`. `text_columns` mark a CSV header."""
     try:
         with _open_stream(source) as stream:
-            signature = stream.read(4)
-        if signature in _WORKBOOK_SIGNATURES:
-            raise InvalidInputError("the file is a workbook or an archive; save it as CSV UTF-8")
-        if signature == b"PAR1":
-            yield from _read_parquet(source, chunk_row_count)
-        elif isinstance(source, PartialFile):
-            raise InvalidInputError(
-                f"no Parquet file starts after the first {source.footer_bytes} bytes of the body; "
-                "omit footer_bytes, or move that many bytes from the end of the file to its start"
-            )
-        else:
-            compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
-            yield from _read_csv(source, compression, text_columns)
+            signature = stream.read(_SIGNATURE_BYTES)
+            for signatures, description in _UNSUPPORTED_FORMATS.items():
+                if signature.startswith(signatures):
+                    raise InvalidInputError(f"the file is {description}")
+            if signature.startswith(b"PAR1"):
+                yield ParquetTable(stream)
+            elif isinstance(source, PartialFile):
+                raise InvalidInputError(
+                    f"no Parquet file starts after the first {source.footer_bytes} bytes of the "
+                    "body; omit footer_bytes, or move that many bytes from the end of the file to "
+                    "its start"
+                )
+            else:
+                compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
+                yield CsvTable(functools.partial(_open_stream, source, compression), text_columns)
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise InvalidInputError(
@@ -56,50 +78,15 @@ def read_chunks(
         raise InvalidInputError(f"cannot read the file: {error}") from error
 
 
+def read_chunks(source: TableSource, names: Sequence[str]) -> Iterator[TableChunk]:
+    """Yield the columns `names`, or all columns if it is empty. Those of a CSV file stay text."""
+    with open_table(source, names) as table:
+        yield from table.read_chunks(names or list(table.column_types), (), 32_768)
+
+
 def _open_stream(source: TableSource, compression: str | None = None) -> pa.NativeFile:
     if isinstance(source, PartialFile):
         return pa.PythonFile(PartialFileReader(source), "r")
     return pa.input_stream(
         source if isinstance(source, Path) else pa.py_buffer(source), compression=compression
     )
-
-
-def _read_csv(
-    source: TableSource, compression: str | None, text_columns: Collection[str]
-) -> Iterator[TableChunk]:
-    with _open_stream(source, compression) as stream:
-        sample = codecs.getincrementaldecoder("utf-8-sig")().decode(stream.read(_SAMPLE_BYTES))
-    layout = detect_layout(sample, text_columns)
-    with _open_stream(source, compression) as stream:
-        yield from read_csv_chunks(stream, layout)
-
-
-def _read_parquet(source: TableSource, chunk_row_count: int) -> Iterator[TableChunk]:
-    with _open_stream(source) as stream:
-        metadata = pq.ParquetFile(stream).metadata
-        buffer_size = _READ_BUFFER_BYTES // max(1, metadata.num_columns)
-        file = pq.ParquetFile(stream, metadata=metadata, buffer_size=buffer_size, pre_buffer=False)
-        column_indices = select_columns(file.schema_arrow.names)
-        batches = (
-            file.iter_batches(chunk_row_count)
-            if file.metadata.num_rows
-            else [pa.RecordBatch.from_pylist([], file.schema_arrow)]
-        )
-        first_row = 1
-        for batch in batches:
-            columns = {name: batch.column(index) for name, index in column_indices.items()}
-            row_numbers = np.arange(first_row, first_row + len(batch))
-            yield TableChunk(_expand_range_index(batch.schema, row_numbers) | columns, row_numbers)
-            first_row += len(batch)
-
-
-def _expand_range_index(schema: pa.Schema, row_numbers: np.ndarray) -> dict[str, pa.Array]:
-    """pandas stores an index of evenly spaced frame ids in the metadata, without a column."""
-    metadata = (schema.metadata or {}).get(b"pandas", b"{}")
-    for index in msgspec.json.decode(metadata, type=_PandasMetadata).index_columns:
-        match index:
-            case {"name": str(name), "start": int(start), "step": int(step)} if (
-                normalize_name(name) == "frame_id"
-            ):
-                return {"frame_id": pa.array(start + step * (row_numbers - 1))}
-    return {}

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.features import is_numeric_type
+from fedlabel.storage.tables.chunk import is_numeric_type
 from fedlabel.storage.tables.numbers import NumberFormat, parse_numbers
 from fedlabel.storage.tables.texts import convert_to_texts
 from fedlabel.storage.tables.validation import RowErrors
@@ -18,6 +18,11 @@ from fedlabel.storage.tables.validation import RowErrors
 _YEAR_LAST_DATE = r"^(?P<first>\d{1,2})(?P<separator>[./-])(?P<second>\d{1,2})[./-]\d{2,4}"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MAX_UNIX_SECONDS = 1e11
+_UNIX_SECONDS_RANGE = (631_152_000, 4_102_444_800)  # The years 1990 to 2099.
+_MAX_UPTIME_SECONDS = 1e7
+"""A camera whose clock is not set counts from 1970."""
+_COMPACT_FORMAT = "%Y%m%d%H%M%S"
+_COMPACT_DIGIT_COUNTS = (8, 12, 14, 17, 20)
 _SPREADSHEET_DAY_OF_EPOCH = 25_569
 _SPREADSHEET_DAY_RANGE = (36_526, 73_051)  # The years 2000 to 2099.
 
@@ -32,32 +37,35 @@ class TimeParser:
         self, column: pa.Array, row_numbers: np.ndarray, errors: RowErrors
     ) -> np.ndarray:
         """Return float64 seconds, with NaN for an empty value."""
-        if is_numeric_type(column.type):
-            return _convert_numbers(np.asarray(column.cast(pa.float64(), safe=False)))
         if pa.types.is_timestamp(column.type) or pa.types.is_date(column.type):
             return _convert_timestamps(column, None)
-        texts = convert_to_texts(column, "captured_at")
-        for time_zone in ("UTC", None):
-            with contextlib.suppress(pa.ArrowInvalid):
-                return _convert_timestamps(texts, time_zone)
-        times = self._parse_texts(texts, row_numbers)
+        if is_numeric_type(column.type):
+            numbers = np.asarray(column.cast(pa.float64(), safe=False))
+            times, is_present = _convert_numbers(numbers), ~np.isnan(numbers)
+        else:
+            column = convert_to_texts(column, "captured_at")
+            for time_zone in ("UTC", None):
+                with contextlib.suppress(pa.ArrowInvalid):
+                    return _convert_timestamps(column, time_zone)
+            times = self._parse_texts(column, row_numbers)
+            is_present = np.asarray(column.is_valid())
         errors.reject_rows(
-            np.isnan(times) & np.asarray(texts.is_valid()),
+            np.isnan(times) & is_present,
             lambda row: (
-                f"captured_at {texts[row].as_py()[:60]!r} is not a time; "
+                f"captured_at {str(column[row].as_py())[:60]!r} is not a time; "
                 "write it like 2027-03-01T08:30:00Z"
             ),
         )
         return times
 
     def _parse_texts(self, texts: pa.Array, row_numbers: np.ndarray) -> np.ndarray:
-        texts = pc.replace_substring_regex(texts, r"^(20\d\d)([01]\d)([0-3]\d)$", r"\1-\2-\3")
+        texts = pc.replace_substring_regex(texts, r"^(\d{8})[_-](\d{6})$", r"\1\2")
         numbers = parse_numbers(pc.replace_substring(texts, ",", "."), NumberFormat())
         times = _convert_numbers(np.asarray(numbers))
         dates = pc.extract_regex(texts, _YEAR_LAST_DATE)
         if self._is_day_first is None:
             self._is_day_first = _detect_day_first(texts, dates, row_numbers)
-        for index in np.flatnonzero(np.isnan(times) & np.asarray(texts.is_valid())):
+        for index in np.flatnonzero(np.asarray(pc.and_(numbers.is_null(), texts.is_valid()))):
             times[index] = self._parse_text(texts[index].as_py(), dates[index].as_py())
         return times
 
@@ -106,9 +114,36 @@ def _convert_timestamps(column: pa.Array, time_zone: str | None) -> np.ndarray:
 
 
 def _convert_numbers(values: np.ndarray) -> np.ndarray:
-    """Read Unix time in s, ms, us or ns, or a spreadsheet's day number, by magnitude."""
+    """Read Unix time in s, ms, us or ns, a spreadsheet's day number, or digits such as 20270301.
+
+    For the years 1990 to 2099 their ranges are disjoint. Any other value becomes NaN.
+    """
+    seconds = values
     for _ in range(3):
-        values = np.where(np.abs(values) >= _MAX_UNIX_SECONDS, values / 1000, values)
-    values = np.where(np.abs(values) < _MAX_UNIX_SECONDS, values, np.nan)
-    is_day_number = (_SPREADSHEET_DAY_RANGE[0] <= values) & (values < _SPREADSHEET_DAY_RANGE[1])
-    return np.where(is_day_number, np.round((values - _SPREADSHEET_DAY_OF_EPOCH) * 86_400), values)
+        seconds = np.where(seconds >= _MAX_UNIX_SECONDS, seconds / 1000, seconds)
+    is_unix_time = _is_within(seconds, *_UNIX_SECONDS_RANGE)
+    times = np.where(is_unix_time | _is_within(values, 0, _MAX_UPTIME_SECONDS), seconds, np.nan)
+    is_day_number = _is_within(values, *_SPREADSHEET_DAY_RANGE)
+    times[is_day_number] = np.round((values[is_day_number] - _SPREADSHEET_DAY_OF_EPOCH) * 86_400)
+    for digit_count in _COMPACT_DIGIT_COUNTS:
+        is_compact = _is_within(values / 10.0 ** (digit_count - 4), 1990, 2100)
+        if is_compact.any():
+            times[is_compact] = _convert_compact(values[is_compact] * 10.0 ** (14 - digit_count))
+    return times
+
+
+def _is_within(values: np.ndarray, start: float, end: float) -> np.ndarray:
+    return (start <= values) & (values < end)
+
+
+def _convert_compact(values: np.ndarray) -> np.ndarray:
+    """Convert YYYYMMDDHHMMSS with a fraction, which float64 resolves to 4 ms."""
+    # Rounding can put a full minute just below its multiple of 100.
+    whole = np.floor(values + 0.005 * (values % 100 > 60))
+    texts = pa.array(whole.astype(np.int64)).cast(pa.string())
+    parsed = pc.strptime(texts, _COMPACT_FORMAT, "s", error_is_null=True)
+    # strptime turns February 30 into a day of March.
+    is_exact = pc.equal(pc.strftime(parsed, _COMPACT_FORMAT), texts)
+    return np.asarray(
+        _convert_timestamps(pc.if_else(is_exact, parsed, None), None) + (values - whole)
+    )

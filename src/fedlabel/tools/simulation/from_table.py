@@ -1,14 +1,18 @@
 """Conversion of a labeled table to a scenario."""
 
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from fedlabel.core.federation import MAX_CLASS_COUNT, MAX_FEATURE_COUNT
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.feature_order import list_unnumbered_names
+from fedlabel.storage.tables.chunk import format_names, normalize_name
+from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
 from fedlabel.storage.tables.labeled import read_table
+from fedlabel.storage.tables.numbers import is_number
 from fedlabel.tools.simulation.scenario import LabeledSet, Scenario, name_file_in_errors
 from fedlabel.tools.simulation.scenario_writer import (
     AllianceSettings,
@@ -17,6 +21,7 @@ from fedlabel.tools.simulation.scenario_writer import (
 )
 
 DEFAULT_TEST_FRACTION = 0.3
+_NORMAL_CLASS_NAMES = ("normal", "ok", "good", "no_defect", "healthy")
 
 
 class LabeledTable(NamedTuple):
@@ -27,19 +32,59 @@ class LabeledTable(NamedTuple):
     labels: np.ndarray
     groups: np.ndarray
     feature_names: tuple[str, ...] = ()
+    ignored_columns: tuple[str, ...] = ()
 
 
-def load_labeled_table(path: Path, label_column: str) -> LabeledTable:
-    """Read `path` and number its classes by descending frequency, so that class 0 is normal."""
-    with name_file_in_errors(path):
-        batch, texts = read_table(path, label_column)
-        names, labels, counts = np.unique(
-            np.asarray(texts), return_inverse=True, return_counts=True
+def _normalize_label(text: str) -> str:
+    return text.strip().removesuffix(".0") if is_number(text) else normalize_name(text)
+
+
+def _number_classes(
+    texts: pa.StringArray, normal_class: str | None
+) -> tuple[list[str], np.ndarray]:
+    """Return the classes, normal first and then by descending frequency, and each row's index.
+
+    Spellings that `labels import` matches are one class, which is named by the most frequent one.
+    """
+    encoded = texts.dictionary_encode()
+    spellings, codes = encoded.dictionary.to_pylist(), np.asarray(encoded.indices)
+    spelling_counts = Counter(dict(zip(spellings, np.bincount(codes).tolist(), strict=True)))
+    names: dict[str, str] = {}
+    counts: Counter[str] = Counter()
+    for spelling, count in spelling_counts.most_common():
+        names.setdefault(_normalize_label(spelling), spelling.strip())
+        counts[_normalize_label(spelling)] += count
+    if normal_class is not None and _normalize_label(normal_class) not in names:
+        raise InvalidInputError(
+            f"--normal-class {normal_class!r} is not one of {format_names(names.values())}"
         )
-        if not 2 <= len(names) <= MAX_CLASS_COUNT:
+    candidates = _NORMAL_CLASS_NAMES if normal_class is None else [_normalize_label(normal_class)]
+    normal_key = next((key for key in candidates if key in names), None)
+    keys = sorted(names, key=lambda key: (key != normal_key, -counts[key], names[key]))
+    indices = {key: index for index, key in enumerate(keys)}
+    labels = np.array([indices[_normalize_label(spelling)] for spelling in spellings])[codes]
+    return [names[key] for key in keys], labels
+
+
+def load_labeled_table(
+    path: Path,
+    label_column: str,
+    normal_class: str | None = None,
+    feature_names: tuple[str, ...] = (),
+) -> LabeledTable:
+    """Read `path`. Class 0 is `normal_class`, or one named like `normal`, or the most frequent."""
+    with name_file_in_errors(path):
+        order = FeatureOrder(feature_names)
+        batch, texts = read_table(
+            path, label_column, len(feature_names) or None, rule=order.create_rule()
+        )
+        if feature_names:
+            batch = order.align_batch(batch)
+        classes, labels = _number_classes(texts, normal_class)
+        if not 2 <= len(classes) <= MAX_CLASS_COUNT:
             raise InvalidInputError(
                 f"column {label_column!r} must have 2 to {MAX_CLASS_COUNT} distinct values, "
-                f"not {len(names)}"
+                f"not {len(classes)}"
             )
         if batch.features.shape[1] > MAX_FEATURE_COUNT:
             raise InvalidInputError(
@@ -49,9 +94,8 @@ def load_labeled_table(path: Path, label_column: str) -> LabeledTable:
     if batch.group_ids is not None:
         codes = np.asarray(batch.group_ids.dictionary_encode().indices.fill_null(-1))
         groups = np.where(codes < 0, groups, len(batch) + codes)
-    order = np.argsort(-counts, kind="stable")
-    classes, feature_names = names[order].tolist(), list_unnumbered_names(batch)
-    return LabeledTable(classes, batch.features, np.argsort(order)[labels], groups, feature_names)
+    names = list_unnumbered_names(batch)
+    return LabeledTable(classes, batch.features, labels, groups, names, batch.ignored_columns)
 
 
 def split_table(

@@ -20,11 +20,10 @@ from fedlabel.services.site.import_guard import check_against_model
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
-from fedlabel.services.web.problems import TooLargeError
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
-from fedlabel.storage.tables.labeled import read_labeled_frames
+from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
 
 MAX_LABEL_FILE_BYTES = 256 * 1024**2
 MAX_LABEL_FILE_ROW_COUNT = 50_000
@@ -39,6 +38,7 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     imported_count: int
     duplicate_count: int
     replaced_count: int | None = None
+    ignored_columns: list[str] = []
 
 
 class ImportApi:
@@ -89,7 +89,10 @@ class ImportApi:
         ]
         imported_count = await services.queue.import_labels(new_rows, corrections)
         duplicate_count = len(batch) - imported_count - len(changed)
-        return LabelImportResult(imported_count, duplicate_count, len(changed) if replace else None)
+        replaced_count = len(changed) if replace else None
+        return LabelImportResult(
+            imported_count, duplicate_count, replaced_count, list(batch.ignored_columns)
+        )
 
     async def _find_frames(self, batch: FrameBatch) -> list[Frame]:
         """Return the frames of `batch` that the pool holds, or else an assignment."""
@@ -109,7 +112,9 @@ async def read_label_file(
     require_features: bool = True,
 ) -> tuple[FrameBatch, list[int]]:
     """Return the frames of `upload` in the model's feature order, and their class indexes."""
-    federation = services.get_federation()
+    federation, order = services.get_federation(), services.get_feature_order()
+    # Once a site has frames, optional columns with new names are metadata.
+    accepts_new_names = require_features or await services.pool.get_sequence() == 0
     batch, labels = await asyncio.to_thread(
         read_labeled_frames,
         await upload.wait_for_file(),
@@ -117,13 +122,10 @@ async def read_label_file(
         federation.classes,
         require_ids=require_ids,
         require_features=require_features,
+        rule=await asyncio.to_thread(order.create_rule, accepts_new_names=accepts_new_names),
+        limits=TableLimits(MAX_LABEL_FILE_ROW_COUNT, MAX_LABEL_FILE_BYTES),
     )
-    if len(batch) > MAX_LABEL_FILE_ROW_COUNT:
-        raise TooLargeError(
-            f"the file has {len(batch):,} labels; split it into files of at most "
-            f"{MAX_LABEL_FILE_ROW_COUNT:,}"
-        )
-    return await asyncio.to_thread(services.get_feature_order().align_batch, batch), labels.tolist()
+    return await asyncio.to_thread(order.align_batch, batch), labels.tolist()
 
 
 def _index_labels(batch: FrameBatch, labels: list[int]) -> dict[str, int]:
@@ -149,7 +151,7 @@ def _convert_row(batch: FrameBatch, row_index: int) -> Frame:
     if batch.features.shape[1] == 0:
         raise InvalidInputError(
             f"frame_id {frame_id!r} is not in the pool; upload the frame first, "
-            "or add the features to the label file"
+            "or add its features to the label file as a list, numbered or declared columns"
         )
     group_id = None if batch.group_ids is None else batch.group_ids[row_index].as_py()
     time = math.nan if batch.captured_at is None else float(batch.captured_at[row_index])

@@ -1,0 +1,117 @@
+"""Streaming of selected columns of a Parquet file, in chunks of bounded decoded size."""
+
+import uuid
+from collections.abc import Collection, Iterator, Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from fedlabel.storage.tables.chunk import TableChunk, normalize_name, select_columns
+
+_READ_BUFFER_BYTES = 16 << 20
+"""For all columns together."""
+_MAX_CHUNK_BYTES = 96 << 20
+_MAX_NUMBER_BYTES = 8
+
+
+class _PandasMetadata(msgspec.Struct):
+    index_columns: list[object] = []
+
+
+class ParquetTable:
+    def __init__(self, stream: pa.NativeFile) -> None:
+        self._stream = stream
+        file = pq.ParquetFile(stream)
+        self._metadata = file.metadata
+        schema = file.schema_arrow
+        self._fields = {
+            name: schema.field(index) for name, index in select_columns(schema.names).items()
+        }
+        self._leaf_owners = [path[0] for path in file.reader.column_paths]
+        self._id_range = None if "frame_id" in self._fields else _find_id_range(schema)
+        self.column_types = {"frame_id": pa.int64()} if self._id_range else {}
+        for name, field in self._fields.items():
+            self.column_types[name] = getattr(field.type, "storage_type", field.type)
+
+    def read_chunks(
+        self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
+    ) -> Iterator[TableChunk]:
+        fields = {name: self._fields[name] for name in names if name in self._fields}
+        first_row = 1
+        for batch in self._read_batches(pa.schema(fields.values()), max_row_count):
+            row_numbers = np.arange(first_row, first_row + len(batch))
+            columns = {name: _unwrap_extension(batch[field.name]) for name, field in fields.items()}
+            if self._id_range:
+                start, step = self._id_range
+                columns["frame_id"] = pa.array(start + step * (row_numbers - 1))
+            yield TableChunk(columns, row_numbers)
+            first_row += len(batch)
+
+    def _open_file(self, leaf_count: int, read_dictionary: list[int] | None) -> pq.ParquetFile:
+        return pq.ParquetFile(
+            self._stream,
+            metadata=self._metadata,
+            read_dictionary=read_dictionary,
+            buffer_size=_READ_BUFFER_BYTES // max(4, leaf_count),
+            pre_buffer=False,
+        )
+
+    def _read_batches(self, schema: pa.Schema, max_row_count: int) -> Iterator[pa.RecordBatch]:
+        if not self._metadata.num_rows:
+            yield pa.record_batch([pa.nulls(0, field.type) for field in schema], schema=schema)
+        owners = set(schema.names)
+        leaves = [index for index, owner in enumerate(self._leaf_owners) if owner in owners]
+        file = self._open_file(len(leaves), None)
+        for index in range(self._metadata.num_row_groups):
+            if self._metadata.row_group(index).num_rows:
+                row_bytes = sum(self._estimate_row_bytes(index, leaf) for leaf in leaves)
+                row_count = min(max_row_count, 1 + _MAX_CHUNK_BYTES // max(1, row_bytes))
+                yield from file.iter_batches(row_count, [index], schema.names)
+
+    def _estimate_row_bytes(self, group_index: int, leaf: int) -> int:
+        """Return a column's decoded size for each row. Its stored size can be far lower."""
+        group = self._metadata.row_group(group_index)
+        column = group.column(leaf)
+        if column.physical_type != "BYTE_ARRAY":
+            value_bytes = max(_MAX_NUMBER_BYTES, self._metadata.schema.column(leaf).length)
+        elif column.total_uncompressed_size * column.num_values <= _MAX_CHUNK_BYTES:
+            value_bytes = column.total_uncompressed_size
+        else:
+            value_bytes = max(
+                column.total_uncompressed_size // column.num_values,
+                self._measure_text_bytes(group_index, leaf, column.has_dictionary_page),
+            )
+        return int(value_bytes * column.num_values // group.num_rows)
+
+    def _measure_text_bytes(self, group_index: int, leaf: int, has_dictionary: bool) -> int:
+        """Return the size of the longest dictionary entry, or else of the first value."""
+        file = self._open_file(1, [leaf] if has_dictionary else None)
+        batch = next(file.iter_batches(1, [group_index], [self._leaf_owners[leaf]]))
+        if not pa.types.is_dictionary(batch[0].type):
+            return int(batch.nbytes)
+        return pc.max(pc.binary_length(batch[0].dictionary)).as_py() or 0
+
+
+def _unwrap_extension(column: pa.Array) -> pa.Array:
+    """Convert UUIDs to their canonical text, and any other extension type to its storage."""
+    if not isinstance(column, pa.ExtensionArray):
+        return column
+    if column.type == pa.uuid():
+        values = column.storage.to_pylist()
+        return pa.array([value and str(uuid.UUID(bytes=value)) for value in values], pa.string())
+    return column.storage
+
+
+def _find_id_range(schema: pa.Schema) -> tuple[int, int] | None:
+    """pandas stores an index of evenly spaced frame ids as a start and step, without a column."""
+    metadata = (schema.metadata or {}).get(b"pandas", b"{}")
+    for index in msgspec.json.decode(metadata, type=_PandasMetadata).index_columns:
+        match index:
+            case {"name": str(name), "start": int(start), "step": int(step)} if (
+                normalize_name(name) == "frame_id"
+            ):
+                return start, step
+    return None
