@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedlabel.core.contribution import OuterProduct
-from fedlabel.learning.training.interface import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.learning.training.learner import DefaultLearner
 
 PROBE_QUERY = LabelQuery("probe", length=600, max_age=10**6)

@@ -6,11 +6,11 @@ Install this package beside fedlabel on every site server and coordinator, then 
 
 from dataclasses import dataclass
 
+from fedlabel.learning.interface import LearnerSettings, LearnerState, RoundContext
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.selection import scorers
 from fedlabel.learning.training.components import Components
-from fedlabel.learning.training.interface import LearnerSettings, LearnerState, RoundContext
 from fedlabel.learning.training.state import read_section
 
 

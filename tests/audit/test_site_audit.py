@@ -2,13 +2,13 @@ import json
 
 import numpy as np
 from click.testing import CliRunner
+from fedlabel.services.site.ledger import LabelLedger, UnitCharges
 
 from fedlabel.cli.audit import audit
 from fedlabel.core.accounting import Purpose
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.services.protocol.entries import ReservationQuery
+from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.services.site import contributions
-from fedlabel.services.site.ledger import LabelLedger, UnitCharges
 from fedlabel.services.site.outbound_log import OutboundRecord
 from fedlabel.services.site.state import SiteState
 from fedlabel.tools.audit.alliance import StaffedAlliance, create_member, draw_ordinary_frames

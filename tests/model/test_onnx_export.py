@@ -3,9 +3,9 @@ import onnx
 import onnxruntime
 import pytest
 
+from experiments.learning.central_run import CentralRun
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.onnx_export import INPUT_NAME, export_onnx
-from experiments.learning.central_run import CentralRun
 from tests.support.defect_data import draw_defects, run_rounds
 
 

@@ -5,10 +5,10 @@ import asyncio
 import msgspec
 import numpy as np
 import pytest
+from fedlabel.services.protocol.entries import get_vector_length
 
 from fedlabel.core import codec
-from fedlabel.services.protocol.entries import get_vector_length
-from fedlabel.services.protocol.messages import StepRequest
+from fedlabel.core.messages import StepRequest
 from tests.support.pools import create_batch, draw_features
 from tests.support.protocol import FEATURE_COUNT, create_alliance, label_queue, list_assignments
 

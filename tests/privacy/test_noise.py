@@ -8,7 +8,8 @@ from scipy import special, stats
 from fedlabel.core import accounting
 from fedlabel.core import one_sided_noise as pads
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.noise import ExactNoise, SeededNoise
+from fedlabel.core.noise import ExactNoise
+from fedlabel.tools.simulation.seeded_noise import SeededNoise
 
 MIN_P_VALUE = 1e-8
 each_source = pytest.mark.parametrize(

@@ -8,11 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.learning.selection.threshold import HistogramQuery
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery
+from fedlabel.core.messages import StepRequest
 from fedlabel.learning.training import epoch
-from fedlabel.learning.training.interface import LabelQuery
-from fedlabel.services.protocol.entries import ReservationQuery
-from fedlabel.services.protocol.messages import StepRequest
 from fedlabel.services.site.restore import mark_restored
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore

@@ -5,12 +5,12 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
-from fedlabel.learning.training.interface import LearnerSettings
+from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.training.learner import DefaultLearner
 from fedlabel.services.coordinator.rounds import RoundRegistry, VersionReader
 from fedlabel.services.protocol import models
-from fedlabel.services.protocol.lineage import Lineage
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.storage.store.memory import MemoryStore
 

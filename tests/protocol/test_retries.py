@@ -1,7 +1,7 @@
 """Retries and restarts resend the same bytes and add no charge."""
 
 from fedlabel.core import codec
-from fedlabel.services.protocol.messages import StepRequest
+from fedlabel.core.messages import StepRequest
 from tests.support.protocol import (
     create_alliance,
     label_queue,

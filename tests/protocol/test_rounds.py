@@ -5,10 +5,9 @@ import asyncio
 import pytest
 
 from fedlabel.core.federation import PrivacySettings, Shift
-from fedlabel.learning.selection.threshold import HistogramQuery
-from fedlabel.learning.training.interface import LabelQuery
-from fedlabel.services.coordinator.planner import compute_majority_time
-from fedlabel.services.protocol.entries import ReservationQuery
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery
+from fedlabel.core.validation import compute_majority_time
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,

@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.federation import Shift
+from fedlabel.core.mechanisms.sums import HistogramQuery
+from fedlabel.core.messages import Reply
 from fedlabel.errors import ConflictError
-from fedlabel.learning.selection.threshold import HistogramQuery
-from fedlabel.services.protocol.messages import Reply
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.restore import mark_restored
 from fedlabel.storage.pool.interface import Frame

@@ -2,12 +2,13 @@
 
 import numpy as np
 import pytest
+from fedlabel.services.protocol.entries import Closing
 from msgspec.structs import replace
 
-from fedlabel.learning.selection.threshold import HistogramQuery
-from fedlabel.learning.training.interface import LabelQuery, PoolQuery
-from fedlabel.services.protocol.entries import Closing, ReservationQuery
-from fedlabel.services.protocol.messages import StepRequest, SyncRequest
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery
+from fedlabel.core.messages import StepRequest, SyncRequest
+from fedlabel.services.site.pool_sums import PoolQuery
 from tests.support.protocol import create_alliance, create_member, has_query
 
 

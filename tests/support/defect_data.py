@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from experiments.learning.central_run import CentralRun
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.metrics import compute_class_average_precision
-from experiments.learning.central_run import CentralRun
 
 
 def draw_defects(

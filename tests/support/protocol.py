@@ -3,8 +3,8 @@
 import asyncio
 
 from fedlabel.core.federation import Federation, Member, TimingSettings
+from fedlabel.core.messages import StepRequest
 from fedlabel.errors import UnavailableError
-from fedlabel.services.protocol.messages import StepRequest
 from fedlabel.services.site.state import open_site_log
 from fedlabel.tools.simulation.in_process import InProcessAlliance, derive_masking_key
 from tests.support.pools import create_batch, draw_features

@@ -6,12 +6,11 @@ import functools
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.messages import Pong, Reply, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.links import WebSocketSiteLink
-from fedlabel.services.protocol.messages import Reply, SyncRequest
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.web.application import serve_application
-from fedlabel.services.web.link_messages import Pong
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.tls import create_uplink_server_context
 

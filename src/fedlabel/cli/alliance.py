@@ -8,10 +8,10 @@ import click
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.cli.site_servers import find_coordinator, find_site_servers, site_option
+from fedlabel.core.state import PublicState
 from fedlabel.operations.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.archive import read_checked_file, write_checked_file
 from fedlabel.operations.backup.server_check import check_servers_stopped
-from fedlabel.services.protocol.state import PublicState
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 

@@ -25,6 +25,7 @@ from fedlabel.operations.cluster.spec import (
 from fedlabel.operations.deployment.topology import MAX_WORKER_COUNT
 from fedlabel.storage.node.config import Role
 
+_MANUAL_TIMING = TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0)
 _directory_option = click.option(
     "--directory", type=DIRECTORY, required=True, help="Holds the cluster's keys, data and logs."
 )
@@ -78,7 +79,11 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
     help="Workers per site.",
 )
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
-@click.option("--manual-rounds", is_flag=True, help="Start rounds only on request.")
+@click.option(
+    "--manual-rounds",
+    is_flag=True,
+    help="Start rounds only on request, without deadlines or timing protection.",
+)
 @image_directory_option
 @json_option
 def start_cluster(
@@ -106,7 +111,7 @@ def start_cluster(
         overrides = {
             "feature_names": feature_names or (),
             "daily_label_budget": daily_label_budget,
-            "timing": TimingSettings(manual_rounds=manual_rounds),
+            "timing": _MANUAL_TIMING if manual_rounds else TimingSettings(),
         }
         site_specs = create_site_specs(sites, workers)
         spec = ClusterSpec(

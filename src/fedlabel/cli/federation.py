@@ -1,10 +1,12 @@
 """`fedlabel federation`."""
 
+import time
 from pathlib import Path
 
 import click
 from msgspec.structs import replace
 
+from fedlabel.cli.cadence import describe_cadence, list_improvements
 from fedlabel.cli.options import (
     INPUT_FILE,
     OUTPUT_FILE,
@@ -13,9 +15,15 @@ from fedlabel.cli.options import (
     parse_names,
 )
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.core.federation import CoordinatorSettings, Federation, Member, PrivacySettings
+from fedlabel.core.federation import (
+    SECONDS_PER_DAY,
+    CoordinatorSettings,
+    Federation,
+    Member,
+    PrivacySettings,
+)
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.selection.pacing import validate_daily_budget
+from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.operations.deployment.membership import (
     DEPLOYMENT_TIMING,
     add_member,
@@ -24,20 +32,34 @@ from fedlabel.operations.deployment.membership import (
     remove_member,
 )
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.services.protocol.shifts import compute_training_interval
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.node.files import read_toml
 
-_DAILY_TRAINING = "once in 24 hours, to hide unequal shifts or capacities (see docs/privacy.md)"
+_MANUAL_WARNING = (
+    "manual rounds have no deadlines and no timing protection; use them only in trials"
+)
+_JOIN_EXPOSURE = (
+    "A defect that first appears in the models after {name} has joined can be attributed to it. "
+    "Sites that join in one file hide among each other."
+)
+_LEAVE_EXPOSURE = (
+    "A defect that disappears from the sums after {name} has left can be attributed to it, and so "
+    "can its pool size. Sites that leave in one file hide among each other."
+)
+_EVICTION_EXPOSURE = _LEAVE_EXPOSURE + " Its labels of the open batch enter no model."
 
 _file_argument = click.argument("file", type=INPUT_FILE)
 
 
-def _print_summary(settings: Federation, as_json: bool, changes: list[str] | None = None) -> None:
+def _print_summary(
+    settings: Federation, as_json: bool, changes: list[str] | None = None, exposure: str = ""
+) -> None:
     privacy, timing = settings.privacy, settings.timing
     fingerprint = compute_fingerprint(settings)
     schedule = "on request" if timing.manual_rounds else f"every {timing.round_seconds} s"
-    training = _DAILY_TRAINING if compute_training_interval(settings) else "every round"
+    active = settings.select_active()
+    cadence = forecast_cadence(active, int(time.time()) // SECONDS_PER_DAY * SECONDS_PER_DAY)
+    advice = [_MANUAL_WARNING] if timing.manual_rounds else list_improvements(active, cadence)
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
@@ -45,17 +67,23 @@ def _print_summary(settings: Federation, as_json: bool, changes: list[str] | Non
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
-        f"Training:     {training}",
-        f"Defences:     shift defence {'on' if privacy.shift_defence else 'OFF'}, "
-        f"capacity defence {'on' if privacy.capacity_defence else 'OFF'}, "
-        f"reply delays {timing.pool_reply_seconds:g} s and {timing.step_reply_seconds:g} s",
+        f"Cadence:      {describe_cadence(cadence)}",
+        *(f"Advice:       {line}" for line in advice),
         f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
         + " ".join(settings.coordinator.urls),
         *(f"Site:         {compute_fingerprint(site)}  {site.name}" for site in settings.members),
         *(f"Evicted:      {name}" for name in settings.evicted_sites),
         *(f"Change:       {change}" for change in changes or []),
+        *([f"Exposure:     {exposure}"] if exposure else []),
     ]
-    document = {"fingerprint": fingerprint, "federation": settings, "changes": changes or []}
+    document = {
+        "fingerprint": fingerprint,
+        "federation": settings,
+        "changes": changes or [],
+        "cadence": cadence,
+        "advice": advice,
+        "exposure": exposure or None,
+    }
     print_result(document, "\n".join(lines), as_json)
 
 
@@ -106,7 +134,6 @@ def create_file(
         timing=replace(DEPLOYMENT_TIMING, round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),
     )
-    validate_daily_budget(settings)
     write_federation(file, settings)
     _print_summary(settings, as_json)
 
@@ -127,7 +154,8 @@ def add_site(file: Path, member_file: Path, as_json: bool) -> None:
     """Add a site to FILE. It joins once every organization has installed FILE."""
     settings = add_member(read_federation(file), read_toml(member_file, Member))
     write_federation(file, settings)
-    _print_summary(settings, as_json)
+    exposure = _JOIN_EXPOSURE.format(name=settings.members[-1].name)
+    _print_summary(settings, as_json, exposure=exposure)
 
 
 @federation.command("remove-site")
@@ -143,7 +171,8 @@ def remove_site(file: Path, name: str, evict: bool, as_json: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
     settings = remove_member(read_federation(file), name, is_evicted=evict)
     write_federation(file, settings)
-    _print_summary(settings, as_json)
+    exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
+    _print_summary(settings, as_json, exposure=exposure)
 
 
 @federation.command("install")

@@ -8,7 +8,8 @@ import click
 
 from fedlabel.cli.options import image_directory_option, organization_option
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.core.federation import CoordinatorSettings, Member, Shift
+from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
+from fedlabel.learning.calendars import validate_calendar
 from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.setup import create_coordinator, create_site
@@ -36,12 +37,23 @@ _listen_option = click.option(
 )
 
 
+def _parse_weekdays(text: str) -> tuple[Weekday, ...]:
+    """Parse a day such as `sat`, or a range such as `mon-fri`."""
+    names = [str(day) for day in WEEKDAYS]
+    first, _, last = text.strip().lower().partition("-")
+    start, end = names.index(first), names.index(last or first)
+    return (WEEKDAYS * 2)[start : start + (end - start) % len(WEEKDAYS) + 1]
+
+
 def _parse_shift(text: str) -> Shift:
     try:
-        start_hour, duration_hours, expert_count = text.split(",")
-        return Shift(float(start_hour), float(duration_hours), int(expert_count))
+        start_hour, duration_hours, expert_count, *days = text.split(",")
+        weekdays = tuple(day for item in days for day in _parse_weekdays(item)) or WEEKDAYS
+        return Shift(None, float(duration_hours), int(expert_count), float(start_hour), weekdays)
     except ValueError as error:
-        raise click.BadParameter(f"{text!r} is not START,HOURS,EXPERTS, such as 6,8,12") from error
+        raise click.BadParameter(
+            f"{text!r} is not START,HOURS,EXPERTS[,DAYS], such as 6,8,12 or 6,8,12,mon-fri"
+        ) from error
 
 
 def _print_created(public_file: Path, fingerprint: str, as_json: bool) -> None:
@@ -72,17 +84,31 @@ def site() -> None:
 @click.option(
     "--daily-label-capacity",
     type=int,
-    show_default="no limit",
-    help="The labels that all experts together can give in a day (public).",
+    show_default="40 for each expert",
+    help="The labels that all experts together can give in a full day (public).",
 )
 @click.option(
     "--shift",
     "shifts",
     type=_parse_shift,
     multiple=True,
-    metavar="START,HOURS,EXPERTS",
-    show_default="all day",
-    help="A daily labeling period, from the UTC hour START (public). Repeat it for more.",
+    metavar="START,HOURS,EXPERTS[,DAYS]",
+    show_default="8 unknown hours a day",
+    help="A labeling period from the hour START, on DAYS such as mon-fri (public). Repeatable.",
+)
+@click.option("--time-zone", default="UTC", help="Of shifts and closed days, as Europe/Berlin.")
+@click.option(
+    "--closed-weekday",
+    "closed_weekdays",
+    type=click.Choice(WEEKDAYS, case_sensitive=False),
+    multiple=True,
+    help="A day of every week on which nobody labels (public). Repeatable.",
+)
+@click.option(
+    "--monthly-frames",
+    type=click.IntRange(1),
+    show_default="the mean of the other sites",
+    help="The approximate volume, which sets the site's usual share of the picks (public).",
 )
 @click.option("--workers", default=2, help="The number of workers.")
 @image_directory_option
@@ -96,6 +122,9 @@ def initialize_site(
     experts: int,
     daily_label_capacity: int | None,
     shifts: tuple[Shift, ...],
+    time_zone: str,
+    closed_weekdays: tuple[Weekday, ...],
+    monthly_frames: int | None,
     workers: int,
     image_directory: Path | None,
     as_json: bool,
@@ -103,8 +132,16 @@ def initialize_site(
     """Generate a site's keys, node configurations and systemd units."""
     topology = Topology(name, name, hosts, itertools.count(port), workers, listen)
     member = Member(
-        name, "", expert_count=experts, daily_label_capacity=daily_label_capacity, shifts=shifts
+        name,
+        "",
+        expert_count=experts,
+        daily_label_capacity=daily_label_capacity,
+        shifts=shifts,
+        time_zone=time_zone,
+        closed_weekdays=closed_weekdays,
+        monthly_frame_count=monthly_frames,
     )
+    validate_calendar(member)
     path = create_site(Organization(directory), topology, member, image_directory)
     _print_created(path, compute_fingerprint(read_toml(path, Member)), as_json)
 

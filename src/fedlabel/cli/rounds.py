@@ -48,7 +48,8 @@ def start_round(client: Client, wait: bool, timeout_seconds: int, as_json: bool)
         activity = f"waiting for {absent_sites}" if absent_sites else "running"
         print_progress(f"Round {summary['round_index']} is {activity}.")
         summary = client.wait_for_round(summary["round_index"], timeout_seconds)
-    print_result(summary, format_rounds([summary]), as_json)
+    lines = format_rounds([summary]), summary["note"]
+    print_result(summary, "\n".join(filter(None, lines)), as_json)
 
 
 @rounds.command("list")

@@ -1,6 +1,5 @@
 """`fedlabel simulate`: run a scenario and write its outputs."""
 
-import math
 import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -10,12 +9,11 @@ from typing import get_args
 import click
 from tqdm import tqdm
 
+from fedlabel.cli.cadence import describe_cadence
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.core.federation import Allocation, PrivacySettings
-from fedlabel.learning.selection.pacing import validate_daily_budget
-from fedlabel.learning.selection.strategies import create_strategy
-from fedlabel.services.protocol.plugins import compute_learner_settings
-from fedlabel.services.protocol.shifts import compute_training_interval
+from fedlabel.learning.cadence import forecast_cadence
+from fedlabel.learning.settings import validate_settings
 from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
 from fedlabel.tools.simulation.driver import Simulation
 from fedlabel.tools.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
@@ -80,16 +78,11 @@ def run_simulation(
     simulation = Simulation(scenario_directory, options)
     scenario = simulation.scenario
     federation = create_federation(scenario, options)
-    validate_daily_budget(federation)
-    create_strategy(options.strategy, compute_learner_settings(federation))
+    validate_settings(federation)
     test_set = load_test_set(scenario_directory, scenario)
     output_directory.mkdir(parents=True, exist_ok=True)
-    if interval_seconds := compute_training_interval(federation):
-        interval_round_count = math.ceil(interval_seconds / scenario.round_seconds)
-        print_progress(
-            "The sites' shifts or label capacities differ, so for privacy the model is trained "
-            f"only once in {interval_round_count} rounds. This run has {simulation.round_count}."
-        )
+    cadence = forecast_cadence(federation, int(scenario.get_round_time(0)))
+    print_progress(f"The sites' calendars allow {describe_cadence(cadence)}")
     print_progress(f"Starting {len(scenario.sites)} sites on the {options.engine} engine")
     transcript_path = output_directory / "transcript.jsonl"
     with _ENGINES[options.engine](scenario, options, transcript_path) as engine:

@@ -1,8 +1,8 @@
 """Non-negative noise for the count that enforces the daily label budget, and its privacy charge.
 
 Each site adds a sum of geometric variables, so the total of the honest sites is negative binomial.
-A noise level selects the mean of that total from a geometric sequence. The alternatives are compared
-in journal/budget-pads.md.
+A noise level selects the mean of that total from a geometric sequence. The alternatives are
+compared in journal/budget-pads.md.
 """
 
 import functools
@@ -52,7 +52,9 @@ def compute_geometric_mean(noise_level: int, honest_site_count: int) -> float:
 
 def compute_noise_mean(noise_level: int, federation: Federation) -> float:
     """Return the expected total of all sites' shares."""
-    return _compute_honest_mean(noise_level) * len(federation.members) / federation.honest_site_count
+    return (
+        _compute_honest_mean(noise_level) * len(federation.members) / federation.honest_site_count
+    )
 
 
 def compute_noise_variance(noise_level: int, federation: Federation) -> float:
@@ -62,7 +64,9 @@ def compute_noise_variance(noise_level: int, federation: Federation) -> float:
 
 
 @functools.cache
-def compute_count_charge(noise_level: int, honest_site_count: int, settings: PrivacySettings) -> int:
+def compute_count_charge(
+    noise_level: int, honest_site_count: int, settings: PrivacySettings
+) -> int:
     """Return what a unit pays for being counted once under noise of `noise_level`.
 
     Counts are paid from the `BUDGET` share, or from `TAILS` if the pick is refused. A charge

@@ -76,7 +76,7 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     require((entry.opening is None) != (previous.round is None), "exactly one round must be open")
     action, query = entry.action, previous.pending_query
     length = query.get_length() if query and not isinstance(action, Abort) else 0
-    is_vector = (entry.total.shape, entry.total.dtype) == ((length,), np.int64)
+    is_vector = entry.total.shape == (length,) and entry.total.dtype == np.int64
     require(is_vector, f"the sum must have {length} values", "invalid_sum")
     if isinstance(action, Abort):
         require(entry.time == previous.time, "an abort cannot change the time", "invalid_time")
@@ -137,10 +137,11 @@ def verify_replies(
     )
 
 
-def is_outside_roster(own: PublicState, name: str) -> bool:
-    """Only such a site, or one that its operator has restored, may install a snapshot."""
+def is_joining(own: PublicState, snapshot: PublicState, name: str) -> bool:
+    """Only a joining or resuming site, or one that its operator restored, installs a snapshot."""
     is_member = own.federation is not None and name in own.federation.site_names
-    return not is_member or (name in own.departed_sites and own.round is None)
+    has_left = not is_member or name in own.departed_sites
+    return has_left and bool(snapshot.federation and name not in snapshot.federation.site_names)
 
 
 def verify_snapshot(

@@ -41,13 +41,13 @@ def compute_site_shares(federation: Federation) -> np.ndarray:
     volumes = [site.monthly_frame_count or np.mean(declared or [1]) for site in members]
     if federation.allocation == "site-quota":
         volumes = [site.expert_count for site in members]
-    return np.array(volumes, float) / sum(volumes)
+    return np.asarray(np.array(volumes, float) / sum(volumes))
 
 
 def compute_max_shares(federation: Federation) -> np.ndarray:
     """Return the share of a batch for which each staffed site must have time."""
     exclusive_share = federation.max_exclusive_share
-    return compute_site_shares(federation) * (1 - exclusive_share) + exclusive_share
+    return np.asarray(compute_site_shares(federation) * (1 - exclusive_share) + exclusive_share)
 
 
 def _compute_capacities(

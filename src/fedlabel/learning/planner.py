@@ -59,7 +59,7 @@ def create_context(state: PublicState) -> RoundContext:
     limits = PickLimits()
     if not state.leaving_sites:
         limits = batching.compute_pick_limits(
-            federation, _find_open_batch(state), state.budget, current.time, current.is_scheduled
+            federation, _find_open_batch(state), state.budget, current.time, state.is_scheduled
         )
     return RoundContext(
         round_index=state.round_index,

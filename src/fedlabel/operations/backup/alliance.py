@@ -10,15 +10,15 @@ from collections.abc import Sequence
 import msgspec
 
 from fedlabel.core.federation import Federation
+from fedlabel.core.lineage import Lineage
+from fedlabel.core.messages import Proposal
+from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
-from fedlabel.services.protocol.entries import Entry
-from fedlabel.services.protocol.lineage import Lineage
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
-from fedlabel.services.protocol.state import PublicState
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import Item, Store
@@ -33,7 +33,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
     site: str
     state: PublicState
-    last_entries: list[Entry]
+    last_entries: list[Proposal]
     lineages: list[Lineage]
 
 
@@ -41,7 +41,7 @@ async def read_checkpoint(store: Store, site: str) -> Checkpoint:
     log = open_site_log(store)
     state = (await log.refresh()).public
     records = log.read_records(max(0, log.record_count - _TAIL_RECORD_COUNT), log.record_count)
-    entries = [record.entry async for record in records if isinstance(record, EntryRecord)]
+    entries = [record.proposal async for record in records if isinstance(record, EntryRecord)]
     # A site can serve a version before it has stored the entry that publishes it.
     lineages = await ModelRegistry(store).list_lineages(state.lineage.version + 1)
     return Checkpoint(site, state, entries, lineages)
@@ -88,23 +88,23 @@ def _check_roster(
         )
 
 
-def _find_last_entries(state: PublicState, checkpoints: Sequence[Checkpoint]) -> list[Entry]:
+def _find_last_entries(state: PublicState, checkpoints: Sequence[Checkpoint]) -> list[Proposal]:
     """Return the entries before `state` that a site may lack, oldest first."""
     known = {entry.digest: entry for item in checkpoints for entry in item.last_entries}
-    entries: list[Entry] = []
+    entries: list[Proposal] = []
     digest = state.head_digest
     while digest and len(entries) < MAX_MISSING_ENTRY_COUNT:
         if digest not in known:
             raise ConflictError(f"no checkpoint holds entry {state.next_index - len(entries) - 1}")
         entries.insert(0, known[digest])
-        digest = known[digest].previous_digest
+        digest = known[digest].entry.previous_digest
     return entries
 
 
-def _check_single_chain(entries: Sequence[Entry], checkpoints: Sequence[Checkpoint]) -> None:
-    """A site that is further behind is joining or has regressed, which the roll call handles."""
-    digests = {entry.index + 1: entry.digest for entry in entries}
-    digests[entries[0].index] = entries[0].previous_digest
+def _check_single_chain(entries: Sequence[Proposal], checkpoints: Sequence[Checkpoint]) -> None:
+    """A site that is further behind is joining or has regressed, which a round handles."""
+    digests = {item.entry.index + 1: item.digest for item in entries}
+    digests[entries[0].entry.index] = entries[0].entry.previous_digest
     for item in checkpoints:
         if digests.get(item.state.next_index) not in (None, item.state.head_digest):
             raise ConflictError(
@@ -115,8 +115,8 @@ def _check_single_chain(entries: Sequence[Entry], checkpoints: Sequence[Checkpoi
 
 def _create_round_writes(state: PublicState, lineages: Sequence[Lineage]) -> dict[str, bytes]:
     """The last round is undelivered, so a coordinator resumes it or repeats its end."""
-    last_index = int(state.cohorts.round_indexes[-1])
-    tick = int(state.cohorts.times[-1]) // state.get_federation().timing.round_seconds
+    last_index = state.round_index
+    tick = (state.round or state).time // state.get_federation().timing.round_seconds
     committed = set(state.lineage.rounds)
     published = {lineage.round_ranges[-1][1] - 1: lineage for lineage in lineages}
     writes: dict[str, bytes] = {}
@@ -131,6 +131,6 @@ def _create_round_writes(state: PublicState, lineages: Sequence[Lineage]) -> dic
             model_version=lineage.version if lineage else None,
         )
         if index == last_index and state.round:
-            summary = RoundSummary(index, "running", state.round.is_scheduled)
+            summary = RoundSummary(index, "running", state.is_scheduled)
         writes |= CurrentRound(summary, (tick,)).create_writes(summary)
     return writes

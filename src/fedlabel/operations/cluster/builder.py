@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlabel.core.federation import Federation, Member
-from fedlabel.learning.selection.pacing import validate_daily_budget
+from fedlabel.learning.settings import validate_settings
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.cluster.spec import (
     ClusterDescription,
@@ -38,13 +38,12 @@ def _create_federation(spec: ClusterSpec, members: Sequence[Member]) -> Federati
 
 
 def _create_member(site: SiteSpec, masking_key: str, ca_certificate: str) -> Member:
-    return Member(
+    return replace(
+        site.calendar,
         name=site.name,
         masking_key=masking_key,
         ca_certificate=ca_certificate,
         expert_count=site.expert_count,
-        daily_label_capacity=site.daily_label_capacity,
-        shifts=tuple(site.shifts),
     )
 
 
@@ -52,7 +51,7 @@ class ClusterBuilder:
     def __init__(self, directory: Path, spec: ClusterSpec) -> None:
         # Placeholder keys allow validation of `spec` before the first file is written.
         members = [_create_member(site, site.name, "") for site in spec.sites]
-        validate_daily_budget(_create_federation(spec, members))
+        validate_settings(_create_federation(spec, members))
         self._directory = directory.resolve()
         self._spec = spec
         self._ports = allocate_ports()

@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from fedlabel.core.federation import Shift
+from fedlabel.core.federation import Member
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.files import PRIVATE_MODE, write_file
@@ -22,8 +22,8 @@ class SiteSpec:
     name: str
     worker_count: int = DEFAULT_WORKER_COUNT
     expert_count: int = 1
-    daily_label_capacity: int | None = None
-    shifts: Sequence[Shift] = ()
+    calendar: Member = Member("", "")  # noqa: RUF009 (immutable)
+    """What the site declares, apart from its name, keys and expert count."""
 
 
 def create_site_specs(

@@ -9,7 +9,6 @@ from fedlabel.core.codec import compute_digest
 from fedlabel.core.federation import FIXED_SETTINGS, Federation, Member, TimingSettings
 from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.selection.pacing import validate_daily_budget
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file
@@ -38,7 +37,10 @@ def remove_member(federation: Federation, name: str, *, is_evicted: bool) -> Fed
         federation.get_member(name)
         evicted_sites = federation.evicted_sites
     members = tuple(member for member in federation.members if member.name != name)
-    return replace(federation, members=members, evicted_sites=evicted_sites)
+    suspended_sites = tuple(site for site in federation.suspended_sites if site != name)
+    return replace(
+        federation, members=members, evicted_sites=evicted_sites, suspended_sites=suspended_sites
+    )
 
 
 def describe_changes(previous: Federation, current: Federation) -> list[str]:
@@ -86,7 +88,6 @@ def _check_own_keys(organization: Organization, federation: Federation) -> None:
 def install_federation(organization: Organization, path: Path) -> list[str]:
     """Make `path` the organization's federation file, and return its changes to the previous."""
     federation = read_federation(path)
-    validate_daily_budget(federation)
     _check_own_keys(organization, federation)
     changes = []
     if organization.federation_file.exists():
@@ -96,7 +97,8 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
         if has_started and not federation.can_replace(previous):
             raise InvalidInputError(
                 f"{', '.join(FIXED_SETTINGS)} and any feature_names are fixed once the nodes have "
-                f"started, but in {path}: {'; '.join(changes)}"
+                "started, and classes can only be appended or renamed, "
+                f"but in {path}: {'; '.join(changes)}"
             )
     write_file(organization.federation_file, path.read_bytes())
     return changes

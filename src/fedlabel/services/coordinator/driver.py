@@ -13,10 +13,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Abort, Entry, Opening, Step
+from fedlabel.core.entries import Abort, Opening, Step
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import open_sum
-from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import (
     Proposal,
     Reply,
@@ -265,7 +264,9 @@ class RoundDriver:
                 return None
             desired, file = self._get_federation(), state.federation_file
             is_new = desired != file and desired.can_replace(file)
-            opening = Opening(summary.round_index, summary.is_scheduled, desired if is_new else None)
+            opening = Opening(
+                summary.round_index, summary.is_scheduled, desired if is_new else None
+            )
             with _catch_planning_errors():
                 federation, _ = state.resolve_roster(opening)
                 request = SyncRequest(self._get_versions(), state.head_digest, opening=opening)
@@ -288,7 +289,7 @@ class RoundDriver:
     async def _handle_planning_error(
         self, stored: StoredRound, state: PublicState, error: _PlanningError
     ) -> Proposal | None:
-        """Abort the round. One that trains waits for an operator, so that retries drain no label."""
+        """Abort the round. One that trains waits for an operator, so no retry drains labels."""
         summary = stored.current.summary
         if summary.note is None:
             _logger.error("cannot plan round %d", summary.round_index, exc_info=error)
@@ -299,14 +300,14 @@ class RoundDriver:
         return Proposal(codec.encode(planner.plan_abort(state))) if state.round else None
 
     def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
-        """A sum over labels is abandoned only for a site that can never answer it."""
+        """A round that has started to train is aborted only for a site that can never answer."""
         if state.round is None:
             return False
         evicted_sites, statuses = self._get_federation().evicted_sites, self._waiting_for.values()
         if "restored" in statuses or not self._waiting_for.keys().isdisjoint(evicted_sites):
             return True
         is_rejected = any(status in _REJECTIONS for status in statuses)
-        can_abort = is_rejected or not isinstance(state.pending_query, LabelQuery)
+        can_abort = is_rejected or not state.round.has_label_step
         return summary.is_abort_requested and can_abort
 
     def _get_versions(self) -> Versions:
@@ -374,7 +375,9 @@ class RoundDriver:
         site_names = [
             name for name in state.get_federation().site_names if name not in evicted_sites
         ]
-        request = SyncRequest(self._get_versions(), state.head_digest, [proposal] if proposal else [])
+        request = SyncRequest(
+            self._get_versions(), state.head_digest, [proposal] if proposal else []
+        )
         await self._run_exchange(stored, state, site_names, request)
         summary = self._delivered_summary = replace(stored.current.summary, is_delivered=True)
         self._notify_waiters()

@@ -11,19 +11,22 @@ from aiohttp import web
 
 from fedlabel.core import codec
 from fedlabel.core.federation import Member
+from fedlabel.core.messages import (
+    Answer,
+    Call,
+    Ping,
+    Reply,
+    Request,
+    SiteMessage,
+    VersionConfirmation,
+)
 from fedlabel.errors import ForbiddenError, FormatError, UnavailableError
-from fedlabel.services.protocol.messages import Reply, Request
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.link_messages import (
     FAILOVER_SECONDS,
     HEARTBEAT_SECONDS,
     LINK_PATH,
     MAX_MESSAGE_BYTES,
-    Answer,
-    Call,
-    Ping,
-    SiteMessage,
-    VersionConfirmation,
     iterate_messages,
 )
 from fedlabel.services.web.stalls import select_stalls

@@ -6,13 +6,13 @@ from pathlib import Path
 from typing import TextIO
 
 from fedlabel.core.federation import Member
+from fedlabel.core.messages import SiteLink
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.services.coordinator.api import CoordinatorApi
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.coordinator.rounds import RoundRegistry, VersionReader
 from fedlabel.services.coordinator.scheduler import Scheduler
-from fedlabel.services.protocol.messages import SiteLink
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.web.application import create_application, serve_application

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from fedlabel.core import codec
+from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.services.protocol.lineage import Lineage
 from fedlabel.storage.store.blobs import Blob, read_blob, write_blob
 from fedlabel.storage.store.interface import Store, format_descending_key
 

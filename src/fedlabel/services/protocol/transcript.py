@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from fedlabel.services.protocol.messages import Reply, Request, SiteLink, StepRequest
+from fedlabel.core.messages import Reply, Request, SiteLink, StepRequest
 
 TRANSCRIPT_FORMAT_VERSION = 2
 

@@ -23,7 +23,7 @@ from fedlabel.services.site.assignments import (
 )
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
 from fedlabel.storage.pool.text import TextColumn
-from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.interface import Store
 
 MAX_CORRECTION_COUNT = 50
 """Of one assignment. It bounds the size of a record."""

@@ -23,6 +23,11 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 
+async def read_features(store: Store, units: list[int]) -> dict[int, np.ndarray]:
+    assignments = await read_assignments(store, list(map(format_assignment_id, units)))
+    return {assignment.frame.unit: assignment.frame.features for assignment in assignments}
+
+
 def sum_labels(
     public: PublicState, query: LabelQuery, labels: LabelAccounts, features: dict[int, np.ndarray]
 ) -> tuple[np.ndarray, Contribution]:
@@ -82,8 +87,6 @@ class LabelReader:
 
     async def _read_features(self, units: list[int]) -> dict[int, np.ndarray]:
         features = {unit: self._features[unit] for unit in units if unit in self._features}
-        missing_ids = [format_assignment_id(unit) for unit in units if unit not in features]
-        for assignment in await read_assignments(self._store, missing_ids):
-            features[assignment.frame.unit] = assignment.frame.features
+        features |= await read_features(self._store, [u for u in units if u not in features])
         self._features = features
         return features

@@ -15,9 +15,9 @@ from fedlabel.services.site.assignments import (
     CUTOFF_KEY,
     MISSING_MESSAGE,
     QUEUE_PREFIX,
-    WRITE_GUARDS,
     RESTORE_TIME_KEY,
     REVIEW_PREFIX,
+    WRITE_GUARDS,
     Assignment,
     AssignmentState,
     check_guards,
@@ -134,9 +134,7 @@ class LabelingQueue:
                 self._idle_experts.add(expert)
                 return saved
         while True:
-            found, cutoff, *guards = await self._store.get_many(
-                [key, CUTOFF_KEY, *WRITE_GUARDS]
-            )
+            found, cutoff, *guards = await self._store.get_many([key, CUTOFF_KEY, *WRITE_GUARDS])
             check_guards(*guards)
             item = _require_item(found)
             old = codec.decode(item.value, Assignment)

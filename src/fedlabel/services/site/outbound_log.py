@@ -10,9 +10,9 @@ from typing import Literal
 import msgspec
 
 from fedlabel.core import codec
+from fedlabel.core.messages import Reply, Request, Status, StepRequest
 from fedlabel.core.replies import MaskGuard
 from fedlabel.storage.node.files import write_file
-from fedlabel.services.protocol.messages import Reply, Request, Status, StepRequest
 
 OUTBOUND_LOG_NAME = "outbound.jsonl"
 _GUARD_FILE_NAME = "mask-guard.bin"

@@ -13,7 +13,7 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError, require
 from fedlabel.core.replies import compute_sync_context, sign_reply
-from fedlabel.core.validation import is_outside_roster, validate_opening, verify_snapshot
+from fedlabel.core.validation import is_joining, validate_opening, verify_snapshot
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import export_classifier, get_versions
 from fedlabel.services.protocol.models import ModelRegistry
@@ -176,8 +176,8 @@ class Participant:
             return "restored"
         if is_restored and any(isinstance(action, Step) for action in actions):
             is_complete = False  # The site may have answered the step before the restore.
-        is_outside = is_outside_roster(state.public, self.name)
-        if snapshot and (is_outside or (is_restored and is_complete is False)):
+        has_lost_steps = is_restored and is_complete is False
+        if snapshot and (has_lost_steps or is_joining(state.public, snapshot.state, self.name)):
             return await self._install_snapshot(state, request)
         if is_complete:
             if len(actions) > 1 and not isinstance(actions[1], Abort):

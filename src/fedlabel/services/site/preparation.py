@@ -58,7 +58,7 @@ class RoundPreparer:
         await self._store.commit({}, {_format_key(entry_index, time): value})
 
     async def read_inputs(self, public: PublicState, reply_time: int) -> tuple[int, int]:
-        """Return the `admitted_sequence` and `import_revision` of the round that has just opened."""
+        """Return the `admitted_sequence` and `import_revision` of the new round."""
         current, timing = public.get_round(), public.get_federation().timing
         if not current.is_timed:
             return await self._pool.get_sequence(), 0

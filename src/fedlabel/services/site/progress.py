@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.batches import Batch
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import Federation, PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery, QueueProgress, compute_wait_moments
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
 from fedlabel.learning.calendars import compute_slot_seconds
@@ -32,9 +32,9 @@ class _IdleSlots(msgspec.Struct, frozen=True):
     """Of the first claim of each slot that found the queue empty, since the last release."""
 
 
-def compute_max_idle_count(federation: Federation) -> int:
+def compute_max_idle_count(settings: PrivacySettings) -> int:
     """Return the number of idle slots after which any wait has ended."""
-    mean, std = compute_wait_moments(federation.privacy)
+    mean, std = compute_wait_moments(settings)
     return math.ceil(mean + _MAX_WAIT_STDS * std)
 
 
@@ -43,7 +43,7 @@ def create_release_writes(federation: Federation, site_name: str) -> dict[str, b
     member = federation.get_member(site_name)
     if not member.has_experts:
         return {_IDLE_KEY: None}
-    slots = _IdleSlots(compute_slot_seconds(member), compute_max_idle_count(federation))
+    slots = _IdleSlots(compute_slot_seconds(member), compute_max_idle_count(federation.privacy))
     return {_IDLE_KEY: codec.encode(slots)}
 
 

@@ -1,4 +1,4 @@
-"""Delays replies to public instants, so that their timing hides pool size, load and label counts."""
+"""Delays replies to public instants, so that their timing hides load and label counts."""
 
 import asyncio
 import math

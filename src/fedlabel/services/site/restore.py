@@ -6,26 +6,22 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.services.protocol.state import PublicState
+from fedlabel.core.accounting import compute_budgets
+from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.state import PublicState
 from fedlabel.services.site.assignments import (
     CLAIM_PREFIX,
-    CUTOFF_KEY,
     GENERATION_KEY,
     QUEUE_PREFIX,
     REGRESSION_KEY,
     RESTORE_TIME_KEY,
     UNPUBLISHED_PREFIX,
     Assignment,
-    format_assignment_id,
     update_assignments,
 )
 from fedlabel.services.site.records import RestoreRecord
-from fedlabel.core.accounting import compute_budgets
-from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.services.site.state import SiteState, open_site_log
-from fedlabel.storage.store.interface import Item, Store, iterate_items
-
-
+from fedlabel.storage.store.interface import Store, iterate_items
 
 
 async def mark_restored(store: Store, pool_sequence: int, restore_time: float) -> None:

@@ -10,6 +10,7 @@ import itertools
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from fedlabel.core import codec
+from fedlabel.core.refusals import RefusalError
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.assignments import (
     ASSIGNMENT_PREFIX,
@@ -17,7 +18,6 @@ from fedlabel.services.site.assignments import (
     REGRESSION_KEY,
     REGRESSION_MESSAGE,
 )
-from fedlabel.services.site.validation import RefusalError
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links

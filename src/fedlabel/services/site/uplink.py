@@ -16,20 +16,23 @@ import aiohttp
 
 from fedlabel.core import codec
 from fedlabel.core.federation import Federation
+from fedlabel.core.messages import (
+    Answer,
+    Call,
+    CoordinatorMessage,
+    Ping,
+    Pong,
+    Reply,
+    Request,
+    SiteMessage,
+)
 from fedlabel.errors import FormatError, UnavailableError
-from fedlabel.services.protocol.messages import Reply, Request
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.link_messages import (
     FAILOVER_SECONDS,
     LINK_PATH,
     MAX_MESSAGE_BYTES,
-    Answer,
-    Call,
-    CoordinatorMessage,
-    Ping,
-    Pong,
-    SiteMessage,
     iterate_messages,
 )
 from fedlabel.storage.node.config import NodeConfig

@@ -5,7 +5,7 @@ from datetime import UTC, date, datetime, timedelta
 import msgspec
 
 from fedlabel.core.federation import TimingSettings
-from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.core.lineage import Lineage
 
 
 def convert_day(day: int | None) -> date | None:

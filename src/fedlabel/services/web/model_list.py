@@ -4,7 +4,7 @@ from datetime import datetime
 
 import msgspec
 
-from fedlabel.services.protocol.lineage import Lineage
+from fedlabel.core.lineage import Lineage
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import MAX_PAGE_SIZE, OBSERVER, Index, Page, PageSize, endpoint

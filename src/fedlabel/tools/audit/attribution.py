@@ -16,17 +16,15 @@ import numpy as np
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import NOISE_STD
+from fedlabel.core.entries import Entry
 from fedlabel.core.federation import Member, PrivacySettings, Shift
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.messages import Reply, Request, StepRequest
+from fedlabel.core.state import PublicState
+from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.model.classifier import predict_probabilities
-from fedlabel.learning.training.interface import LabelBatch, LabelQuery
-from fedlabel.services.protocol.entries import Entry, Step
-from fedlabel.services.protocol.messages import Reply, Request, StepRequest
-from fedlabel.services.protocol.plugins import (
-    compute_learner_settings,
-    export_classifier,
-    get_learner,
-)
-from fedlabel.services.protocol.state import PublicState
+from fedlabel.learning.settings import compute_learner_settings, export_classifier, get_learner
+from fedlabel.services.protocol.entries import Step
 from fedlabel.tools.audit.alliance import (
     CLASS_CENTERS,
     CLASSES,

@@ -8,8 +8,8 @@ from tqdm import trange
 
 from fedlabel.core.accounting import compute_epsilon
 from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.services.coordinator.rounds import RoundSummary
-from fedlabel.services.protocol.messages import Reply, Request, StepRequest
 from fedlabel.services.site.state import SiteState
 from fedlabel.tools.audit.alliance import StaffedAlliance, create_member, draw_ordinary_frames
 from fedlabel.tools.audit.replay import LogAuditor

@@ -17,12 +17,14 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.accounting import NOISE_STD
+from fedlabel.core.entries import Entry
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.masks import open_sum
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
-from fedlabel.services.protocol.entries import Entry, ReservationQuery, Step
-from fedlabel.services.protocol.messages import Reply, Request, StepRequest
+from fedlabel.services.protocol.entries import Step
 from fedlabel.tools.audit.alliance import (
     CLASS_CENTERS,
     COMMON_DEFECT,

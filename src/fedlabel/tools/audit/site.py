@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import FormatError
+from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.reports import PrivacyReport, create_privacy_report
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import Store
@@ -44,8 +46,12 @@ async def audit_site(
     # Read before the store, so that the store must already hold every one of these vectors.
     sent = [record for record in outbound_records if record.kind == "vector"]
     first_state, records = await open_site_log(store).read_history()
-    auditor = LogAuditor(first_state, masking_key)
+    features = await read_features(store, first_state.ledger.labels.units.tolist())
+    auditor = LogAuditor(first_state, masking_key, features)
     async for record in records:
+        paid = record.contribution if isinstance(record, EntryRecord) else None
+        if paid and paid.new_labels:
+            features |= await read_features(store, paid.new_labels.units.tolist())
         auditor.check_record(record)
     sent = [record for record in sent if record.next_index > first_state.public.next_index]
     violations = auditor.list_violations() + [
@@ -55,9 +61,9 @@ async def audit_site(
     ]
     state = auditor.state
     settings = state.public.get_federation().privacy
-    ledger = create_privacy_report(state, settings)
+    ledger = create_privacy_report(state.ledger, settings)
     recomputed = create_privacy_report(
-        replace(state, max_charges=auditor.charges.get_max_charges()), settings
+        replace(state.ledger, max_charges=auditor.charges.get_max_charges()), settings
     )
     if recomputed.epsilon_spent > ledger.epsilon_spent:
         violations.append(

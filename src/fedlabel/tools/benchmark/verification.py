@@ -15,13 +15,14 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import HistogramQuery
 from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.encoder import encode_features
 from fedlabel.learning.model.ranking import key_to_score
 from fedlabel.learning.model.scorer import score_encoded
-from fedlabel.learning.selection.threshold import HistogramQuery
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.protocol.entries import Closing, ReservationQuery, Step
+from fedlabel.services.protocol.entries import Closing, Step
 from fedlabel.services.site.contributions import create_scan_request
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import apply_record, open_site_log, prepare_action

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from fedlabel.core import codec
+from fedlabel.core.entries import Entry
 from fedlabel.services.coordinator.driver import open_alliance_log
-from fedlabel.services.protocol.entries import Entry
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX, Assignment
 from fedlabel.services.site.records import AdoptionRecord, EntryRecord, SiteRecord

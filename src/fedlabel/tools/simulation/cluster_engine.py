@@ -10,12 +10,14 @@ from pathlib import Path
 import msgspec
 
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
-from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.clock import ClockSetting, write_clock_file
+from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.engine import (
     AssignmentRow,
     LabelRow,
     PrivacyRow,
+    RoundRow,
     SimulationOptions,
     T,
 )
@@ -27,6 +29,11 @@ class _SiteHandle:
         self, cluster: LocalCluster, site: ScenarioSite, classes: tuple[str, ...], stack: ExitStack
     ) -> None:
         self._classes = classes
+        self._clock_files = [
+            config.clock_file
+            for config in cluster.configs.values()
+            if config.clock_file and (config.site, config.role) == (site.name, Role.SITE_SERVER)
+        ]
         self._operator = stack.enter_context(cluster.create_site_client(site.name))
         self._experts = [
             stack.enter_context(cluster.create_site_client(site.name, expert_index))
@@ -44,6 +51,11 @@ class _SiteHandle:
         frame_id = str(assignment["frame_id"])
         client.save_label(assignment["assignment_id"], self._classes[get_label(frame_id)])
         return frame_id
+
+    def poll_queue(self, expert_index: int, time: float) -> None:
+        for path in self._clock_files:
+            write_clock_file(path, ClockSetting(fixed_time=time))
+        self._experts[expert_index].claim_assignment()
 
     def list_assignments(self) -> list[AssignmentRow]:
         return msgspec.convert(self._operator.list_assignments(), list[AssignmentRow])
@@ -76,8 +88,8 @@ class ClusterEngine:
     def set_time(self, time: float) -> None:
         self._cluster.set_clock(ClockSetting(fixed_time=time))
 
-    def run_round(self) -> None:
-        self._coordinator.run_round(scheduled=True)
+    def run_round(self) -> RoundRow:
+        return msgspec.convert(self._coordinator.run_round(scheduled=True), RoundRow)
 
     def map_sites(self, function: Callable[[int], T]) -> list[T]:
         return list(self._executor.map(function, range(len(self.sites))))
@@ -98,12 +110,7 @@ def open_cluster_engine(
 
 def _create_spec(scenario: Scenario, options: SimulationOptions) -> ClusterSpec:
     sites = [
-        SiteSpec(
-            site.name,
-            expert_count=site.expert_count,
-            daily_label_capacity=scenario.get_daily_capacity(site),
-            shifts=site.convert_shifts(),
-        )
+        SiteSpec(site.name, expert_count=site.expert_count, calendar=scenario.declare_member(site))
         for site in scenario.sites
     ]
     fields = options.create_federation_fields(scenario)

@@ -6,7 +6,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fedlabel.errors import InvalidInputError
+from fedlabel.learning.calendars import compute_slot_seconds
 from fedlabel.learning.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
+from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.engine import Engine, SimulationOptions
 from fedlabel.tools.simulation.experts import ExpertTeam, LabelOracle
@@ -29,8 +31,12 @@ class Simulation:
         self._directory = scenario_directory
         self._truth = Truth(scenario_directory, len(scenario.classes))
         self._oracle = LabelOracle(scenario, self._truth, options.seed)
-        daily_limit = scenario.max_labels_per_expert_per_day
-        self._teams = [ExpertTeam(site, daily_limit) for site in scenario.sites]
+        self._teams = [ExpertTeam(scenario, site, options.seed) for site in scenario.sites]
+        self._max_poll_count = compute_max_idle_count(options.privacy)
+        self._is_queue_empty = [True] * len(scenario.sites)
+        self._remaining_polls = [0] * len(scenario.sites)
+        """An open page keeps polling, but polls beyond the barrier's wait have no effect."""
+        self._version_rounds: dict[int, int] = {}
         self._ingestion = [IngestResult()] * len(scenario.sites)
         self._round_seconds: list[float] = []
         self._labeling_rounds: dict[str, int] = {}
@@ -45,8 +51,13 @@ class Simulation:
             engine.set_time(self.scenario.get_round_time(round_index))
             engine.map_sites(functools.partial(self._upload_arrivals, engine, round_index))
             start_time = time.perf_counter()
-            engine.run_round()
+            summary = engine.run_round()
             self._round_seconds.append(time.perf_counter() - start_time)
+            if summary.model_version:
+                self._version_rounds[summary.model_version] = round_index
+            if summary.releases_picks:
+                self._remaining_polls = [self._max_poll_count] * len(self._teams)
+                self._is_queue_empty = [False] * len(self._teams)
             engine.map_sites(functools.partial(self._label_frames, engine, round_index))
             on_round(round_index)
 
@@ -60,6 +71,7 @@ class Simulation:
             self._round_seconds,
             engine.sites[0].get_latest_version(),
             self._labeling_rounds,
+            self._version_rounds,
         )
         model_directory = output_directory / MODEL_DIRECTORY_NAME
         model_directory.mkdir(parents=True, exist_ok=True)
@@ -86,13 +98,36 @@ class Simulation:
 
     def _label_frames(self, engine: Engine, round_index: int, site_index: int) -> None:
         site, team = engine.sites[site_index], self._teams[site_index]
-        start_time = self.scenario.get_round_time(round_index)
-        for expert_index in team.iterate_turns(start_time, self.scenario.round_seconds):
+        turns, present_index = team.plan_round(round_index)
+        busy_share = 0.0
+        for expert_index in turns:
             frame_id = site.label_next_frame(expert_index, self._oracle.get_label)
+            self._is_queue_empty[site_index] = frame_id is None
             if frame_id is None:
-                return
+                break
             team.record_label(expert_index)
             self._labeling_rounds[frame_id] = round_index
+            busy_share += 1 / len(turns)
+        if present_index is not None:
+            for poll_time in self._list_poll_times(round_index, site_index, busy_share):
+                site.poll_queue(present_index, poll_time)
+                self._remaining_polls[site_index] -= 1
+
+    def _list_poll_times(self, round_index: int, site_index: int, busy_share: float) -> list[float]:
+        """Return one time in each idle slot of the rest of the round's period."""
+        scenario = self.scenario
+        member = scenario.declare_member(scenario.sites[site_index])
+        if not (member.has_experts and self._is_queue_empty[site_index]):
+            return []
+        end_time, slot_seconds = (
+            scenario.get_round_time(round_index + 1),
+            compute_slot_seconds(member),
+        )
+        start_time = end_time - (1 - busy_share) * scenario.round_seconds
+        slots = range(round(start_time / slot_seconds), round(end_time / slot_seconds))
+        return [
+            (slot + 0.499) * slot_seconds for slot in slots[: self._remaining_polls[site_index]]
+        ]
 
     def _collect_site(self, engine: Engine, site_index: int) -> SiteResult:
         site = engine.sites[site_index]

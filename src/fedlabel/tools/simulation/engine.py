@@ -15,6 +15,7 @@ from fedlabel.tools.simulation.scenario import Scenario
 T = TypeVar("T")
 
 DEFAULT_PRIVACY = PrivacySettings()
+_POOL_REPLY_SECONDS = 0.2
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,9 @@ class SimulationOptions:
             "strategy": self.strategy,
             "allocation": self.allocation,
             "privacy": self.privacy,
-            "timing": TimingSettings(round_seconds=scenario.round_seconds, manual_rounds=True),
+            "timing": TimingSettings(
+                scenario.round_seconds, manual_rounds=True, pool_reply_seconds=_POOL_REPLY_SECONDS
+            ),
         }
 
 
@@ -57,6 +60,11 @@ class PrivacyRow(msgspec.Struct, frozen=True):
     exhausted_unit_count: int
 
 
+class RoundRow(msgspec.Struct, frozen=True):
+    model_version: int | None
+    releases_picks: bool
+
+
 class SiteHandle(Protocol):
     """The actions of one site's operator and experts."""
 
@@ -64,6 +72,9 @@ class SiteHandle(Protocol):
 
     def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
         """Claim and label a frame. Return its id, or `None` if the queue is empty."""
+
+    def poll_queue(self, expert_index: int, time: float) -> None:
+        """Advance the site's clock to `time`, and ask its empty queue for a frame."""
 
     def list_assignments(self) -> list[AssignmentRow]: ...
 
@@ -85,7 +96,7 @@ class Engine(Protocol):
 
     def set_time(self, time: float) -> None: ...
 
-    def run_round(self) -> None:
+    def run_round(self) -> RoundRow:
         """Run the scheduled round of the current time, until every site has applied its end."""
 
     def map_sites(self, function: Callable[[int], T]) -> list[T]:

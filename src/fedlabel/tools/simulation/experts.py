@@ -2,14 +2,14 @@
 
 import math
 import random
-from collections.abc import Iterator
 
 import numpy as np
 
-from fedlabel.core.federation import SECONDS_PER_DAY, Member
-from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite, Truth
+from fedlabel.core.federation import SECONDS_PER_DAY, WEEKDAYS
+from fedlabel.tools.simulation.scenario import Scenario, ScenarioShift, ScenarioSite, Truth
 
 _MINUTES_PER_DAY = 1440
+_EPOCH_WEEKDAY = WEEKDAYS.index("thu")
 
 
 class LabelOracle:
@@ -35,32 +35,47 @@ class LabelOracle:
 class ExpertTeam:
     """One site's experts. Each one's limit for a UTC day accrues evenly during their shifts."""
 
-    def __init__(self, site: ScenarioSite | Member, max_labels_per_expert_per_day: int) -> None:
-        is_working = np.full((site.expert_count, _MINUTES_PER_DAY), not site.shifts)
-        hours = np.arange(_MINUTES_PER_DAY) / 60
-        seats = [shift for shift in site.shifts for _ in range(shift.expert_count)]
+    def __init__(self, scenario: Scenario, site: ScenarioSite, seed: int = 0) -> None:
+        hours = np.arange(len(WEEKDAYS) * _MINUTES_PER_DAY) / 60
+        is_open = np.array([day not in site.closed_weekdays for day in WEEKDAYS])
+        shifts = site.shifts or [ScenarioShift(0, 24, site.expert_count)]
+        seats = [shift for shift in shifts for _ in range(shift.expert_count)]
+        is_working = np.zeros((site.expert_count, len(hours)), np.bool_)
         for index, shift in enumerate(seats if site.expert_count else []):
-            in_shift = (hours - shift.start_hour_utc) % 24 < shift.duration_hours
+            days, shift_hours = np.divmod(hours - shift.start_hour_utc, 24)
+            in_shift = (shift_hours < shift.duration_hours) & is_open[days.astype(int)]
             is_working[index % site.expert_count] |= in_shift
-        self._is_working = is_working
-        self._daily_limit = max_labels_per_expert_per_day
+        self._is_working = is_working.reshape(site.expert_count, len(WEEKDAYS), _MINUTES_PER_DAY)
+        self._scenario = scenario
+        self._absences = site.absences
+        self._rng = np.random.default_rng([abs(seed), abs(site.site)])
         self._label_counts = np.zeros(site.expert_count, int)
         self._day = -1
 
-    def iterate_turns(self, start_time: float, duration_seconds: float) -> Iterator[int]:
-        """Yield an expert index for each label that can be given in the period, in rotation."""
-        day, seconds = divmod(start_time, SECONDS_PER_DAY)
+    def plan_round(self, round_index: int) -> tuple[list[int], int | None]:
+        """Return an expert for each label that the period allows, and one who is present."""
+        scenario = self._scenario
+        day, seconds = divmod(scenario.get_round_time(round_index), SECONDS_PER_DAY)
         if day != self._day:
             self._day = int(day)
             self._label_counts[:] = 0
-        start_minute, end_minute = int(seconds // 60), math.ceil((seconds + duration_seconds) / 60)
-        worked_minutes = self._is_working[:, :end_minute].sum(axis=1)
-        daily_minutes = np.maximum(self._is_working.sum(axis=1), 1)
-        accrued = np.ceil(self._daily_limit * worked_minutes / daily_minutes)
-        is_present = self._is_working[:, start_minute:end_minute].any(axis=1)
+        is_working = self._is_working[:, (self._day + _EPOCH_WEEKDAY) % len(WEEKDAYS)]
+        start, end = int(seconds // 60), math.ceil((seconds + scenario.round_seconds) / 60)
+        worked_shares = is_working[:, :end].sum(axis=1) / np.maximum(is_working.sum(axis=1), 1)
+        accrued = np.ceil(scenario.max_labels_per_expert_per_day * worked_shares - 1e-9)
+        is_present = is_working[:, start:end].any(axis=1)
+        is_active = self._rng.random(len(accrued)) < scenario.work_probability
+        is_present &= is_active | (worked_shares == 1)
+        absent_count = sum(
+            absence.expert_count
+            for absence in self._absences
+            if 0 <= round_index - absence.start_round < absence.round_count
+        )
+        is_present[:absent_count] = False
+        self._label_counts[:absent_count] = accrued[:absent_count]
         allowances = is_present * (accrued - self._label_counts)
-        for turn in range(int(allowances.max(initial=0))):
-            yield from np.flatnonzero(turn < allowances).tolist()
+        turns = np.nonzero(np.arange(allowances.max(initial=0))[:, None] < allowances)[1]
+        return turns.tolist(), int(is_present.argmax()) if is_present.any() else None
 
     def record_label(self, expert_index: int) -> None:
         self._label_counts[expert_index] += 1

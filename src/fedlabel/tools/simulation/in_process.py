@@ -6,18 +6,20 @@ from dataclasses import dataclass
 
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey
-from fedlabel.core.noise import NoiseSource, SeededNoise
+from fedlabel.core.messages import Reply, Request, SiteLink
+from fedlabel.core.noise import NoiseSource
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
-from fedlabel.services.protocol.messages import Reply, Request, SiteLink
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.contributions import run_inline
+from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.tools.simulation.seeded_noise import SeededNoise
 
 COORDINATOR_NAME = "coordinator"
 
@@ -59,13 +61,13 @@ class InProcessSite:
     def create_participant(self, store: Store | None = None) -> Participant:
         """Return a new replica, which reaches the site's store through `store` if given."""
         alliance = self._alliance
+        # All sites share the sampling secret, so that a unit is sampled alike at any of them.
+        key, secret = derive_masking_key(self.name), f"sampling/{alliance.seed}".encode()
         return Participant(
-            self.name,
+            SiteIdentity(self.name, lambda _: key, self._noise, secret, is_simulation=True),
             lambda: self.federation or alliance.federation,
             store or self.store,
             alliance.wrappers.wrap_pool(self.name, self.pool),
-            derive_masking_key(self.name),
-            self._noise,
             lambda: alliance.time + self.clock_offset_seconds,
             run_inline,
         )
@@ -96,6 +98,12 @@ class InProcessAlliance:
     async def call(self, site_name: str, request: Request) -> Reply:
         """Implement `SiteLink`."""
         return await self.sites[site_name].participant.handle(request)
+
+    async def set_time(self, time: float) -> None:
+        """Unlike assigning `time`, this lets the sites observe a new admission period at once."""
+        self.time = time
+        for site in self.sites.values():
+            await site.participant.record_admission()
 
     async def run_round(self, is_scheduled: bool = True) -> RoundSummary:
         """Run a round at `time`, and then the sites' compaction and expiry."""

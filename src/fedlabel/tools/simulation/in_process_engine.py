@@ -10,10 +10,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedlabel.core.federation import Federation, Member
+from fedlabel.core.federation import Federation
+from fedlabel.core.messages import Reply, Request, SiteLink
 from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.onnx_export import export_onnx
-from fedlabel.services.protocol.messages import Reply, Request, SiteLink
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.labeling import AssignmentPage
@@ -23,6 +23,7 @@ from fedlabel.tools.simulation.engine import (
     AssignmentRow,
     LabelRow,
     PrivacyRow,
+    RoundRow,
     SimulationOptions,
     T,
 )
@@ -38,13 +39,7 @@ from fedlabel.tools.simulation.scenario import Scenario
 
 def create_federation(scenario: Scenario, options: SimulationOptions) -> Federation:
     members = tuple(
-        Member(
-            site.name,
-            derive_masking_key(site.name).public_key,
-            expert_count=site.expert_count,
-            daily_label_capacity=scenario.get_daily_capacity(site),
-            shifts=site.convert_shifts(),
-        )
+        scenario.declare_member(site, derive_masking_key(site.name).public_key)
         for site in scenario.sites
     )
     fields = options.create_federation_fields(scenario)
@@ -85,6 +80,9 @@ class _SiteHandle:
         frame_id = assignment.frame.frame_id
         self._run(queue.save_label(assignment.assignment_id, expert, get_label(frame_id)))
         return frame_id
+
+    def poll_queue(self, expert_index: int, time: float) -> None:
+        self._run(self._site.queue.claim(f"expert_{expert_index}", time))
 
     def list_assignments(self) -> list[AssignmentRow]:
         epoch = date(1970, 1, 1)
@@ -142,10 +140,13 @@ class InProcessEngine:
         self.sites = [_SiteHandle(site, self.alliance.federation, runner) for site in sites]
 
     def set_time(self, time: float) -> None:
-        self.alliance.time = time
+        self._runner.run(self.alliance.set_time(time))
 
-    def run_round(self) -> None:
-        self._runner.run(self.alliance.run_round())
+    def run_round(self) -> RoundRow:
+        summary = self._runner.run(self.alliance.run_round())
+        if summary.state == "aborted":
+            raise FedlabelError(summary.note)
+        return RoundRow(summary.model_version, summary.releases_picks)
 
     def map_sites(self, function: Callable[[int], T]) -> list[T]:
         return [function(index) for index in range(len(self.sites))]

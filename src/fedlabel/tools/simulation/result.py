@@ -37,6 +37,8 @@ class SimulationResult:
     version_count: int
     labeling_rounds: dict[str, int]
     """The index of the round after which each frame was labeled, by frame id."""
+    version_rounds: dict[int, int]
+    """The index of the round that published each version."""
 
     @property
     def assignments(self) -> list[AssignmentRow]:
@@ -54,7 +56,10 @@ class SimulationResult:
 
 
 def write_tables(result: SimulationResult, id_type: pa.DataType) -> None:
-    """Write `assignments.parquet` and `labels.parquet`, with frame ids of type `id_type`."""
+    """Write the assignments, labels and versions, with frame ids of type `id_type`."""
+    rounds = result.version_rounds
+    versions = pa.table({"version": list(rounds), "round_index": list(rounds.values())})
+    pq.write_table(versions, result.output_directory / "versions.parquet")
     specific_fields = {
         "assignments": {"round_index": pa.int64(), "budget_day": pa.date32()},
         "labels": {"label": pa.int64(), "first_model_version": pa.int64()},

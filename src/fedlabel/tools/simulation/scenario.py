@@ -1,5 +1,7 @@
 """The scenario directory: `scenario.json`, frame files, the true labels and a test set."""
 
+import math
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
@@ -11,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import astuple, replace
 
-from fedlabel.core.federation import Shift
+from fedlabel.core.federation import Member, Shift, Weekday
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
 from fedlabel.storage.tables.frames import read_frame_batches
@@ -25,24 +27,41 @@ TEST_FILE_NAME = "test.parquet"
 DEFAULT_START_TIME = datetime(2027, 3, 1, tzinfo=UTC)
 
 _Count = Annotated[int, msgspec.Meta(ge=0)]
+_Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 _PositiveCount = Annotated[int, msgspec.Meta(ge=1)]
 
 
-class ScenarioShift(Shift, frozen=True, forbid_unknown_fields=False):
-    """A `Shift` whose unknown fields are ignored, as in the rest of `scenario.json`."""
+class ScenarioShift(msgspec.Struct, frozen=True):
+    start_hour_utc: float
+    duration_hours: float
+    expert_count: int
+
+    def __post_init__(self) -> None:
+        Shift(*astuple(self))
 
 
-class ScenarioSite(msgspec.Struct, frozen=True):
+class Absence(msgspec.Struct, frozen=True):
+    """Experts who do not work in these rounds. The federation is not told."""
+
+    start_round: _Count
+    round_count: _Count
+    expert_count: _Count
+
+
+class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     """A site without `shifts` labels all day."""
 
     site: int
     name: str
     expert_count: _Count
     shifts: tuple[ScenarioShift, ...] = ()
-
-    def convert_shifts(self) -> tuple[Shift, ...]:
-        """Return `shifts` for a federation: structs of different types never compare equal."""
-        return tuple(Shift(*astuple(shift)) for shift in self.shifts)
+    closed_weekdays: tuple[Weekday, ...] = ()
+    """No shift starts on these UTC days."""
+    absences: tuple[Absence, ...] = ()
+    declares_calendar: bool = True
+    """If false, the federation knows only `expert_count`."""
+    monthly_frame_count: _PositiveCount | None = None
+    """The declared volume. By default it follows the size of the site's frame files."""
 
 
 class Arrival(msgspec.Struct, frozen=True):
@@ -66,7 +85,9 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     round_count: _PositiveCount = 48
     daily_label_budget: _PositiveCount = 2000
     max_labels_per_expert_per_day: _Count = 40
-    label_error_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    label_error_rate: _Probability = 0.0
+    work_probability: _Probability = 1.0
+    """That an expert labels in a round of their shift. Below 1, they catch up in bursts."""
     sites: tuple[ScenarioSite, ...]
     arrival_schedule: tuple[Arrival, ...]
 
@@ -75,8 +96,20 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
         start_time = self.start_time.replace(tzinfo=self.start_time.tzinfo or UTC)
         return start_time.timestamp() + round_index * self.round_seconds
 
-    def get_daily_capacity(self, site: ScenarioSite) -> int:
-        return site.expert_count * self.max_labels_per_expert_per_day
+    def declare_member(self, site: ScenarioSite, masking_key: str = "") -> Member:
+        """Return what the federation file says about `site`."""
+        member = Member(site.name, masking_key, expert_count=site.expert_count)
+        if not site.declares_calendar:
+            return member
+        shifts = site.shifts or [ScenarioShift(0.0, 24.0, site.expert_count)]
+        working_count = min(site.expert_count, sum(shift.expert_count for shift in shifts))
+        return replace(
+            member,
+            daily_label_capacity=working_count * self.max_labels_per_expert_per_day,
+            shifts=tuple(Shift(*astuple(shift)) for shift in shifts),
+            closed_weekdays=site.closed_weekdays,
+            monthly_frame_count=site.monthly_frame_count,
+        )
 
 
 class LabeledSet(NamedTuple):
@@ -128,11 +161,26 @@ def load_scenario(directory: Path) -> Scenario:
                 raise InvalidInputError(f"arrival_schedule names the unknown site {arrival.site}")
             if not (directory / arrival.path).is_file():
                 raise InvalidInputError(f"arrival_schedule names the missing file {arrival.path!r}")
+    scenario = _estimate_volumes(directory, scenario)
     if scenario.feature_names or not scenario.arrival_schedule:
         return scenario
     with name_file_in_errors(directory / scenario.arrival_schedule[0].path) as path:
         batches = read_frame_batches(path, scenario.feature_count)
         return replace(scenario, feature_names=next(map(list_unnumbered_names, batches), ()))
+
+
+def _estimate_volumes(directory: Path, scenario: Scenario) -> Scenario:
+    """Declare each site's volume to two digits. Only the ratios between sites have an effect."""
+    byte_counts = Counter[int]()
+    for arrival in scenario.arrival_schedule:
+        byte_counts[arrival.site] += (directory / arrival.path).stat().st_size
+    sites = []
+    for site in scenario.sites:
+        frame_count = math.ceil(float(f"{byte_counts[site.site] / scenario.feature_count / 4:.2g}"))
+        sites.append(
+            replace(site, monthly_frame_count=site.monthly_frame_count or frame_count or 1)
+        )
+    return replace(scenario, sites=tuple(sites))
 
 
 def load_test_set(directory: Path, scenario: Scenario) -> LabeledSet | None:

@@ -49,7 +49,6 @@ function renderRounds({ labeling, protocol, schedule }) {
     [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
     ["Next round", describeSchedule(schedule)],
     ["Model version", protocol.model_version],
-    ["Units offered, given expert capacity", formatPercent(protocol.keep_probability)],
     ["Frames that could not be labeled", formatCount(labeling.discarded_count)],
   ]));
 }

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
-from fedlabel.learning.training.interface import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.services.site.assignments import Assignment
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.checks.training import TrainedLabel, TrainingReplay

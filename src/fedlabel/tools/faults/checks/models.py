@@ -5,8 +5,9 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedlabel.core import codec
+from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.entries import Closing
-from fedlabel.services.protocol.plugins import compute_learner_changes, export_classifier
+from fedlabel.services.protocol.plugins import compute_learner_changes
 from fedlabel.tools.faults.checks.ordering import find_regressions
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedlabel.core import codec
-from fedlabel.services.protocol.state import PublicState, apply_results
+from fedlabel.core.state import PublicState, apply_results
 from fedlabel.services.site.records import EntryRecord, RestoreRecord
 from fedlabel.services.site.state import SiteState
 from fedlabel.tools.audit.charges import ChargeReplay

@@ -3,8 +3,9 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from fedlabel.services.protocol.entries import Entry
-from fedlabel.services.protocol.state import PublicState, apply_entry
+from fedlabel.core.entries import Entry
+from fedlabel.core.state import PublicState
+from fedlabel.services.protocol.state import apply_entry
 
 
 class Transition(NamedTuple):

@@ -11,9 +11,10 @@ import numpy as np
 
 from fedlabel.core.accounting import MAX_STEP_CHARGE, Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.contribution import sum_contributions
-from fedlabel.learning.training.interface import LabelBatch, LabelQuery
-from fedlabel.services.protocol.plugins import get_learner
-from fedlabel.services.protocol.state import PublicState
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.state import PublicState
+from fedlabel.learning.interface import LabelBatch
+from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.records import AdoptionRecord, EntryRecord
 from fedlabel.tools.faults.checks.replay import Transition

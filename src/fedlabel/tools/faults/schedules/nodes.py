@@ -5,9 +5,9 @@ import contextlib
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
+from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
-from fedlabel.services.protocol.messages import Reply, Request
 from fedlabel.services.site.participant import Participant
 from fedlabel.tools.faults.history import Event, SentMessage
 from fedlabel.tools.faults.schedules.injection import Incarnation, Injector, Schedule

@@ -8,9 +8,9 @@ from typing import TypeVar
 import numpy as np
 import pyarrow as pa
 
+from fedlabel.core.lineage import Lineage
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
-from fedlabel.services.protocol.lineage import Lineage
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.tables.frames import FrameBatch
