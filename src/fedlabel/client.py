@@ -145,9 +145,11 @@ class Client:
 
     # Accounts
 
-    def add_account(self, name: str, role: str = "expert", *, replace: bool = False) -> str:
+    def add_account(
+        self, name: str, role: str = "expert", *, replace: bool = False, token: str | None = None
+    ) -> str:
         """Create an account and return its token. `replace` revokes an earlier token of `name`."""
-        document = {"name": name, "role": role, "replace": replace}
+        document = {"name": name, "role": role, "replace": replace, "token": token}
         return str(self._call("POST", "/v1/accounts", document)["token"])
 
     def remove_account(self, name: str) -> None:

@@ -5,22 +5,15 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from click.testing import CliRunner
 
-from fedlabel.cli.main import root_command
 from fedlabel.core.federation import Shift
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import read_federation
+from tests.support.commands import invoke_command
 
 FEDERATION_FILE = Path("federation.toml")
-
-
-def invoke_command(line):
-    result = CliRunner().invoke(root_command, line, catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.stdout
 
 
 def edit_federation(original, replacement):
@@ -132,3 +125,16 @@ def test_systemd_accepts_the_units_of_a_directory_with_special_characters():
     assert len(units) == 3
     result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     assert result.returncode == 0 and "fedlabel" not in result.stderr, result.stderr
+
+
+def test_units_carry_the_settings_of_init_but_no_token(monkeypatch):
+    with monkeypatch.context() as environment:
+        environment.setenv("FEDLABEL_STORE_QUOTA_BYTES", "17000000000")
+        environment.setenv("FEDLABEL_ETCD", "100% $tools/etcd")
+        environment.setenv("FEDLABEL_TOKEN", "fedlabel_secret")
+        invoke_command("site init --directory d --name d --host d.example --experts 1")
+    invoke_command("worker add --directory d")
+    unit = Path("d/fedlabel-d.service").read_text()
+    assert 'Environment="FEDLABEL_STORE_QUOTA_BYTES=17000000000"\n' in unit
+    assert f'Environment="FEDLABEL_ETCD={Path.cwd()}/100%% $tools/etcd"\n' in unit
+    assert "fedlabel_secret" not in unit

@@ -1,19 +1,108 @@
-"""The order in which the etcd executable is looked up."""
+"""The choice of the etcd executable, and a member's reaction to one that cannot run."""
+
+import json
+import time
 
 import pytest
 
-from fedlabel.errors import InvalidInputError
+from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.operations.deployment.processes import get_log_file
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store_server.install import ETCD_VARIABLE, find_etcd
+from fedlabel.storage.store_server.packages import unpack_conda_package
+from tests.support.cluster import wait_until
+from tests.support.store import retry_call, run_store_members
+
+MOCK_SCRIPT = """#!/bin/sh
+case "$*" in
+*--{rejected_flag}*) echo "flag provided but not defined: -{rejected_flag}" >&2; exit 2;;
+*--version*) echo "etcd Version: {version}";;
+*) exit 1;;
+esac
+"""
+
+
+def write_mock(path, version, rejected_flag="unknown"):
+    path.write_text(MOCK_SCRIPT.format(version=version, rejected_flag=rejected_flag))
+    path.chmod(0o755)
+    return path
+
+
+@pytest.fixture
+def start_members(stopped_cluster, tmp_path, monkeypatch):
+    def start_with_mock(version, rejected_flag="unknown", wait=False):
+        monkeypatch.setenv(
+            ETCD_VARIABLE, str(write_mock(tmp_path / "etcd", version, rejected_flag))
+        )
+        stopped_cluster.start(stopped_cluster.find_nodes(Role.ALLIANCE_STORE), wait=wait)
+
+    return start_with_mock
+
+
+def list_exits(cluster):
+    lines = get_log_file(cluster.configs["alliance-store-0"]).read_text().splitlines()
+    return [json.loads(line)["message"] for line in lines if "etcd exited with" in line]
+
+
+@pytest.mark.parametrize(
+    ("version", "is_used"),
+    [("3.3.27", False), ("3.4.23", False), ("3.5.2", False), ("3.5.28", True), ("4.0.0", False)],
+)
+def test_path_is_used_only_for_a_supported_version(tmp_path, monkeypatch, version, is_used):
+    monkeypatch.delenv(ETCD_VARIABLE, raising=False)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    mock = write_mock(tmp_path / "etcd", version)
+    assert (find_etcd() == mock) == is_used
 
 
 def test_the_setting_takes_precedence_over_path(tmp_path, monkeypatch):
-    for name in ("etcd", "other"):
-        (tmp_path / name).touch(mode=0o755)
-    monkeypatch.setenv("PATH", str(tmp_path))
-    monkeypatch.delenv(ETCD_VARIABLE, raising=False)
-    assert find_etcd() == tmp_path / "etcd"
-    monkeypatch.setenv(ETCD_VARIABLE, str(tmp_path / "other"))
+    monkeypatch.setenv("PATH", str(write_mock(tmp_path / "etcd", "3.6.9").parent))
+    monkeypatch.setenv(ETCD_VARIABLE, str(write_mock(tmp_path / "other", "3.5.30")))
     assert find_etcd() == tmp_path / "other"
     monkeypatch.setenv(ETCD_VARIABLE, str(tmp_path / "missing"))
     with pytest.raises(InvalidInputError, match="missing is not an executable"):
         find_etcd()
+
+
+def test_a_new_version_gets_its_flags_and_restarts_back_off(stopped_cluster, start_members):
+    start_members("3.7.4", rejected_flag="experimental-")
+    wait_until(lambda: len(list_exits(stopped_cluster)) >= 4)
+    time.sleep(2)
+    exits = list_exits(stopped_cluster)
+    assert set(exits) == {"etcd exited with status 1"} and len(exits) <= 6
+
+
+@pytest.mark.parametrize(
+    ("version", "recorded_version", "rejected_flag", "expected_message"),
+    [
+        ("3.5.30", None, "pre-vote", "flag provided but not defined"),
+        ("3.6.9", None, "unknown", "which etcd 3.4.16 wrote; use etcd 3.4 or 3.5"),
+        ("3.4.45", "3.5.30", "unknown", "which etcd 3.5.30 wrote; use etcd 3.5 or 3.6"),
+    ],
+)
+@pytest.mark.timeout(60)
+def test_an_unsuitable_executable_is_refused_and_the_data_is_kept(
+    stopped_cluster, start_members, version, recorded_version, rejected_flag, expected_message
+):
+    directory = stopped_cluster.configs["alliance-store-0"].data_directory
+    (directory / "etcd").mkdir(parents=True)
+    if recorded_version:
+        (directory / "etcd-version").write_text(recorded_version)
+    with pytest.raises(UnavailableError, match=expected_message):
+        start_members(version, rejected_flag, wait=True)
+    assert (directory / "etcd").exists()
+
+
+async def test_data_of_etcd_3_4_16_opens_with_the_default_executable(tmp_path, monkeypatch):
+    (tmp_path / "package").mkdir()
+    monkeypatch.setenv(ETCD_VARIABLE, str(unpack_conda_package(tmp_path / "package")))
+    with run_store_members(tmp_path) as (cluster, names):
+        async with open_store(cluster.configs[names[0]]) as store:
+            revision = await retry_call(store.commit, {}, {"key": b"value"})
+            cluster.stop()
+            for name in names:
+                (cluster.configs[name].data_directory / "etcd-version").unlink()
+            monkeypatch.undo()
+            cluster.start(names)
+            assert await retry_call(store.get, "key") == ("key", b"value", revision)

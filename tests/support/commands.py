@@ -11,7 +11,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
+from click.testing import CliRunner
 
+from fedlabel.cli.main import root_command
 from tests.support.cluster import CLASSES, FEATURE_COUNT
 
 REPOSITORY = Path(__file__).parents[2]
@@ -25,6 +27,13 @@ def run_command(*arguments, expected_status=0, program=FEDLABEL, **options):
     assert result.returncode == expected_status, f"{arguments}: {result.stderr}{result.stdout}"
     assert "Traceback" not in result.stderr, result.stderr
     return result
+
+
+def invoke_command(line):
+    """Run a command in this process, which is faster. Its errors are raised."""
+    result = CliRunner().invoke(root_command, line, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
 
 
 def run_json_command(*arguments, **options):
@@ -71,3 +80,13 @@ def write_frames(path, row_count, seed):
     write = pyarrow.csv.write_csv if path.suffix == ".csv" else pyarrow.parquet.write_table
     write(create_labeled_table(row_count, seed).drop_columns("label"), path)
     return path
+
+
+def kill_command(effect_index, *arguments):
+    """Return whether the command reached its side effect `effect_index`, where it is killed."""
+    program = [sys.executable, "-P", REPOSITORY / "src/fedlabel/tools/faults/killed_command.py"]
+    result = subprocess.run(
+        [*program, *map(str, (effect_index, *arguments))], capture_output=True, text=True
+    )
+    assert result.returncode in (0, -signal.SIGKILL), result.stderr
+    return result.returncode != 0

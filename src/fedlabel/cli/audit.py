@@ -9,9 +9,9 @@ from fedlabel.cli.options import DIRECTORY, FiniteFloatRange
 from fedlabel.cli.output import format_table, json_option, print_result
 from fedlabel.cli.site_servers import find_site_servers, site_option
 from fedlabel.core.federation import TimingSettings
-from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.masking_keys import read_masking_keys
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.audit.attribution import SETTINGS, AttributionOptions, audit_attribution
 from fedlabel.tools.audit.endurance import audit_endurance
@@ -67,7 +67,7 @@ async def _audit_servers(configs: list[NodeConfig]) -> SiteAudit:
         raise InvalidInputError(f"{configs[0].config_file} must set masking_key_file")
     records = read_outbound_records(config.data_directory for config in configs)
     async with open_store(configs[0]) as store:
-        return await audit_site(store, MaskingKey.from_bytes(key_file.read_bytes()), records)
+        return await audit_site(store, read_masking_keys(key_file)[0], records)
 
 
 def _print_verdict(document: object, summary: str, violations: list[str], as_json: bool) -> None:

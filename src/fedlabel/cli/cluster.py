@@ -116,13 +116,20 @@ def start_cluster(
     print_progress(f"Waiting for {len(local_cluster.configs)} nodes")
     started_names = local_cluster.start_detached()
     description = local_cluster.description
+    problems = local_cluster.readiness_problems
+    state = "running, but degraded" if problems else "ready"
     lines = [
-        f"The cluster is ready. Started {len(started_names)} of {len(description.nodes)} nodes.",
+        f"The cluster is {state}. Started {len(started_names)} of {len(description.nodes)} nodes.",
+        *(f"Warning: {problem}" for problem in problems),
         f"  coordinator  {description.coordinator.urls[0]}",
         *(f"  {site.name:<11}  {site.urls[0]}" for site in description.sites),
         f"Tokens, pids and log files are listed in {description_file}.",
     ]
-    document = {"cluster_file": description_file, "started_nodes": started_names}
+    document = {
+        "cluster_file": description_file,
+        "started_nodes": started_names,
+        "problems": problems,
+    }
     print_result(document, "\n".join(lines), as_json)
 
 

@@ -3,59 +3,19 @@
 import functools
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import click
-import msgspec
 
 from fedlabel.client import Client
-from fedlabel.errors import InvalidInputError
+from fedlabel.operations.deployment.credentials import RETRY_SECONDS, StoredCredentials
 
 Command = Callable[..., None]
-T = TypeVar("T")
 
 
-class _Service(msgspec.Struct):
-    """The content of client.json, or one organization's part of cluster.json."""
-
-    urls: list[str]
-    operator_token: str
-    name: str = ""
-    ca_file: str = ""
-
-
-class _Cluster(msgspec.Struct):
-    ca_file: str
-    coordinator: _Service
-    sites: list[_Service]
-
-
-def _read_json(path: Path, value_type: type[T]) -> T:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"{path} is invalid: {error}") from error
-
-
-def _read_service(directory: Path, site_name: str | None, is_coordinator: bool) -> _Service:
-    if (directory / "client.json").exists():
-        return _read_json(directory / "client.json", _Service)
-    if not (directory / "cluster.json").exists():
-        raise InvalidInputError(f"--directory {directory} holds no cluster.json or client.json")
-    cluster = _read_json(directory / "cluster.json", _Cluster)
-    sites = {site.name: site for site in cluster.sites}
-    service = (
-        cluster.coordinator if is_coordinator and not site_name else sites.get(site_name or "")
-    )
-    if service is None:
-        raise InvalidInputError(f"--site must be one of {', '.join(sites)}")
-    return msgspec.structs.replace(service, ca_file=cluster.ca_file)
-
-
-def create_organization_client(directory: Path) -> Client:
-    """Return an operator's client for the site or coordinator that `directory` holds."""
-    service = _read_json(directory / "client.json", _Service)
-    return Client(service.urls, service.operator_token, directory / service.ca_file)
+def get_stored_credentials() -> StoredCredentials | None:
+    """Return the credentials of the running command's `--directory`, if it has one."""
+    return click.get_current_context().find_object(StoredCredentials)
 
 
 _OPTIONS = [
@@ -102,13 +62,16 @@ def client_options(*, is_coordinator: bool = False) -> Callable[[Command], Comma
             **arguments: Any,
         ) -> None:
             if directory is not None:
-                service = _read_service(directory, site, is_coordinator)
-                url = url or tuple(service.urls)
-                token = token or service.operator_token
-                ca_file = ca_file or directory / service.ca_file
-            if not url or not token:
+                credentials = StoredCredentials(directory, site, is_coordinator)
+                credentials.urls = url or credentials.urls
+                credentials.ca_file = ca_file or credentials.ca_file
+                click.get_current_context().obj = credentials
+                client = credentials.create_client(token)
+            elif url and token:
+                client = Client(url, token, ca_file, retry_seconds=RETRY_SECONDS)
+            else:
                 raise click.UsageError("give --directory, or --url and --token")
-            with Client(url, token, ca_file, retry_seconds=10) as client:
+            with client:
                 command(client=client, **arguments)
 
         decorated: Command = run_command

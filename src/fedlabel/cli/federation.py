@@ -22,6 +22,7 @@ from fedlabel.operations.deployment.membership import (
     compute_fingerprint,
     install_federation,
     remove_member,
+    update_keys,
 )
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.services.protocol.shifts import compute_training_interval
@@ -142,6 +143,26 @@ def add_site(file: Path, member_file: Path, as_json: bool) -> None:
 def remove_site(file: Path, name: str, evict: bool, as_json: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
     settings = remove_member(read_federation(file), name, is_evicted=evict)
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
+
+
+@federation.command("update-keys")
+@_file_argument
+@click.argument("member_files", type=INPUT_FILE, nargs=-1)
+@click.option("--coordinator", type=INPUT_FILE, help="The coordinator's new coordinator.toml file.")
+@json_option
+def pin_new_keys(
+    file: Path, member_files: tuple[Path, ...], coordinator: Path | None, as_json: bool
+) -> None:
+    """Pin the keys from `fedlabel keys rotate` in FILE. Sites keep their names and data."""
+    if not member_files and coordinator is None:
+        raise click.UsageError("give a site's member file, or --coordinator")
+    settings = read_federation(file)
+    for path in member_files:
+        settings = update_keys(settings, read_toml(path, Member))
+    if coordinator is not None:
+        settings = update_keys(settings, read_toml(coordinator, CoordinatorSettings))
     write_federation(file, settings)
     _print_summary(settings, as_json)
 

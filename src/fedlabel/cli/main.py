@@ -24,6 +24,7 @@ COMMANDS = {
     "faults": ("faults:faults", "Inject faults into a local cluster and check its history."),
     "federation": ("federation:federation", "Create, edit, review or install the federation file."),
     "ingest": ("ingest:ingest", "Upload frame files to a site."),
+    "keys": ("organization:keys", "Replace an organization's keys and revoke its certificates."),
     "labels": ("labels:labels", "Import, export, review or correct a site's labels."),
     "model": ("model:model", "Export or approve a published model."),
     "observer": ("accounts:observer", "Add, remove or list read-only accounts for monitoring."),

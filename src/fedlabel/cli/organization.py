@@ -1,4 +1,4 @@
-"""`fedlabel site`, `coordinator`, `serve` and `certificates`."""
+"""`fedlabel site`, `coordinator`, `serve`, `certificates` and `keys`."""
 
 import contextlib
 import itertools
@@ -11,6 +11,7 @@ from fedlabel.cli.output import json_option, print_result
 from fedlabel.core.federation import CoordinatorSettings, Member, Shift
 from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.operations.deployment.rotation import rotate_keys
 from fedlabel.operations.deployment.setup import create_coordinator, create_site
 from fedlabel.operations.deployment.supervision import supervise_nodes
 from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, Topology
@@ -152,9 +153,36 @@ def certificates() -> None:
 def renew_certificates(directory: Path, as_json: bool) -> None:
     """Give every node a new key and certificate. No node restarts."""
     organization = Organization(directory)
-    configs = organization.read_configs()
-    organization.issue_identities(configs)
+    with organization.lock_directory():
+        configs = organization.read_configs()
+        organization.issue_identities(configs)
     expiry_time = read_expiry_time(configs[0].tls)
     document = {"nodes": [config.name for config in configs], "expires_at": expiry_time}
     text = f"Renewed {len(configs)} certificates. They expire on {expiry_time:%Y-%m-%d}."
     print_result(document, text, as_json)
+
+
+@click.group()
+def keys() -> None:
+    """Replace an organization's keys and revoke its certificates."""
+
+
+@keys.command("rotate")
+@organization_option
+@json_option
+def replace_keys(directory: Path, as_json: bool) -> None:
+    """Replace the certificate authority, every node's key and a site's masking key.
+
+    The nodes restart and refuse all earlier certificates. The name and the data are kept. Rounds
+    wait until every organization has installed a federation file with the new keys.
+    """
+    public_file, entry = rotate_keys(Organization(directory))
+    fingerprint = compute_fingerprint(entry)
+    lines = [
+        f"Public file:   {public_file}",
+        f"Fingerprint:   {fingerprint}",
+        "Next: give the new ca.pem to your own clients, have the public file pinned with "
+        "`fedlabel federation update-keys`, and install the result everywhere.",
+    ]
+    document = {"public_file": public_file, "fingerprint": fingerprint}
+    print_result(document, "\n".join(lines), as_json)

@@ -80,7 +80,12 @@ def show_status(client: Client, as_json: bool) -> None:
     status = client.get_status()
     sections = _format_site(status) if "site" in status else _format_alliance(status)
     nodes = [
-        (node["name"], node["role"], _format_state(node["is_healthy"])) for node in status["nodes"]
+        (
+            node["name"],
+            node["role"],
+            "FULL" if node["is_full"] else _format_state(node["is_healthy"]),
+        )
+        for node in status["nodes"]
     ]
     sections.append(format_table([("NODE", "ROLE", "STATE"), *nodes]))
     sections += [f"Warning: {warning}" for warning in status["warnings"]]

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import click
 
-from fedlabel.cli.connection import create_organization_client
 from fedlabel.cli.options import organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.client import Client
 from fedlabel.operations.deployment import workers
+from fedlabel.operations.deployment.credentials import StoredCredentials
 from fedlabel.operations.deployment.organization import Organization
 
 _POLL_INTERVAL_SECONDS = 1.0
@@ -23,10 +23,11 @@ def worker() -> None:
 @worker.command("add")
 @organization_option
 @click.option("--host", help="The worker's machine, if the site has several. It may be a new one.")
+@click.option("--port", type=click.IntRange(1, 65_535), help="Default: after the highest in use.")
 @json_option
-def add_worker(directory: Path, host: str | None, as_json: bool) -> None:
+def add_worker(directory: Path, host: str | None, port: int | None, as_json: bool) -> None:
     """Create a worker. `fedlabel serve` starts it, and the site moves shards to it."""
-    config = workers.add_worker(Organization(directory), host)
+    config = workers.add_worker(Organization(directory), host, port)
     print_result({"name": config.name}, f"Added worker {config.name}.", as_json)
 
 
@@ -53,8 +54,9 @@ def _wait_until_drained(client: Client, name: str) -> None:
 @json_option
 def remove_worker(name: str, directory: Path, as_json: bool) -> None:
     """Move the shards off a worker, and then stop and delete it. Safe to interrupt and repeat."""
-    config = workers.drain_worker(Organization(directory), name)
-    with create_organization_client(directory) as client:
+    organization = Organization(directory)
+    workers.drain_worker(organization, name)
+    with StoredCredentials(directory).create_client() as client:
         _wait_until_drained(client, name)
-    workers.delete_worker(config)
+    workers.delete_worker(organization, name)
     print_result({"name": name}, f"Removed worker {name}.", as_json)

@@ -13,8 +13,7 @@ import msgspec
 from fedlabel.core import codec
 from fedlabel.errors import FormatError, InvalidInputError
 from fedlabel.services.worker.manifest import Manifest
-from fedlabel.services.worker.storage import sync_directory
-from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+from fedlabel.storage.node.files import PRIVATE_MODE, sync_directory, write_file
 from fedlabel.storage.store.interface import Item
 
 SNAPSHOT_FILE_NAME = "snapshot.bin"

@@ -25,7 +25,6 @@ from fedlabel.operations.deployment.organization import (
 from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX, LOOPBACK_HOST, Topology
 from fedlabel.storage.node.config import NodeConfig, Role, generate_token
 from fedlabel.storage.node.federation_file import write_federation
-from fedlabel.storage.node.files import write_file
 
 CA_FILE_NAME = "ca.pem"
 FEDERATION_FILE_NAME = "federation.toml"
@@ -56,6 +55,7 @@ class ClusterBuilder:
         self._directory = directory.resolve()
         self._spec = spec
         self._ports = allocate_ports()
+        self._organizations: list[Organization] = []
 
     def _add_local_settings(self, config: NodeConfig) -> NodeConfig:
         has_transcript = self._spec.record_transcript and config.role == Role.COORDINATOR
@@ -80,6 +80,7 @@ class ClusterBuilder:
         ]
         organization.create_authority(topology.node_prefix)
         organization.create_nodes(configs)
+        self._organizations.append(organization)
         return configs
 
     def _create_site(self, index: int, site: SiteSpec) -> tuple[Member, SiteDescription]:
@@ -104,8 +105,6 @@ class ClusterBuilder:
         members = [member for member, _ in sites]
         federation = replace(_create_federation(self._spec, members), coordinator=coordinator)
         write_federation(self._directory / FEDERATION_FILE_NAME, federation)
-        authorities = [coordinator.ca_certificate, *(member.ca_certificate for member in members)]
-        write_file(self._directory / CA_FILE_NAME, "".join(authorities).encode())
         description = ClusterDescription(
             ca_file=str(self._directory / CA_FILE_NAME),
             coordinator=CoordinatorDescription(get_server_urls(configs), operator_token),
@@ -113,3 +112,5 @@ class ClusterBuilder:
             nodes=[],
         )
         write_description(self._directory, description)
+        for organization in self._organizations:
+            organization.complete_creation()

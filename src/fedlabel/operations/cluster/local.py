@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.federation import Federation
 from fedlabel.operations.cluster.builder import CA_FILE_NAME, FEDERATION_FILE_NAME, ClusterBuilder
-from fedlabel.operations.cluster.readiness import wait_until_ready
+from fedlabel.operations.cluster.readiness import wait_for_servers, wait_until_healthy
 from fedlabel.operations.cluster.spec import ClusterSpec as ClusterSpec
 from fedlabel.operations.cluster.spec import NodeDescription, read_description, write_description
 from fedlabel.operations.cluster.spec import SiteSpec as SiteSpec
@@ -24,13 +24,11 @@ from fedlabel.operations.deployment.processes import (
 from fedlabel.storage.node.clock import ClockSetting, write_clock_file
 from fedlabel.storage.node.config import NodeConfig, Role, read_node_config, write_node_config
 from fedlabel.storage.node.federation_file import read_federation
+from fedlabel.storage.node.files import write_file
 from fedlabel.storage.node.pid_file import find_pid
 
 if TYPE_CHECKING:
     from fedlabel.client import Client
-
-_BASE_TIMEOUT_SECONDS = 120.0
-_TIMEOUT_SECONDS_PER_NODE = 0.5
 
 
 class LocalCluster:
@@ -44,10 +42,16 @@ class LocalCluster:
         self.directory = directory.resolve()
         self.ca_file = self.directory / CA_FILE_NAME
         self.federation_file = self.directory / FEDERATION_FILE_NAME
+        self.readiness_problems: list[str] = []
+        """Why running servers were not ready at the end of the last wait for all nodes."""
+        self._launcher = NodeLauncher(use_log_files=True)
+        self.reload_files()
+
+    def reload_files(self) -> None:
+        """Follow the nodes that commands have added or removed."""
         self.description = read_description(self.directory)
         configs = map(read_node_config, sorted(self.directory.glob("*/nodes/*/node.toml")))
         self.configs = {config.name: config for config in configs}
-        self._launcher = NodeLauncher(use_log_files=True)
 
     @classmethod
     def create(cls, directory: Path, spec: ClusterSpec) -> Self:
@@ -94,8 +98,9 @@ class LocalCluster:
 
     def wait_until_ready(self, names: Iterable[str] | None = None) -> None:
         configs = self._select_configs(names)
-        timeout_seconds = _BASE_TIMEOUT_SECONDS + _TIMEOUT_SECONDS_PER_NODE * len(configs)
-        wait_until_ready(configs, timeout_seconds, require_links=len(configs) == len(self.configs))
+        wait_until_healthy(configs)
+        if len(configs) == len(self.configs):
+            self.readiness_problems = wait_for_servers(configs)
 
     def start_detached(self) -> list[str]:
         """Like `start`, but the new nodes outlive this process. After a failure, none is left."""
@@ -175,5 +180,9 @@ class LocalCluster:
             )
             for config in self.configs.values()
         ]
-        self.description = replace(self.description, ca_file=str(self.ca_file), nodes=nodes)
+        # Other commands may have replaced a token or an authority since the files were read.
+        ca_files = dict.fromkeys(config.tls.ca_file for config in self.configs.values())
+        write_file(self.ca_file, b"".join(path.read_bytes() for path in ca_files))
+        stored = read_description(self.directory)
+        self.description = replace(stored, ca_file=str(self.ca_file), nodes=nodes)
         write_description(self.directory, self.description)

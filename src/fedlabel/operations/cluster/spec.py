@@ -10,7 +10,7 @@ import msgspec
 from fedlabel.core.federation import Shift
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import Role
-from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+from fedlabel.storage.node.files import write_private_json
 
 DEFAULT_SITE_COUNT = 9
 DEFAULT_WORKER_COUNT = 2
@@ -52,16 +52,18 @@ class ClusterSpec:
     """The `NodeConfig.image_directory` of every site server."""
 
 
-class CoordinatorDescription(msgspec.Struct, frozen=True):
+class CoordinatorDescription(msgspec.Struct, frozen=True, omit_defaults=True):
     urls: list[str]
     operator_token: str
+    pending_operator_token: str = ""
 
 
-class SiteDescription(msgspec.Struct, frozen=True):
+class SiteDescription(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     urls: list[str]
     operator_token: str
     expert_tokens: list[str]
+    pending_operator_token: str = ""
 
 
 class NodeDescription(msgspec.Struct, frozen=True):
@@ -109,5 +111,4 @@ def read_description(directory: Path) -> ClusterDescription:
 
 
 def write_description(directory: Path, description: ClusterDescription) -> None:
-    content = msgspec.json.format(msgspec.json.encode(description))
-    write_file(get_description_file(directory), content, PRIVATE_MODE)
+    write_private_json(get_description_file(directory), description)

@@ -91,7 +91,13 @@ class CertificateAuthority:
         key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
         if not isinstance(key, ec.EllipticCurvePrivateKey):
             raise InvalidInputError(f"{key_file} must hold an elliptic curve key")
-        return cls(x509.load_pem_x509_certificate(certificate_file.read_bytes()), key)
+        certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+        if certificate.public_key() != key.public_key():
+            raise InvalidInputError(
+                f"{key_file} is not the key of {certificate_file}; "
+                "if `fedlabel keys rotate` was interrupted, run it again"
+            )
+        return cls(certificate, key)
 
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)

@@ -6,13 +6,19 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core.codec import compute_digest
-from fedlabel.core.federation import FIXED_SETTINGS, Federation, Member, TimingSettings
-from fedlabel.core.masks import MaskingKey
+from fedlabel.core.federation import (
+    FIXED_SETTINGS,
+    CoordinatorSettings,
+    Federation,
+    Member,
+    TimingSettings,
+)
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.selection.pacing import validate_daily_budget
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file
+from fedlabel.storage.node.masking_keys import read_masking_keys
 
 DEPLOYMENT_TIMING = TimingSettings(pool_reply_seconds=10.0, step_reply_seconds=0.5)
 """Longer reply delays than a local cluster's, because real sites differ in hardware and load."""
@@ -39,6 +45,17 @@ def remove_member(federation: Federation, name: str, *, is_evicted: bool) -> Fed
         evicted_sites = federation.evicted_sites
     members = tuple(member for member in federation.members if member.name != name)
     return replace(federation, members=members, evicted_sites=evicted_sites)
+
+
+def update_keys(federation: Federation, entry: Member | CoordinatorSettings) -> Federation:
+    """Pin the keys in `entry`, and keep the other settings of its organization."""
+    if isinstance(entry, CoordinatorSettings):
+        coordinator = replace(federation.coordinator, ca_certificate=entry.ca_certificate)
+        return replace(federation, coordinator=coordinator)
+    previous = federation.get_member(entry.name)
+    updated = replace(previous, masking_key=entry.masking_key, ca_certificate=entry.ca_certificate)
+    members = tuple(updated if member is previous else member for member in federation.members)
+    return replace(federation, members=members)
 
 
 def describe_changes(previous: Federation, current: Federation) -> list[str]:
@@ -75,7 +92,7 @@ def _check_own_keys(organization: Organization, federation: Federation) -> None:
     is_own = entry.ca_certificate.split() == organization.ca_file.read_text().split()
     if isinstance(entry, Member):
         key_file = next(config.masking_key_file for config in configs if config.masking_key_file)
-        is_own &= entry.masking_key == MaskingKey.from_bytes(key_file.read_bytes()).public_key
+        is_own &= entry.masking_key == read_masking_keys(key_file)[0].public_key
     if not is_own:
         raise InvalidInputError(
             f"the file pins other keys for {site or 'the coordinator'} than those in "

@@ -3,11 +3,16 @@
 ca.pem             the organization's certificate authority (public)
 federation.toml    the federation file that the organization has accepted (public)
 client.json        the first operator token, for commands; no node reads it
+workers.toml       a site's workers, once they have changed
 private/           the authority's key; no node reads it
 nodes/NAME/        node.toml, identity.pem, data/ and, for a site server, masking.key
 """
 
-from collections.abc import Sequence
+import contextlib
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -35,6 +40,7 @@ from fedlabel.storage.node.config import (
     write_node_config,
 )
 from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+from fedlabel.storage.node.masking_keys import read_masking_keys, write_masking_keys
 
 
 class Organization:
@@ -43,7 +49,22 @@ class Organization:
         self.ca_file = self.directory / "ca.pem"
         self.federation_file = self.directory / "federation.toml"
         self.private_directory = self.directory / "private"
-        self._ca_key_file = self.private_directory / "ca-key.pem"
+        self.ca_key_file = self.private_directory / "ca-key.pem"
+        self._creation_marker = self.private_directory / "incomplete"
+
+    def get_public_file(self, site: str | None) -> Path:
+        return self.directory / ("coordinator.toml" if site is None else f"{site}.member.toml")
+
+    @contextlib.contextmanager
+    def lock_directory(self) -> Iterator[None]:
+        """Exclude other commands that change the files of this existing organization."""
+        self.read_configs()
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)
 
     def read_configs(self) -> list[NodeConfig]:
         paths = sorted(self.directory.glob("nodes/*/node.toml"))
@@ -53,6 +74,11 @@ class Organization:
                 "`fedlabel coordinator init`"
             )
         return [read_node_config(path) for path in paths]
+
+    def list_worker_directories(self) -> list[Path]:
+        """Include those without a configuration, which a killed command has left."""
+        paths = sorted(self.directory.glob("nodes/*-worker-*"))
+        return [path for path in paths if path.name.split("-")[-2] == "worker"]
 
     def list_hosts(self) -> list[str]:
         hosts = {config.host for config in self.read_configs()}
@@ -114,18 +140,27 @@ class Organization:
         return [replace(config, site=topology.site) for config in configs]
 
     def create_authority(self, organization_name: str) -> None:
-        if self.ca_file.exists():
+        """Start the creation of the organization, or restart one that was interrupted."""
+        if self._creation_marker.exists() and not any(self.directory.glob("nodes/*/data")):
+            shutil.rmtree(self.directory / "nodes", ignore_errors=True)
+        elif self.ca_file.exists():
             raise InvalidInputError(
                 f"{self.directory} already holds an organization's keys; choose a new directory"
             )
         self.private_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file(self._creation_marker, b"")
         authority = CertificateAuthority.generate(organization_name)
-        write_file(self._ca_key_file, authority.encode_key(), PRIVATE_MODE)
+        write_file(self.ca_key_file, authority.encode_key(), PRIVATE_MODE)
         write_file(self.ca_file, authority.encode_certificate())
 
-    def issue_identities(self, configs: Sequence[NodeConfig]) -> None:
+    def complete_creation(self) -> None:
+        self._creation_marker.unlink()
+
+    def issue_identities(
+        self, configs: Sequence[NodeConfig], authority: CertificateAuthority | None = None
+    ) -> None:
         """Give each node a new key and certificate. A running node uses them without a restart."""
-        authority = CertificateAuthority.load(self.ca_file, self._ca_key_file)
+        authority = authority or CertificateAuthority.load(self.ca_file, self.ca_key_file)
         for config in configs:
             is_local = config.host in (LOOPBACK_HOST, "localhost")
             hosts = [LOOPBACK_HOST, "localhost"] if is_local else [config.host]
@@ -140,10 +175,11 @@ class Organization:
 
 def create_masking_key(configs: Sequence[NodeConfig]) -> str:
     """Give the site servers in `configs` one new masking key, and return its public key."""
+    paths = [config.masking_key_file for config in configs if config.masking_key_file]
+    replaced_keys = [key for path in paths if path.exists() for key in read_masking_keys(path)]
     masking_key = MaskingKey.generate()
-    for config in configs:
-        if config.masking_key_file is not None:
-            write_file(config.masking_key_file, masking_key.to_bytes(), PRIVATE_MODE)
+    for path in paths:
+        write_masking_keys(path, [masking_key, *replaced_keys])
     return masking_key.public_key
 
 

@@ -19,7 +19,7 @@ from fedlabel.operations.deployment.fork_server import DetachRequest, NodeReques
 from fedlabel.operations.deployment.runner import START_ORDER
 from fedlabel.storage.node.config import STORE_ROLES, NodeConfig
 from fedlabel.storage.node.pid_file import find_pid
-from fedlabel.storage.store_server.install import find_etcd
+from fedlabel.storage.store_server.install import prepare_etcd
 
 _TERMINATE_TIMEOUT_SECONDS = 5.0
 _KILL_TIMEOUT_SECONDS = 60.0
@@ -59,7 +59,7 @@ class NodeLauncher:
             stopped = [config for config in configs if find_pid(config.config_file) is None]
             stopped.sort(key=lambda config: START_ORDER.index(config.role))
             if any(config.role in STORE_ROLES for config in stopped):
-                find_etcd()  # Installs it once, where the user sees progress and errors.
+                prepare_etcd()
             nodes = [
                 NodeRequest(
                     config.role,

@@ -7,11 +7,13 @@ import pkgutil
 import resource
 import signal
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 import uvloop
 
 from fedlabel.errors import FedlabelError
 from fedlabel.storage.node.config import NodeConfig, Role
+from fedlabel.storage.node.files import ReloadingFile
 from fedlabel.storage.node.logs import configure_logging
 
 EntryPoint = Callable[[NodeConfig], Awaitable[None]]
@@ -26,6 +28,7 @@ _ENTRY_POINTS = {
 START_ORDER = tuple(_ENTRY_POINTS)
 """Roles by increasing import cost, so that stores hold elections while the others are imported."""
 _OPEN_FILE_LIMIT = 65_536
+_AUTHORITY_POLL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -41,8 +44,19 @@ def _raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
 
 
+async def _stop_after_key_rotation(config: NodeConfig, task: asyncio.Future[None]) -> None:
+    """etcd reads its authority only once, and open connections would outlive their certificates."""
+    authority = ReloadingFile(config.tls.ca_file, Path.read_bytes)
+    initial_certificate = authority.get()
+    while authority.get() == initial_certificate:
+        await asyncio.sleep(_AUTHORITY_POLL_SECONDS)
+    logger.info("stopping, because the certificate authority was replaced")
+    task.cancel()
+
+
 async def _run_until_signal(config: NodeConfig) -> None:
     task = asyncio.ensure_future(load_entry_point(config.role)(config))
+    watcher = asyncio.create_task(_stop_after_key_rotation(config, task))
 
     def handle_signal(signal_number: signal.Signals) -> None:
         logger.info("received %s", signal_number.name)
@@ -55,6 +69,8 @@ async def _run_until_signal(config: NodeConfig) -> None:
     except asyncio.CancelledError as error:
         if not task.cancelling():
             raise RuntimeError("the node was cancelled without a signal") from error
+    finally:
+        watcher.cancel()
 
 
 def run_node(config: NodeConfig) -> int:

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core.federation import Member
+from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME, Service
 from fedlabel.operations.deployment.organization import (
     Organization,
     create_masking_key,
@@ -15,7 +15,7 @@ from fedlabel.operations.deployment.organization import (
 from fedlabel.operations.deployment.systemd import write_units
 from fedlabel.operations.deployment.topology import Topology
 from fedlabel.storage.node.config import NodeConfig, generate_token
-from fedlabel.storage.node.files import PRIVATE_MODE, write_file, write_toml
+from fedlabel.storage.node.files import write_private_json, write_toml
 
 
 def _create_organization(
@@ -28,13 +28,8 @@ def _create_organization(
     ]
     organization.create_authority(topology.node_prefix)
     organization.create_nodes(configs)
-    client_settings = {
-        "urls": get_server_urls(configs),
-        "ca_file": organization.ca_file.name,
-        "operator_token": token,
-    }
-    content = msgspec.json.format(msgspec.json.encode(client_settings))
-    write_file(organization.directory / "client.json", content, PRIVATE_MODE)
+    service = Service(get_server_urls(configs), token, ca_file=organization.ca_file.name)
+    write_private_json(organization.directory / CLIENT_FILE_NAME, service)
     write_units(organization)
     return configs
 
@@ -49,13 +44,15 @@ def create_site(
         masking_key=create_masking_key(configs),
         ca_certificate=organization.ca_file.read_text(),
     )
-    path = organization.directory / f"{member.name}.member.toml"
+    path = organization.get_public_file(member.name)
     write_toml(path, member)
+    organization.complete_creation()
     return path
 
 
 def create_coordinator(organization: Organization, topology: Topology) -> Path:
     """Return the public file that holds the coordinator's section of the federation file."""
-    path = organization.directory / "coordinator.toml"
+    path = organization.get_public_file(None)
     write_toml(path, describe_coordinator(_create_organization(organization, topology)))
+    organization.complete_creation()
     return path

@@ -2,11 +2,13 @@
 
 import logging
 import time
+from collections import defaultdict
 from typing import NoReturn
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.processes import NodeLauncher, stop_nodes
+from fedlabel.storage.node.backoff import RestartBackoff
 from fedlabel.storage.node.config import NodeConfig, Role
 from fedlabel.storage.node.federation_file import read_federation
 
@@ -37,9 +39,14 @@ def supervise_nodes(
     read_federation(organization.federation_file)
     skipped_roles = (Role.SITE_SERVER, Role.COORDINATOR) if without_servers else ()
     launcher = NodeLauncher(use_log_files=False)
+    backoffs = defaultdict[str, RestartBackoff](RestartBackoff)
     try:
         while True:
-            launcher.start_nodes(config for config in configs if config.role not in skipped_roles)
+            due = [node for node in configs if not backoffs[node.name].get_remaining_seconds()]
+            for name in launcher.start_nodes(
+                node for node in due if node.role not in skipped_roles
+            ):
+                backoffs[name].record_start()
             time.sleep(_RESTART_INTERVAL_SECONDS)
             try:
                 current_configs = _read_host_configs(organization, host)

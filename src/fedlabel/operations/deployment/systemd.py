@@ -1,11 +1,13 @@
 """systemd units that run `fedlabel serve`: one for each host of an organization."""
 
 import os
+import shutil
 import sys
 from pathlib import Path
 
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.files import write_file
+from fedlabel.storage.store_server.install import ETCD_VARIABLE, TOOLS_VARIABLE
 
 _UNIT_TEMPLATE = """\
 [Unit]
@@ -15,7 +17,7 @@ After=network-online.target
 
 [Service]
 User={user_id}
-ExecStart={command}
+{environment}ExecStart={command}
 Restart=always
 RestartSec=2
 KillMode=mixed
@@ -26,13 +28,44 @@ ProtectSystem=full
 [Install]
 WantedBy=multi-user.target
 """
-_ESCAPES = str.maketrans({"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%", "$": "$$"})
+_ESCAPES = str.maketrans({"\\": "\\\\", '"': '\\"', "\n": "\\n", "%": "%%"})
+_CLIENT_VARIABLES = {"FEDLABEL_TOKEN", "FEDLABEL_URL", "FEDLABEL_CA_FILE", "FEDLABEL_DIRECTORY"}
+"""No node reads these, and a unit is readable by every user."""
+
+
+def _quote_word(word: str) -> str:
+    return f'"{word.translate(_ESCAPES)}"'
+
+
+def _format_environment(directory: Path) -> str:
+    """Return the settings of the existing units, overridden by those of this process."""
+    settings = {
+        name: value
+        for name, value in os.environ.items()
+        if name.startswith("FEDLABEL_") and name not in _CLIENT_VARIABLES and value
+    }
+    for name in settings.keys() & {ETCD_VARIABLE, TOOLS_VARIABLE}:
+        # A unit has another working directory and another PATH.
+        settings[name] = str(Path(shutil.which(settings[name]) or settings[name]).absolute())
+    lines = [
+        line
+        for path in sorted(directory.glob("fedlabel-*.service"))
+        for line in path.read_text().splitlines()
+        if line.startswith("Environment=")
+    ]
+    lines += [f"Environment={_quote_word(f'{name}={value}')}" for name, value in settings.items()]
+    lines_by_variable = {line.split("=")[1].lstrip('"'): line for line in lines}
+    return "".join(f"{line}\n" for line in lines_by_variable.values())
 
 
 def _write_unit(directory: Path, name: str, options: list[str]) -> None:
     arguments = [sys.executable, "-m", "fedlabel", "serve", "--directory", str(directory), *options]
-    command = " ".join(f'"{argument.translate(_ESCAPES)}"' for argument in arguments)
-    unit = _UNIT_TEMPLATE.format(name=name, user_id=os.getuid(), command=command)
+    unit = _UNIT_TEMPLATE.format(
+        name=name,
+        user_id=os.getuid(),
+        environment=_format_environment(directory),
+        command=" ".join(map(_quote_word, arguments)).replace("$", "$$"),
+    )
     write_file(directory / f"fedlabel-{name}.service", unit.encode())
 
 

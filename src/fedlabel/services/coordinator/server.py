@@ -23,16 +23,16 @@ from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import Address, NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.node.tls import create_api_server_context, create_uplink_server_context
-from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.etcd import EtcdStore, open_store
 
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _SCHEDULE_POLL_SECONDS = 0.5
 
 
 class _Coordinator:
-    def __init__(self, config: NodeConfig, store: Store, transcript: TextIO | None) -> None:
+    def __init__(self, config: NodeConfig, store: EtcdStore, transcript: TextIO | None) -> None:
         self._config = config
+        self._store = store
         self._get_federation = get_federation = watch_federation(config)
         rounds, models = RoundRegistry(store), ModelRegistry(store)
         self._link = WebSocketSiteLink(
@@ -51,7 +51,7 @@ class _Coordinator:
         api = CoordinatorApi(
             config, get_federation, rounds, models, self._driver, self._scheduler, self._link
         )
-        common_api = CommonApi(config, get_federation, store, self._check_links)
+        common_api = CommonApi(config, get_federation, store, self._check_dependencies)
         self._application = create_application(
             config, "fedlabel coordinator", _PAGE_DIRECTORY, common_api, api, ModelListApi(models)
         )
@@ -76,7 +76,8 @@ class _Coordinator:
         leaving = tuple(member for member in active_members if member.name not in listed_names)
         return federation.members + leaving
 
-    def _check_links(self) -> None:
+    async def _check_dependencies(self) -> None:
+        await self._store.check_quota()
         if not all(map(self._link.is_site_connected, self._get_federation().site_names)):
             raise UnavailableError("not every site is connected to this coordinator")
 

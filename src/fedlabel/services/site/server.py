@@ -2,9 +2,9 @@
 
 import asyncio
 import sys
+from functools import partial
 from pathlib import Path
 
-from fedlabel.core.masks import MaskingKey
 from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
@@ -19,6 +19,7 @@ from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.readiness import check_site_readiness
 from fedlabel.services.site.rollback import guard_store
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
@@ -30,8 +31,9 @@ from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.node.masking_keys import read_masking_keys
 from fedlabel.storage.node.tls import create_api_server_context
-from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.etcd import EtcdStore, open_store
 
 _API_CLASSES = (
     UploadApi,
@@ -54,7 +56,7 @@ async def run_site_server(config: NodeConfig) -> None:
     if config.site is None or config.masking_key_file is None:
         raise InvalidInputError(f"{config.config_file} must set site and masking_key_file")
     get_federation, clock = watch_federation(config), create_clock(config.clock_file)
-    masking_key = MaskingKey.from_bytes(config.masking_key_file.read_bytes())
+    masking_key = read_masking_keys(config.masking_key_file)[0]
     async with (
         UploadProcess(config, get_federation().feature_count) as uploads,
         open_store(config) as etcd_store,
@@ -68,6 +70,7 @@ async def run_site_server(config: NodeConfig) -> None:
         uplink = Uplink(config, get_federation, participant.handle)
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
+            etcd_store,
             SiteServices(
                 config,
                 get_federation,
@@ -79,13 +82,14 @@ async def run_site_server(config: NodeConfig) -> None:
                 models,
                 uplink,
                 uploads,
-            )
+            ),
         )
 
 
-async def _serve_site(services: SiteServices) -> None:
+async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
     config, store = services.config, services.store
-    common_api = CommonApi(config, services.get_federation, store, services.uplink.check_links)
+    check_dependencies = partial(check_site_readiness, etcd_store, services)
+    common_api = CommonApi(config, services.get_federation, store, check_dependencies)
     apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)

@@ -100,16 +100,18 @@ class Uplink:
         """Keep one connection to each configured coordinator URL, until cancelled."""
         tls_context = create_uplink_client_context(self._config.tls, self._get_federation)
         session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
-        links: dict[str, asyncio.Task[None]] = {}
+        links: dict[tuple[str, str], asyncio.Task[None]] = {}
         async with session, asyncio.TaskGroup() as tasks:
             while True:
-                urls = set(self._get_urls())
-                for url in links.keys() - urls:
-                    links.pop(url).cancel()
-                for url in urls - links.keys():
+                # A connection ends when the authority that authenticated it is no longer pinned.
+                authority = self._get_federation().coordinator.ca_certificate
+                peers = {(url, authority) for url in self._get_urls()}
+                for peer in links.keys() - peers:
+                    links.pop(peer).cancel()
+                for url, _ in peers - links.keys():
                     connect = functools.partial(self._run_connection, session, url)
                     loop = run_periodically(f"the link to {url}", connect, _RECONNECT_SECONDS)
-                    links[url] = tasks.create_task(loop)
+                    links[url, authority] = tasks.create_task(loop)
                 await asyncio.sleep(_URL_RELOAD_SECONDS)
 
     def _get_urls(self) -> tuple[str, ...]:

@@ -66,15 +66,19 @@ class AccountRegistry:
         table, _ = await self._read_table()
         return self._get_active_accounts(table)
 
-    async def add_account(self, name: str, role: TokenRole, replace: bool) -> str:
+    async def add_account(
+        self, name: str, role: TokenRole, replace: bool, token: str | None = None
+    ) -> str:
         """Create an account and return its token. `replace` revokes the old token of `name`."""
-        token = generate_token()
+        token = token or generate_token()
         new_account = Account(name, role, hash_token(token))
 
         def add(accounts: list[Account]) -> list[Account]:
             others = [account for account in accounts if account.name != name]
             if len(others) < len(accounts) and not replace and new_account not in accounts:
                 raise ConflictError(f"account {name!r} exists; use replace to issue a new token")
+            if any(account.token_hash == new_account.token_hash for account in others):
+                raise ConflictError("token belongs to another account")
             if len(others) >= MAX_ACCOUNT_COUNT:
                 raise ConflictError(f"the limit of {MAX_ACCOUNT_COUNT} accounts has been reached")
             return [*others, new_account]
@@ -96,6 +100,8 @@ class AccountRegistry:
             table, revision = await self._read_table()
             previous = self._get_active_accounts(table)
             accounts = update(previous)
+            if any(account.token_hash in table.revoked_initial_hashes for account in accounts):
+                raise ConflictError("token has been revoked; generate a new one")
             if not any(account.role == "operator" for account in accounts):
                 raise ConflictError("the last operator cannot be removed; add another one first")
             has_revoked |= not set(previous) <= set(accounts)

@@ -1,6 +1,6 @@
 """The endpoints that site servers and coordinators both have."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Annotated
 
 import msgspec
@@ -45,6 +45,7 @@ class AccountRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: AccountName
     role: TokenRole = "expert"
     replace: bool = False
+    token: Annotated[str, msgspec.Meta(pattern=r"^fedlabel_[A-Za-z0-9_-]{43}$(?!\n)")] | None = None
 
 
 class IssuedToken(AccountItem, frozen=True):
@@ -52,20 +53,20 @@ class IssuedToken(AccountItem, frozen=True):
 
 
 class CommonApi:
-    """`check_links` raises `UnavailableError` while a link that rounds need is down."""
+    """`check_dependencies` raises while anything that writes or rounds need is missing."""
 
     def __init__(
         self,
         config: NodeConfig,
         get_federation: Callable[[], Federation],
         store: Store,
-        check_links: Callable[[], None],
+        check_dependencies: Callable[[], Awaitable[None]],
     ) -> None:
         self.accounts = AccountRegistry(store, config.initial_tokens)
         self._config = config
         self._get_federation = get_federation
         self._store = store
-        self._check_links = check_links
+        self._check_dependencies = check_dependencies
         self._nodes = CoalescedRead(lambda: probe_nodes(config))
 
     @endpoint("GET", "/health", PUBLIC)
@@ -76,8 +77,8 @@ class CommonApi:
 
     @endpoint("GET", "/health/ready", PUBLIC)
     async def check_readiness(self) -> Health:
-        """Succeed if this replica is healthy and has the links that a round needs."""
-        self._check_links()
+        """Succeed if this replica can write to its store, and has every link and shard."""
+        await self._check_dependencies()
         return await self.check_health()
 
     @endpoint("GET", "/health/nodes", PUBLIC)
@@ -108,9 +109,10 @@ class CommonApi:
     async def add_account(self, body: AccountRequest) -> IssuedToken:
         """Create an account. Its token is returned only this once.
 
-        With `replace`, an existing account gets a new token and the old one is revoked.
+        With `replace`, an existing account gets a new token and the old one is revoked. A caller
+        that must survive a lost reply sends its own `token`, made of 256 random bits.
         """
-        token = await self.accounts.add_account(body.name, body.role, body.replace)
+        token = await self.accounts.add_account(body.name, body.role, body.replace, body.token)
         return IssuedToken(body.name, body.role, token)
 
     @endpoint("DELETE", "/v1/accounts/{name}", OPERATOR)

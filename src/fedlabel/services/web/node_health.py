@@ -11,8 +11,9 @@ from prometheus_client.core import Metric
 
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
-from fedlabel.storage.node.config import Address, NodeConfig, Role
+from fedlabel.storage.node.config import STORE_ROLES, Address, NodeConfig, Role
 from fedlabel.storage.node.tls import create_internal_client_context, read_expiry_time
+from fedlabel.storage.store.gateway import StoreFullError
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CERTIFICATE_WARNING_DAYS = 30
@@ -40,6 +41,8 @@ class NodeHealth(msgspec.Struct, frozen=True):
     role: Role
     is_healthy: bool
     is_running: bool
+    is_full: bool = False
+    """A store member that answers reads, but refuses writes because of the quota."""
 
 
 async def _fetch_status_code(session: aiohttp.ClientSession, url: str) -> int | None:
@@ -54,6 +57,10 @@ async def _probe_node(
     session: aiohttp.ClientSession, name: str, role: Role, address: Address
 ) -> NodeHealth:
     status_code = await _fetch_status_code(session, f"{address.url}/health")
+    if status_code == HTTPStatus.SERVICE_UNAVAILABLE and role in STORE_ROLES:
+        url = f"{address.url}/health?exclude=NOSPACE"
+        if await _fetch_status_code(session, url) == HTTPStatus.OK:
+            return NodeHealth(name, role, is_healthy=True, is_running=True, is_full=True)
     # Without a quorum /health times out, whereas /version is answered or refused at once.
     is_running = bool(status_code or await _fetch_status_code(session, f"{address.url}/version"))
     return NodeHealth(name, role, status_code == HTTPStatus.OK, is_running)
@@ -73,6 +80,7 @@ def create_health_gauges(config: NodeConfig, nodes: list[NodeHealth]) -> list[Me
     expiry_time = read_expiry_time(config.tls).timestamp()
     return [
         create_labeled_gauge("node_healthy", "1 if the node passes its check.", "node", states),
+        create_gauge("store_full", "1 at the quota.", any(node.is_full for node in nodes)),
         create_gauge("certificate_expiry_timestamp_seconds", "Of this replica.", expiry_time),
     ]
 
@@ -81,6 +89,8 @@ def list_node_warnings(nodes: list[NodeHealth]) -> Iterator[str]:
     """Yield the cause of each failure, what still works, and the remedy."""
     members = [node for node in nodes if node.role in _QUORUM_LOSS_EFFECTS]
     stopped_names = [node.name for node in members if not node.is_running]
+    if any(node.is_full for node in members):
+        yield f"Nothing can be saved, and rounds wait: {StoreFullError()}."
     if not any(node.is_healthy for node in members):
         cause = f"{', '.join(stopped_names)} down" if stopped_names else "every member runs"
         yield (

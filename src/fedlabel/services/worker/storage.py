@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import os
 import re
 import secrets
 import shutil
@@ -13,7 +12,7 @@ from typing import NamedTuple
 
 from fedlabel.errors import FormatError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.worker.manifest import EPOCH_WINDOW
-from fedlabel.storage.node.files import get_file_version
+from fedlabel.storage.node.files import get_file_version, sync_directory
 from fedlabel.storage.pool.container import write_synced
 from fedlabel.storage.pool.segment import Segment, open_segment
 
@@ -50,14 +49,6 @@ def is_fenced(name: str, epoch: int) -> bool:
 
 def get_segment_path(data_directory: Path, name: str) -> Path:
     return data_directory / "segments" / f"{name}{_SUFFIX}"
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class _OpenFile(NamedTuple):

@@ -2,7 +2,6 @@
 
 import hashlib
 import secrets
-from collections.abc import Callable
 from enum import StrEnum
 from pathlib import Path
 from typing import Literal
@@ -10,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.node.files import ReloadingFile, read_toml, write_toml
+from fedlabel.storage.node.files import read_toml, write_toml
 
 TokenRole = Literal["operator", "expert", "observer"]
 
@@ -99,7 +98,7 @@ class NodeConfig(_Config, frozen=True):
     servers: tuple[Peer, ...] = ()
     """The organization's site servers or coordinators, including this node."""
     workers: tuple[Peer, ...] = ()
-    """A site server's workers at start-up. `watch_workers` follows later changes."""
+    """A site server's initial workers. `worker_list.watch_workers` follows later changes."""
     coordinator_urls: tuple[str, ...] = ()
     """If set, a site server uses these instead of the URLs in the federation file."""
     masking_key_file: Path | None = None
@@ -122,11 +121,6 @@ def read_node_config(path: Path) -> NodeConfig:
 
 def write_node_config(config: NodeConfig) -> None:
     write_toml(config.config_file, config)
-
-
-def watch_workers(config: NodeConfig) -> Callable[[], tuple[Peer, ...]]:
-    """Return a function that gives the workers now listed in `config.config_file`."""
-    return ReloadingFile(config.config_file, lambda path: read_node_config(path).workers).get
 
 
 def generate_token() -> str:

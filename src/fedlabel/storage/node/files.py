@@ -20,6 +20,15 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
+def sync_directory(directory: Path) -> None:
+    """Make the creations, renames and deletions in `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
     """Atomically replace `path`. The content is never readable beyond `mode`."""
     path.parent.mkdir(parents=True, exist_ok=True)
@@ -29,6 +38,11 @@ def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
         os.fchmod(file.fileno(), mode)
         os.fsync(file.fileno())
     Path(file.name).replace(path)
+    sync_directory(path.parent)
+
+
+def write_private_json(path: Path, document: object) -> None:
+    write_file(path, msgspec.json.format(msgspec.json.encode(document)), PRIVATE_MODE)
 
 
 def _drop_nulls(value: Any) -> Any:

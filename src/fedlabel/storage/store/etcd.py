@@ -10,7 +10,12 @@ import msgspec
 
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.store.gateway import Gateway, ResponseTooLargeError, open_gateway
+from fedlabel.storage.store.gateway import (
+    Gateway,
+    ResponseTooLargeError,
+    StoreFullError,
+    open_gateway,
+)
 from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item
 from fedlabel.storage.store.limits import check_operation_count, check_transaction
 
@@ -50,6 +55,10 @@ class _TransactionResponse(msgspec.Struct):
     header: _Header
     succeeded: bool = False
     responses: tuple[_OperationResponse, ...] = ()
+
+
+class _StatusResponse(msgspec.Struct):
+    errors: tuple[str, ...] = ()
 
 
 class _LeaseResponse(msgspec.Struct):
@@ -106,6 +115,14 @@ class EtcdStore:
     async def _call(self, method: str, request: object, response_type: type[T]) -> T:
         body = await self._gateway.call(f"/v3/kv/{method}", request)
         return msgspec.json.decode(body, type=response_type, strict=False)
+
+    async def check_quota(self) -> None:
+        """Raise `StoreFullError` while the store refuses writes."""
+        body = await self._gateway.call("/v3/maintenance/status", {})
+        if any(
+            "NOSPACE" in text for text in msgspec.json.decode(body, type=_StatusResponse).errors
+        ):
+            raise StoreFullError
 
     async def get(self, key: str) -> Item | None:
         response = await self._call("range", {"key": key.encode()}, _RangeResponse)

@@ -26,9 +26,19 @@ class ResponseTooLargeError(FedlabelError):
     """The gateway of etcd 3.4.16 refuses to forward a response above 4 MiB."""
 
 
+class StoreFullError(UnavailableError):
+    """etcd's quota alarm is active. The transaction that raised the alarm may have been applied."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the store is full and refuses writes; if this persists, raise "
+            "FEDLABEL_STORE_QUOTA_BYTES for every store member and restart them one at a time"
+        )
+
+
 def _find_answer(attempts: Iterable[asyncio.Task[bytes]]) -> asyncio.Task[bytes] | None:
     for attempt in attempts:
-        if attempt.done() and not isinstance(attempt.exception(), UnavailableError):
+        if attempt.done() and type(attempt.exception()) is not UnavailableError:
             return attempt
     return None
 
@@ -64,6 +74,8 @@ class Gateway:
             raise UnavailableError(f"{url} did not answer: {type(error).__name__}") from error
         if response.status == 200:
             return body
+        if b"database space exceeded" in body:
+            raise StoreFullError
         error_type = ResponseTooLargeError if b"larger than max" in body else UnavailableError
         raise error_type(f"{url}{path} failed: {body[:200].decode(errors='replace')}")
 

@@ -1,69 +1,64 @@
-"""Find the etcd executable, or install it from conda-forge without root privileges."""
+"""Find a suitable etcd executable, or install one."""
 
-import asyncio
+import contextlib
 import fcntl
 import os
 import shutil
-import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import platformdirs
 
 from fedlabel.errors import FedlabelError, InvalidInputError
+from fedlabel.storage.store_server.packages import PACKAGES
+from fedlabel.storage.store_server.versions import RECOMMENDED_VERSIONS, read_etcd_version
 
 ETCD_VARIABLE = "FEDLABEL_ETCD"
 TOOLS_VARIABLE = "FEDLABEL_TOOLS_DIRECTORY"
-_PACKAGE_SPECIFICATION = "etcd >=3.4.16,<3.5"
+_ADVICE = f"install etcd ({RECOMMENDED_VERSIONS}), and put it on PATH or set {ETCD_VARIABLE}"
 
 
 def find_etcd() -> Path:
-    """Return `$FEDLABEL_ETCD`, else `etcd` from `PATH`, else an automatically installed copy."""
-    setting = os.environ.get(ETCD_VARIABLE)
-    if executable := shutil.which(setting or "etcd"):
+    """Return `$FEDLABEL_ETCD`, else an `etcd` on `PATH` without known bugs, else a pinned copy."""
+    if setting := os.environ.get(ETCD_VARIABLE):
+        if not (executable := shutil.which(setting)):
+            raise InvalidInputError(f"{ETCD_VARIABLE}={setting} is not an executable file")
         return Path(executable).absolute()
-    if setting:
-        raise InvalidInputError(f"{ETCD_VARIABLE}={setting} is not an executable file")
+    if executable := shutil.which("etcd"):
+        with contextlib.suppress(InvalidInputError):
+            if not read_etcd_version([executable]).has_known_bugs:
+                return Path(executable).absolute()
     tools_directory = os.environ.get(TOOLS_VARIABLE) or platformdirs.user_cache_dir("fedlabel")
-    return _install_once(Path(tools_directory).absolute())
+    directory = Path(tools_directory).absolute()
+    return _find_installed_etcd(directory) or _install_etcd(directory)
 
 
-def _install_once(tools_directory: Path) -> Path:
-    prefix = tools_directory / "etcd"
-    marker_path = prefix / "installed"
-    if not marker_path.exists():
-        tools_directory.mkdir(parents=True, exist_ok=True)
-        with (tools_directory / "etcd.lock").open("w") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            if not marker_path.exists():
-                _run_installer(prefix)
-                marker_path.touch()
-    return prefix / "bin" / "etcd"
+def prepare_etcd() -> None:
+    """Install and check etcd in the user's own process, which shows progress and errors."""
+    version = read_etcd_version([find_etcd()])
+    if version.has_known_bugs:
+        print(f"Warning: etcd {version} has known bugs; for production, {_ADVICE}", file=sys.stderr)
 
 
-def _run_installer(prefix: Path) -> None:
-    """Install in a subprocess: rattler starts threads, and the caller may fork later."""
-    print(f"Installing etcd into {prefix}", file=sys.stderr)
-    shutil.rmtree(prefix, ignore_errors=True)
-    command = [sys.executable, "-m", "fedlabel.storage.store_server.install", str(prefix)]
-    result = subprocess.run(command, capture_output=True, text=True)
-    if result.returncode:
-        reason = result.stderr.strip().rpartition("\n")[2]
-        raise FedlabelError(
-            f"cannot install etcd from conda-forge ({reason}); "
-            f"install etcd 3.4 or later, and put it on PATH or set {ETCD_VARIABLE}"
-        )
+def _find_installed_etcd(directory: Path) -> Path | None:
+    paths = (directory / f"etcd-{version}" for version in PACKAGES)
+    return next(filter(Path.exists, paths), None)
 
 
-async def _install_package(prefix: Path) -> None:
-    import rattler
-
-    records = await rattler.solve(
-        ["conda-forge"], [_PACKAGE_SPECIFICATION], virtual_packages=rattler.VirtualPackage.detect()
-    )
-    await rattler.install(records, prefix, show_progress=False)
-
-
-if __name__ == "__main__":
-    asyncio.run(_install_package(Path(sys.argv[1])))
-    os._exit(0)  # Skip interpreter finalization, which rattler's native threads can outlive.
+def _install_etcd(directory: Path) -> Path:
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "etcd.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if path := _find_installed_etcd(directory):
+            return path
+        for version, unpack_package in PACKAGES.items():
+            print(f"Installing etcd {version} into {directory}", file=sys.stderr)
+            try:
+                with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
+                    executable = unpack_package(Path(temporary_directory))
+                    read_etcd_version([executable])
+                    return executable.rename(directory / f"etcd-{version}")
+            except (FedlabelError, OSError) as error:
+                print(f"Cannot install etcd {version}: {error}", file=sys.stderr)
+    raise FedlabelError(f"no pinned etcd package can be installed on this machine; {_ADVICE}")

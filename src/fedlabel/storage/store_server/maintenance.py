@@ -8,8 +8,15 @@ import msgspec
 
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.files import sync_directory
 from fedlabel.storage.store.gateway import Gateway
-from fedlabel.storage.store_server.process import QUOTA_VARIABLE, get_own_member, get_quota_bytes
+from fedlabel.storage.store_server.process import (
+    QUOTA_VARIABLE,
+    get_etcd_directory,
+    get_own_member,
+    get_quota_bytes,
+)
+from fedlabel.storage.store_server.versions import EtcdVersion
 
 _CHECK_INTERVAL_SECONDS = 2
 _DEFRAGMENT_TIMEOUT_SECONDS = 300
@@ -36,7 +43,16 @@ def _is_own_time_slot(config: NodeConfig) -> bool:
     return slot_index == 2 * config.store_members.index(get_own_member(config))
 
 
-async def _maintain_once(config: NodeConfig, gateway: Gateway) -> None:
+async def defragment_member(config: NodeConfig, gateway: Gateway) -> None:
+    """Rewrite the database file of the member of `config`, avoiding two bugs of etcd."""
+    url = get_own_member(config).client_address.url
+    # A member that answers a linearizable read has caught up, so it is installing no snapshot.
+    await gateway.call_member(url, "/v3/kv/range", {"key": b"probe"})
+    await gateway.call_member(url, "/v3/maintenance/defragment", {}, _DEFRAGMENT_TIMEOUT_SECONDS)
+    sync_directory(get_etcd_directory(config) / "member/snap")  # etcd does so only since 3.5.37.
+
+
+async def _maintain_once(config: NodeConfig, gateway: Gateway, version: EtcdVersion) -> None:
     async def call(method: str, request: object) -> bytes:
         url = get_own_member(config).client_address.url
         return await gateway.call_member(url, f"/v3/{method}", request, _DEFRAGMENT_TIMEOUT_SECONDS)
@@ -45,10 +61,12 @@ async def _maintain_once(config: NodeConfig, gateway: Gateway) -> None:
     member_id = status.header.member_id
     if not any("NOSPACE" in error and member_id in error for error in status.errors):
         free_bytes = status.db_size - status.db_size_in_use
-        if free_bytes > max(_MIN_FREE_BYTES, status.db_size_in_use) and _is_own_time_slot(config):
-            await call("maintenance/defragment", {})
+        is_fragmented = free_bytes > max(_MIN_FREE_BYTES, status.db_size_in_use)
+        # etcd reuses free pages, so disk space is not worth the risk of a corruption.
+        if is_fragmented and _is_own_time_slot(config) and not version.has_known_bugs:
+            await defragment_member(config, gateway)
     elif status.db_size_in_use < 0.8 * get_quota_bytes():
-        await call("maintenance/defragment", {})
+        await defragment_member(config, gateway)
         alarm = {"action": "DEACTIVATE", "memberID": member_id, "alarm": "NOSPACE"}
         await call("maintenance/alarm", alarm)
         logger.warning("defragmented the store and cleared its quota alarm")
@@ -59,14 +77,14 @@ async def _maintain_once(config: NodeConfig, gateway: Gateway) -> None:
             *(status.db_size_in_use, get_quota_bytes(), QUOTA_VARIABLE),
         )
         await call("kv/compaction", {"revision": status.header.revision, "physical": True})
-        await call("maintenance/defragment", {})
+        await defragment_member(config, gateway)
 
 
-async def run_maintenance(config: NodeConfig, gateway: Gateway) -> None:
+async def run_maintenance(config: NodeConfig, gateway: Gateway, version: EtcdVersion) -> None:
     """Maintain the member of `config` until cancelled."""
     while True:
         await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
         try:
-            await _maintain_once(config, gateway)
-        except UnavailableError as error:
+            await _maintain_once(config, gateway, version)
+        except (UnavailableError, OSError) as error:
             logger.debug("postponed store maintenance: %s", error)

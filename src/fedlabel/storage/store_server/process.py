@@ -10,10 +10,16 @@ import subprocess
 import sys
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from fedlabel.storage.node.config import Address, NodeConfig, StoreMember
 from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS
 from fedlabel.storage.store_server.install import find_etcd
+from fedlabel.storage.store_server.versions import (
+    EtcdVersion,
+    read_etcd_version,
+    record_etcd_version,
+)
 
 QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
 ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
@@ -41,9 +47,14 @@ def _resolve_url(address: Address) -> str:
     return Address(str(min(results)[4][0]), address.port).url
 
 
-def build_etcd_command(config: NodeConfig, extra_flags: Mapping[str, object]) -> list[str]:
+def _format_flags(flags: Mapping[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in flags.items()]
+
+
+def _build_flags(config: NodeConfig, version: EtcdVersion) -> list[str]:
     assert config.peer_listen_address is not None
     own_member = get_own_member(config)
+    experimental_prefix = "experimental-" if version < (3, 6) else ""
     flags: dict[str, object] = {
         "name": config.name,
         "data-dir": get_etcd_directory(config),
@@ -69,19 +80,35 @@ def build_etcd_command(config: NodeConfig, extra_flags: Mapping[str, object]) ->
         "logger": "zap",
         "log-level": "error",
         # Peers are authenticated by the organization's authority, not by their source address.
-        "experimental-peer-skip-client-san-verification": "true",
+        f"{experimental_prefix}peer-skip-client-san-verification": "true",
     }
     for prefix in ("", "peer-"):
         flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = config.tls.identity_file
         flags[f"{prefix}trusted-ca-file"] = config.tls.ca_file
         flags[f"{prefix}client-cert-auth"] = "true"
-    flags.update(extra_flags)
-    return [str(find_etcd()), *(f"--{name}={value}" for name, value in flags.items())]
+    return _format_flags(flags)
+
+
+class EtcdCommand(NamedTuple):
+    arguments: list[str]
+    version: EtcdVersion
+
+
+def prepare_etcd_command(config: NodeConfig) -> EtcdCommand:
+    """Raise `InvalidInputError` if the executable rejects a flag or cannot open the member's data.
+
+    A failed start would otherwise be taken for a damaged disk, which the member then discards.
+    """
+    executable = find_etcd()
+    arguments = [str(executable), *_build_flags(config, read_etcd_version([executable]))]
+    version = read_etcd_version(arguments)
+    record_etcd_version(get_etcd_directory(config), version)
+    return EtcdCommand(arguments, version)
 
 
 @contextlib.asynccontextmanager
 async def start_etcd(
-    config: NodeConfig, extra_flags: Mapping[str, object]
+    command: EtcdCommand, extra_flags: Mapping[str, object]
 ) -> AsyncIterator[subprocess.Popen[bytes]]:
     """Run etcd until the block ends or, on Linux, until this process is killed."""
     parent_pid = os.getpid()
@@ -96,7 +123,7 @@ async def start_etcd(
     # etcd refuses to start if an ETCD_* variable duplicates a flag.
     environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
     process = subprocess.Popen(
-        build_etcd_command(config, extra_flags),
+        command.arguments + _format_flags(extra_flags),  # The last value of a flag applies.
         stdin=subprocess.DEVNULL,
         env=_GO_ENVIRONMENT | environment,
         preexec_fn=request_parent_death_signal,

@@ -6,7 +6,6 @@
 import asyncio
 import contextlib
 import logging
-import os
 import shutil
 import time
 from collections.abc import AsyncIterator
@@ -15,21 +14,28 @@ import msgspec
 from aiohttp import web
 
 from fedlabel.errors import UnavailableError
+from fedlabel.storage.node.backoff import STABLE_SECONDS, RestartBackoff
 from fedlabel.storage.node.config import NodeConfig, StoreMember
+from fedlabel.storage.node.files import sync_directory
 from fedlabel.storage.node.tls import create_internal_server_context
 from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
 from fedlabel.storage.store_server.admission import Action, MemberStatus
 from fedlabel.storage.store_server.maintenance import run_maintenance
 from fedlabel.storage.store_server.membership import Membership
-from fedlabel.storage.store_server.process import get_etcd_directory, start_etcd
+from fedlabel.storage.store_server.process import (
+    EtcdCommand,
+    get_etcd_directory,
+    prepare_etcd_command,
+    start_etcd,
+)
 from fedlabel.storage.store_server.wal import read_log_position
 
 STATUS_PATH = "/v1/status"
 _POLL_SECONDS = 0.1
+_RETRY_SECONDS = 0.5
 _PROBE_TIMEOUT_SECONDS = 2.0
 _REFUSAL_LOG_SECONDS = 5.0
-_STABLE_SECONDS = 30.0
 _MAX_FAILURE_COUNT = 2
 
 logger = logging.getLogger(__name__)
@@ -45,6 +51,7 @@ class _Supervisor:
         """Exists while `_etcd_directory` belongs to an unfinished replacement."""
         self._status: MemberStatus | None = None
         self._failure_count = 0
+        self._backoff = RestartBackoff()
 
     async def _read_status(self, *, is_voting: bool) -> MemberStatus:
         position = None
@@ -80,9 +87,8 @@ class _Supervisor:
                 return await self._membership.commit_barrier()
 
     async def _wait_for_admission(self) -> Action:
-        self._status = None
         own = self._status = await self._read_status(is_voting=False)
-        await asyncio.sleep(_POLL_SECONDS * min(self._failure_count, 10))
+        await asyncio.sleep(self._backoff.get_remaining_seconds())
         override_path = self._config.data_directory / admission.OVERRIDE_FILE_NAME
         log_time = time.monotonic() + _REFUSAL_LOG_SECONDS
         quorum = asyncio.create_task(self._wait_for_quorum())
@@ -110,11 +116,7 @@ class _Supervisor:
             self._learner_marker.touch()
         else:
             self._learner_marker.unlink(missing_ok=True)
-        descriptor = os.open(self._config.data_directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_directory(self._config.data_directory)
 
     async def _prepare_start(self, action: Action) -> dict[str, object]:
         """Return the etcd flags for `action`."""
@@ -133,9 +135,9 @@ class _Supervisor:
         self._status = msgspec.structs.replace(self._status, is_voting=True)
         return {"force-new-cluster": "true"} if action is Action.FORCE_NEW_CLUSTER else {}
 
-    async def _run_etcd(self, action: Action) -> None:
+    async def _run_etcd(self, command: EtcdCommand, action: Action) -> None:
         """Return when etcd has exited."""
-        async with start_etcd(self._config, await self._prepare_start(action)) as process:
+        async with start_etcd(command, await self._prepare_start(action)) as process:
             if action is Action.REPLACE:
                 await self._membership.promote_learner(lambda: process.poll() is None)
                 self._set_learner_marker(False)
@@ -143,20 +145,29 @@ class _Supervisor:
                 self._status = MemberStatus(self._config.name, None, is_voting=True)
                 logger.info("caught up and became a voting member")
             start_time = time.monotonic()
-            await asyncio.to_thread(process.wait)
+            maintenance = asyncio.create_task(
+                run_maintenance(self._config, self._gateway, command.version)
+            )
+            try:
+                await asyncio.to_thread(process.wait)
+            finally:
+                maintenance.cancel()
         logger.error("etcd exited with status %d", process.returncode)
-        is_stable = time.monotonic() - start_time > _STABLE_SECONDS
+        is_stable = time.monotonic() - start_time > STABLE_SECONDS
         self._failure_count = 1 if is_stable else self._failure_count + 1
 
     async def supervise_etcd(self) -> None:
         while True:
+            self._status = None
             try:
+                command = await asyncio.to_thread(prepare_etcd_command, self._config)
                 action = await self._wait_for_admission()
+                self._backoff.record_start()
                 logger.info("starting etcd: %s", action)
-                await self._run_etcd(action)
+                await self._run_etcd(command, action)
             except (UnavailableError, OSError) as error:
                 logger.error("cannot start etcd: %s", error)
-                await asyncio.sleep(_POLL_SECONDS)
+                await asyncio.sleep(_RETRY_SECONDS)
 
 
 @contextlib.asynccontextmanager
@@ -180,8 +191,4 @@ async def run_store_member(config: NodeConfig) -> None:
     async with open_gateway(config) as gateway:
         supervisor = _Supervisor(config, gateway)
         async with _serve_status(config, supervisor):
-            maintenance = asyncio.create_task(run_maintenance(config, gateway))
-            try:
-                await supervisor.supervise_etcd()
-            finally:
-                maintenance.cancel()
+            await supervisor.supervise_etcd()

@@ -20,7 +20,7 @@ class ClusterClocks:
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
         self._time = _START_TIME
-        self._update_time = cluster.ca_file.stat().st_mtime
+        self._update_time = cluster.federation_file.stat().st_mtime
         self._offsets: dict[str, float] = {}
         self._lock = threading.Lock()
         self.advance_time()

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import aiohttp
@@ -12,7 +12,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.services.worker import transport
 from fedlabel.services.worker.manifest import REPLICA_COUNT
 from fedlabel.services.worker.messages import SEGMENTS_PATH
-from fedlabel.storage.node.config import Peer
+from fedlabel.storage.node.worker_list import WorkerList
 
 T = TypeVar("T")
 
@@ -24,7 +24,7 @@ class WorkerLinks:
         self,
         session: aiohttp.ClientSession,
         bulk_sender: transport.BulkSender,
-        get_workers: Callable[[], Sequence[Peer]],
+        get_workers: Callable[[], WorkerList],
     ) -> None:
         self._session = session
         self._bulk_sender = bulk_sender
@@ -38,12 +38,13 @@ class WorkerLinks:
 
     def list_worker_names(self) -> list[str]:
         """Return the workers that are configured now."""
-        workers = self._get_workers()
-        self.urls.update((worker.name, worker.address.url) for worker in workers)
-        return [worker.name for worker in workers]
+        current = self._get_workers()
+        for worker in current.removed_workers + current.workers:
+            self.urls[worker.name] = worker.address.url
+        return [worker.name for worker in current.workers]
 
     def get_required_copy_count(self) -> int:
-        return max(1, min(REPLICA_COUNT, len(self._get_workers())))
+        return max(1, min(REPLICA_COUNT, len(self._get_workers().workers)))
 
     async def call(
         self, worker: str, path: str, message: object, reply_type: type[T], timeout_seconds: float

@@ -19,8 +19,9 @@ from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.services.worker.messages import CountQuery, FindQuery, Query, SampleQuery
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.transport import BulkSender, create_session
-from fedlabel.storage.node.config import NodeConfig, watch_workers
+from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_internal_client_context
+from fedlabel.storage.node.worker_list import watch_workers
 from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult

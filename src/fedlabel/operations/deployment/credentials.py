@@ -1,0 +1,117 @@
+"""The stored operator token of `--directory`: in client.json, or in a local cluster.json."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from fedlabel.client import Client
+from fedlabel.errors import InvalidInputError
+from fedlabel.services.web.problems import UnauthorizedError
+from fedlabel.storage.node.config import generate_token
+from fedlabel.storage.node.files import write_private_json
+
+CLIENT_FILE_NAME = "client.json"
+RETRY_SECONDS = 10
+
+T = TypeVar("T")
+
+
+class Service(msgspec.Struct, omit_defaults=True):
+    """The content of client.json, or one organization's part of cluster.json."""
+
+    urls: list[str]
+    operator_token: str
+    name: str = ""
+    ca_file: str = ""
+    pending_operator_token: str = ""
+    """The successor of `operator_token`, while the outcome of its replacement is unknown."""
+
+
+class _Cluster(msgspec.Struct):
+    ca_file: str
+    coordinator: Service
+    sites: list[Service]
+
+
+def _read_json(path: Path, value_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{path} is invalid: {error}") from error
+
+
+class StoredCredentials:
+    """`is_coordinator` selects a local cluster's coordinator if `site_name` is absent."""
+
+    def __init__(
+        self, directory: Path, site_name: str | None = None, is_coordinator: bool = False
+    ) -> None:
+        self.path = directory / CLIENT_FILE_NAME
+        self._json_keys: Sequence[str | int] = ()
+        if self.path.exists():
+            self._service = _read_json(self.path, Service)
+            self.ca_file = directory / self._service.ca_file
+        else:
+            self._read_cluster_file(directory, site_name, is_coordinator)
+        self.urls: Sequence[str] = self._service.urls
+
+    def _read_cluster_file(self, directory: Path, site: str | None, is_coordinator: bool) -> None:
+        self.path = directory / "cluster.json"
+        if not self.path.exists():
+            raise InvalidInputError(f"--directory {directory} holds no cluster.json or client.json")
+        cluster = _read_json(self.path, _Cluster)
+        names = [service.name for service in cluster.sites]
+        self.ca_file = directory / cluster.ca_file
+        if is_coordinator and not site:
+            self._service, self._json_keys = cluster.coordinator, ["coordinator"]
+        elif site in names:
+            index = names.index(site)
+            self._service, self._json_keys = cluster.sites[index], ["sites", index]
+        else:
+            raise InvalidInputError(f"--site must be one of {', '.join(names)}")
+
+    def create_client(self, token: str | None = None) -> Client:
+        """Return a client with `token`, or else with the stored one."""
+        if token is None:
+            self._promote_pending_token()
+        token = token or self._service.operator_token
+        return Client(self.urls, token, self.ca_file, retry_seconds=RETRY_SECONDS)
+
+    def find_account_name(self) -> str | None:
+        """Return the account of the stored token, or `None` if that token is revoked."""
+        self._promote_pending_token()
+        return self._identify_token(self._service.operator_token)
+
+    @contextlib.contextmanager
+    def replace_token(self) -> Iterator[str]:
+        """Yield the successor, which is stored first, so no kill or lost reply can lose it."""
+        # An earlier request with the pending token may still be applied, so that token is reused.
+        token = self._service.pending_operator_token or generate_token()
+        self._store_tokens(self._service.operator_token, token)
+        try:
+            yield token
+        except UnauthorizedError:  # A retry is refused if its first attempt was applied.
+            if not self._identify_token(token):
+                raise
+        self._store_tokens(token, "")
+
+    def _identify_token(self, token: str) -> str | None:
+        with self.create_client(token) as client, contextlib.suppress(UnauthorizedError):
+            return str(client.get_session()["name"])
+        return None
+
+    def _promote_pending_token(self) -> None:
+        if (token := self._service.pending_operator_token) and self._identify_token(token):
+            self._store_tokens(token, "")
+
+    def _store_tokens(self, token: str, pending_token: str) -> None:
+        self._service.operator_token, self._service.pending_operator_token = token, pending_token
+        document = _read_json(self.path, dict[str, Any])
+        fields: Any = document
+        for key in self._json_keys:
+            fields = fields[key]
+        fields.update(operator_token=token, pending_operator_token=pending_token)
+        write_private_json(self.path, document)

@@ -1,0 +1,48 @@
+"""Replaces all keys of an organization, which revokes every certificate that it has issued."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedlabel.core.federation import CoordinatorSettings, Member
+from fedlabel.operations.deployment.certificates import CertificateAuthority
+from fedlabel.operations.deployment.organization import (
+    Organization,
+    create_masking_key,
+    describe_coordinator,
+)
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.node.files import PRIVATE_MODE, read_toml, write_file, write_toml
+
+
+def _read_member(config: NodeConfig, public_file: Path) -> Member:
+    """Prefer the installed federation's entry, which has the current staffing."""
+    members = watch_federation(config)().members if config.federation_file.exists() else ()
+    own_members = [member for member in members if member.name == config.site]
+    return own_members[0] if own_members else read_toml(public_file, Member)
+
+
+def rotate_keys(organization: Organization) -> tuple[Path, Member | CoordinatorSettings]:
+    """Return the new public file and its content. After a kill, the command is run again.
+
+    The authority's certificate is written last, because its change makes every node restart.
+    """
+    with organization.lock_directory():
+        configs = organization.read_configs()
+        site = configs[0].site
+        public_file = organization.get_public_file(site)
+        entry: Member | CoordinatorSettings
+        if site is None:
+            entry = describe_coordinator(configs)
+        else:
+            member = _read_member(configs[0], public_file)
+            entry = replace(member, masking_key=create_masking_key(configs))
+        authority = CertificateAuthority.generate(configs[0].name.removesuffix("-server-0"))
+        certificate = authority.encode_certificate()
+        entry = replace(entry, ca_certificate=certificate.decode())
+        write_file(organization.ca_key_file, authority.encode_key(), PRIVATE_MODE)
+        write_toml(public_file, entry)
+        organization.issue_identities(configs, authority)
+        write_file(organization.ca_file, certificate)
+        return public_file, entry
