@@ -30,6 +30,7 @@ from fedlabel.operations.deployment.membership import (
     compute_fingerprint,
     install_federation,
     remove_member,
+    update_keys,
 )
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.federation_file import read_federation, write_federation
@@ -173,6 +174,26 @@ def remove_site(file: Path, name: str, evict: bool, as_json: bool) -> None:
     write_federation(file, settings)
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
     _print_summary(settings, as_json, exposure=exposure)
+
+
+@federation.command("update-keys")
+@_file_argument
+@click.argument("member_files", type=INPUT_FILE, nargs=-1)
+@click.option("--coordinator", type=INPUT_FILE, help="The coordinator's new coordinator.toml file.")
+@json_option
+def pin_new_keys(
+    file: Path, member_files: tuple[Path, ...], coordinator: Path | None, as_json: bool
+) -> None:
+    """Pin the keys from `fedlabel keys rotate` in FILE. Sites keep their names and data."""
+    if not member_files and coordinator is None:
+        raise click.UsageError("give a site's member file, or --coordinator")
+    settings = read_federation(file)
+    for path in member_files:
+        settings = update_keys(settings, read_toml(path, Member))
+    if coordinator is not None:
+        settings = update_keys(settings, read_toml(coordinator, CoordinatorSettings))
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
 
 
 @federation.command("install")
