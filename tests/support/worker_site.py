@@ -123,7 +123,7 @@ class WorkerSite:
         await asyncio.to_thread(self.cluster.start, [name])
 
     async def read_manifest(self) -> Manifest:
-        return await ManifestStore(self.store, list).read()
+        return await ManifestStore(self.store, dict).read()
 
     async def upload_batch(self, batch: FrameBatch) -> None:
         assert await self.pools[0].ingest([batch]) == self.reference.ingest(batch)

@@ -35,7 +35,7 @@ async def create_backup(
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     storage = SegmentStorage(directory)
     async with open_store(config) as store, open_worker_links(config) as links:
-        manifests = ManifestStore(store, links.list_worker_names)
+        manifests = ManifestStore(store, links.get_worker_hosts)
         if (directory / SNAPSHOT_FILE_NAME).exists():
             _check_succession(read_snapshot(directory, config.site), await manifests.read())
         created_at = create_clock(config.clock_file)()

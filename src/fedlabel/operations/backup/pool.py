@@ -38,7 +38,7 @@ class PoolRebuilder:
     """The new pool has a new id. Old files stay until a site server has read its manifest."""
 
     def __init__(self, store: Store, links: WorkerLinks, hints: SegmentStorage) -> None:
-        self.manifests = ManifestStore(store, links.list_worker_names)
+        self.manifests = ManifestStore(store, links.get_worker_hosts)
         self._links = links
         self._reader = ShardReader(links, self.manifests)
         self._writer = SegmentWriter(links, hints)
@@ -46,7 +46,7 @@ class PoolRebuilder:
 
     async def upload_backup(self, backup: Manifest, storage: SegmentStorage) -> None:
         """Place the shards of `backup` on the current workers, and send them its files."""
-        placed = place_shards(self._links.list_worker_names(), backup.shard_count)
+        placed = place_shards(self._links.get_worker_hosts(), backup.shard_count)
         shards = tuple(
             replace(shard, replicas=empty.replicas)
             for shard, empty in zip(backup.shards, placed, strict=True)

@@ -6,6 +6,7 @@ it, so every upload, merge and move takes effect with one compare-and-swap.
 
 import asyncio
 import secrets
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
@@ -135,32 +136,39 @@ def describe_segment(segment: Segment, epoch: int, half: int | None = None) -> S
     )
 
 
-def place_shards(worker_names: Sequence[str], shard_count: int) -> tuple[Shard, ...]:
-    """Return empty shards. The second replicas of one worker's shards are on different workers."""
-    worker_count = len(worker_names)
-    if worker_count == 0:
+def place_shards(worker_hosts: Mapping[str, str], shard_count: int) -> tuple[Shard, ...]:
+    """Return empty shards, each on two hosts if there are several.
+
+    The second replicas of one worker's shards are spread over different workers.
+    """
+    names = list(worker_hosts)
+    if not names:
         raise UnavailableError("the site has no workers; list at least one in the node config")
-    shards = []
+    shards, loads = [], Counter[str]()
     for index in range(shard_count):
-        offset = 1 + index // worker_count % max(1, worker_count - 1)
-        replicas = worker_names[index % worker_count], worker_names[(index + offset) % worker_count]
-        shards.append(Shard(replicas[:worker_count]))
+        first = names[index % len(names)]
+        start = (index + 1 + index // len(names) % max(1, len(names) - 1)) % len(names)
+        others = [name for name in names[start:] + names[:start] if name != first]
+        remote = [name for name in others if worker_hosts[name] != worker_hosts[first]]
+        second = sorted(remote or others, key=loads.__getitem__)[:1]
+        loads.update(second)
+        shards.append(Shard((first, *second)))
     return tuple(shards)
 
 
-def create_manifest(worker_names: Sequence[str]) -> Manifest:
+def create_manifest(worker_hosts: Mapping[str, str]) -> Manifest:
     """Return an empty pool. A worker scans each of its shards in one thread."""
-    shards_per_worker = 4 if len(worker_names) <= 16 else 2
-    shards = place_shards(worker_names, shards_per_worker * len(worker_names))
+    shards_per_worker = 4 if len(worker_hosts) <= 16 else 2
+    shards = place_shards(worker_hosts, shards_per_worker * len(worker_hosts))
     return Manifest(secrets.token_hex(4), shards)
 
 
 class ManifestStore:
     """Reads and changes the manifest, and creates it on first use."""
 
-    def __init__(self, store: Store, get_worker_names: Callable[[], Sequence[str]]) -> None:
+    def __init__(self, store: Store, get_worker_hosts: Callable[[], Mapping[str, str]]) -> None:
         self._store = store
-        self._get_worker_names = get_worker_names
+        self._get_worker_hosts = get_worker_hosts
         self._cached: tuple[Manifest, int] | None = None
         self._update_lock = asyncio.Lock()
 
@@ -194,7 +202,7 @@ class ManifestStore:
             if marker is not None and marker.revision == cached[1]:
                 return cached
         while (item := await self._store.get(MANIFEST_KEY)) is None:
-            await self._commit(create_manifest(self._get_worker_names()), ABSENT)
+            await self._commit(create_manifest(self._get_worker_hosts()), ABSENT)
         self._cached = codec.decode(item.value, Manifest), item.revision
         return self._cached
 

@@ -40,7 +40,8 @@ _FUTURE_EPOCHS = 1000
 
 
 def open_manifests(cluster: LocalCluster, site_name: str, store: Store) -> ManifestStore:
-    return ManifestStore(store, lambda: cluster.find_nodes(Role.WORKER, site_name))
+    workers = cluster.find_nodes(Role.WORKER, site_name)
+    return ManifestStore(store, lambda: {name: cluster.configs[name].host for name in workers})
 
 
 async def load_frames(

@@ -157,7 +157,7 @@ class Maintenance:
             return current
         planned = plan_replicas(
             base.shards,
-            self._list_eligible_workers(),
+            self._select_eligible_workers(),
             {worker: report.complete_shards for worker, report in reports.items()},
             self._links.get_required_copy_count(),
         )
@@ -171,14 +171,15 @@ class Maintenance:
         worker_count = len(self._links.list_worker_names())
         return advance_split(replace(current, shards=shards, epoch=epoch), worker_count)
 
-    def _list_eligible_workers(self) -> list[str]:
+    def _select_eligible_workers(self) -> dict[str, str]:
+        """Return the host of each worker that may hold shards."""
         now = time.monotonic()
-        return [
-            worker
-            for worker in self._links.list_worker_names()
+        return {
+            worker: host
+            for worker, host in self._links.get_worker_hosts().items()
             if now - self._unreachable_since.get(worker, now) < REPLACEMENT_DELAY_SECONDS
             and (worker not in self.reports or self.reports[worker].is_writable)
-        ]
+        }
 
     def _is_epoch_over(self, epoch: int) -> bool:
         """An epoch is extended while its end would fence a running merge."""

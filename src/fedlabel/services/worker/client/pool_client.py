@@ -39,7 +39,7 @@ class WorkerPool:
     ) -> None:
         self._feature_count = feature_count
         self._links = links
-        self._manifests = ManifestStore(store, links.list_worker_names)
+        self._manifests = ManifestStore(store, links.get_worker_hosts)
         self._reader = ShardReader(links, self._manifests)
         writer = SegmentWriter(links, SegmentStorage(config.data_directory))
         self._ingestor = Ingestor(config.name, self._manifests, self._reader, writer)
