@@ -16,6 +16,8 @@ Source = str | Path | bytes
 """The path or the content of a Parquet or CSV file."""
 
 _LONG_POLL_SECONDS = 2.0
+_LABELING_FAILOVER_SECONDS = 1.5
+"""A lost host refuses no connection. An expert waits this long for it, as on the labeling page."""
 
 
 class Client:
@@ -41,6 +43,7 @@ class Client:
         self._transport = ReplicaTransport(urls, *settings)
         # Labeling and rounds prefer the first replica, so uploads prefer the last one.
         self._upload_transport = ReplicaTransport(urls[::-1], *settings)
+        self._labeling_transport = ReplicaTransport(urls, *settings, _LABELING_FAILOVER_SECONDS)
 
     def __enter__(self) -> Self:
         return self
@@ -51,6 +54,7 @@ class Client:
     def close(self) -> None:
         self._transport.close()
         self._upload_transport.close()
+        self._labeling_transport.close()
 
     def get_status(self) -> JsonObject:
         """Return the content of the site's or the alliance's dashboard."""
@@ -82,21 +86,20 @@ class Client:
 
     def claim_assignment(self) -> JsonObject | None:
         """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
-        return self._call("POST", "/v1/claims") or None
+        return _parse_object(self._labeling_transport.send("POST", "/v1/claims")) or None
 
     def save_label(
         self, assignment_id: str, label: str | None, *, replace: bool = False
     ) -> JsonObject:
         """Save a class name, or `None` for a frame that cannot be labeled."""
-        path = f"/v1/labels/{quote(assignment_id, safe='')}"
-        return self._call("PUT", path, {"label": label, "replace": replace})
+        return self._save_answer(assignment_id, {"label": label, "replace": replace})
 
     def save_other_defect(
         self, assignment_id: str, note: str | None = None, *, replace: bool = False
     ) -> JsonObject:
         """Report a defect that no class describes, for an operator to review."""
         document = {"label": None, "other_defect": True, "note": note, "replace": replace}
-        return self._call("PUT", f"/v1/labels/{quote(assignment_id, safe='')}", document)
+        return self._save_answer(assignment_id, document)
 
     def correct_label(self, assignment_id: str, label: str) -> JsonObject:
         """Replace any answer by a class name. The former answer stays in the history."""
@@ -216,6 +219,10 @@ class Client:
     ) -> JsonObject:
         body = None if document is None else Body.from_json(document)
         return _parse_object(self._transport.send(method, path, body, wait_seconds))
+
+    def _save_answer(self, assignment_id: str, document: Mapping[str, object]) -> JsonObject:
+        path = f"/v1/labels/{quote(assignment_id, safe='')}"
+        return _parse_object(self._labeling_transport.send("PUT", path, Body.from_json(document)))
 
     def _upload(self, path: str, body: Body) -> JsonObject:
         return _parse_object(

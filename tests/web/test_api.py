@@ -92,8 +92,13 @@ def test_a_round_and_a_client_fail_over_from_a_paused_site_server(cluster):
     name = cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]
     site = cluster.description.get_site("site_0")
     client = Client(site.urls, site.operator_token, cluster.ca_file, request_timeout_seconds=1)
+    expert = Client(site.urls, site.expert_tokens[0], cluster.ca_file)
     cluster.send_signal(name, signal.SIGSTOP)
     try:
+        start_time = time.monotonic()
+        with pytest.raises(NotFoundError):
+            expert.save_label("0" * 16, "normal")
+        assert time.monotonic() - start_time < 4  # The default request timeout is 5 s.
         summary = cluster.create_coordinator_client().run_round()
         assert client.get_model()["version"] == summary["model_version"]
     finally:

@@ -1,6 +1,7 @@
 """Synchronous HTTPS requests with failover over the replicas of one service."""
 
 import io
+import math
 import re
 import ssl
 import time
@@ -115,7 +116,9 @@ class ReplicaTransport:
         ca_file: str | Path | None,
         retry_seconds: float,
         request_timeout_seconds: float,
+        first_timeout_seconds: float = math.inf,
     ) -> None:
+        """Given several `urls`, each first gets at most `first_timeout_seconds` to answer."""
         if not urls or not all(url.startswith("https://") for url in urls):
             raise InvalidInputError(f"urls must be one or more https:// URLs, not {list(urls)}")
         if not _BEARER_TOKEN_PATTERN.fullmatch(token):
@@ -124,6 +127,7 @@ class ReplicaTransport:
         self._authorization = f"Bearer {token}"
         self._retry_seconds = retry_seconds
         self._request_timeout_seconds = request_timeout_seconds
+        self._first_timeout_seconds = first_timeout_seconds if len(urls) > 1 else math.inf
         self._preferred_index = 0
         self._pools = urllib3.PoolManager(
             maxsize=_MAX_IDLE_CONNECTIONS, retries=False, ssl_context=_create_tls_context(ca_file)
@@ -136,7 +140,8 @@ class ReplicaTransport:
         self, method: str, path: str, body: Body | None = None, wait_seconds: float = 0.0
     ) -> bytes:
         """Return the body of a successful response. `wait_seconds` extends the request timeout."""
-        timeout_seconds = self._request_timeout_seconds + wait_seconds
+        full_timeout_seconds = self._request_timeout_seconds + wait_seconds
+        timeout_seconds = min(full_timeout_seconds, self._first_timeout_seconds)
         deadline = time.monotonic() + self._retry_seconds
         backoff_seconds = _MIN_BACKOFF_SECONDS
         while True:
@@ -149,10 +154,12 @@ class ReplicaTransport:
                 except UnavailableError as error:
                     failures[url] = error
             is_untrusted = all(isinstance(error, _CertificateError) for error in failures.values())
-            if is_untrusted or time.monotonic() + backoff_seconds >= deadline:
+            is_expired = time.monotonic() + backoff_seconds >= deadline
+            if is_untrusted or (is_expired and timeout_seconds == full_timeout_seconds):
                 reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
                 raise UnavailableError(f"no replica completed {method} {path} ({reasons})")
             time.sleep(backoff_seconds)
+            timeout_seconds = full_timeout_seconds
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     def _send_once(self, method: str, url: str, body: Body | None, timeout_seconds: float) -> bytes:
