@@ -44,7 +44,7 @@ class WorkerLinks:
         return [worker.name for worker in current.workers]
 
     def get_worker_hosts(self) -> dict[str, str]:
-        return {worker.name: worker.address.host for worker in self._get_workers()}
+        return {worker.name: worker.address.host for worker in self._get_workers().workers}
 
     def get_required_copy_count(self) -> int:
         return max(1, min(REPLICA_COUNT, len(self._get_workers().workers)))
