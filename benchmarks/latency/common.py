@@ -8,10 +8,12 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.parquet
 
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.storage.node.config import Role
 from fedlabel.tools.benchmark.workload import CLASSES, Workload, generate_batch
 
 FEATURE_COUNT = 64
@@ -44,6 +46,11 @@ def open_cluster(
             write_frame_file(path, index * SITE_FRAME_COUNT, SITE_FRAME_COUNT)
             cluster.create_site_client(site.name).upload_frames(path)
         yield cluster
+
+
+def list_processes(cluster: LocalCluster, role: Role, site: str) -> list[psutil.Process]:
+    nodes = [psutil.Process(cluster.get_pid(name)) for name in cluster.find_nodes(role, site)]
+    return nodes + [child for node in nodes for child in node.children()]
 
 
 def print_latency(name: str, seconds: Sequence[float], **details: object) -> None:

@@ -25,7 +25,7 @@ import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
 
-from benchmarks.latency.common import FEATURE_COUNT, open_cluster
+from benchmarks.latency.common import FEATURE_COUNT, list_processes, open_cluster
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
@@ -79,14 +79,9 @@ def upload_with_command(cluster: LocalCluster, paths: list[Path]) -> int:
     return json.loads(output)["accepted_count"]
 
 
-def list_processes(cluster: LocalCluster, role: Role) -> list[psutil.Process]:
-    nodes = [psutil.Process(cluster.get_pid(name)) for name in cluster.find_nodes(role, SITE)]
-    return nodes + [child for node in nodes for child in node.children()]
-
-
 def measure_upload(cluster: LocalCluster, upload: Callable[[], int], frame_count: int) -> dict:
     """Report each role's total CPU time, and the peak anonymous memory of its largest process."""
-    roles = {role: list_processes(cluster, role) for role in (Role.SITE_SERVER, Role.WORKER)}
+    roles = {role: list_processes(cluster, role, SITE) for role in (Role.SITE_SERVER, Role.WORKER)}
 
     def get_cpu_seconds(role: Role) -> float:
         return sum(sum(process.cpu_times()[:2]) for process in roles[role])

@@ -5,6 +5,7 @@ import http.client
 import io
 import json
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -12,7 +13,9 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
+from fedlabel import Client
 from fedlabel.errors import InvalidInputError
+from fedlabel.services.web.bodies import MAX_ACTIVE_UPLOAD_COUNT
 from tests.support.api import send_request
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster, wait_until
 
@@ -48,17 +51,23 @@ def count_frames(cluster):
 
 
 @contextlib.contextmanager
-def start_upload(cluster, data):
-    """Send `data` footer first, except for one byte, and wait for its first batch."""
-    body, frame_count = data[-FOOTER_BYTES:] + data[:-FOOTER_BYTES], count_frames(cluster)
+def send_incomplete_body(cluster, path, body):
     address = cluster.configs[SERVER].listen_address
     context = ssl.create_default_context(cafile=cluster.ca_file)
     connection = http.client.HTTPSConnection(address.host, address.port, context=context)
     token = cluster.description.get_site(SITE).operator_token
     headers = {"Authorization": f"Bearer {token}", "Content-Length": len(body)}
     with contextlib.closing(connection):
-        path = f"/v1/frames?footer_bytes={FOOTER_BYTES}"
         connection.request("POST", path, body[:-1], headers)
+        yield connection
+
+
+@contextlib.contextmanager
+def start_upload(cluster, data):
+    """Send `data` footer first, except for one byte, and wait for its first batch."""
+    body, frame_count = data[-FOOTER_BYTES:] + data[:-FOOTER_BYTES], count_frames(cluster)
+    path = f"/v1/frames?footer_bytes={FOOTER_BYTES}"
+    with send_incomplete_body(cluster, path, body) as connection:
         wait_until(lambda: count_frames(cluster) >= frame_count + BATCH_ROW_COUNT)
         yield connection, body[-1:]
 
@@ -109,3 +118,16 @@ def test_wrong_footer_bytes_is_invalid(cluster, footer_bytes):
     response = send_request(cluster, "POST", url, site.operator_token, create_parquet(5, 10))
     assert response.status == 400
     assert "footer_bytes" in response.json()["detail"]
+
+
+def test_single_frames_do_not_queue_behind_large_uploads(cluster):
+    site = cluster.description.get_site(SITE)
+    client = Client(site.urls[0], site.operator_token, cluster.ca_file, retry_seconds=0)
+    frame_count = count_frames(cluster)
+    with ThreadPoolExecutor(80) as executor, contextlib.ExitStack() as stalled:
+        for _ in range(MAX_ACTIVE_UPLOAD_COUNT):
+            stalled.enter_context(send_incomplete_body(cluster, "/v1/frames", bytes(1 << 20)))
+        files = [create_parquet(seed, 2) for seed in range(100, 180)]
+        results = list(executor.map(client.upload_frames, files, timeout=20))
+    assert {(result["accepted_count"], result["rejected_count"]) for result in results} == {(1, 1)}
+    assert count_frames(cluster) == frame_count + len(files)

@@ -151,3 +151,15 @@ async def test_pipelines_of_both_servers_accept_each_frame_once(site: WorkerSite
 async def test_batch_without_valid_rows_does_not_end_the_upload(site: WorkerSite) -> None:
     rejected = dataclasses.replace(create_batch(0).take_rows(np.arange(0)), rejected_count=7)
     assert await site.pools[0].ingest([rejected, create_batch(1)]) == IngestResult(2000, 0, 7)
+
+
+async def test_concurrent_small_uploads_share_commits(site: WorkerSite) -> None:
+    batches = [create_batch(seed, 1 + seed % 3) for seed in range(30)]
+    batches[::2] = [dataclasses.replace(batch, group_ids=None) for batch in batches[::2]]
+    results = await asyncio.gather(*(site.pools[0].ingest([batch]) for batch in 2 * batches))
+    for batch, first, repeat in zip(batches, results[:30], results[30:], strict=True):
+        assert {first, repeat} == {IngestResult(len(batch), 0), IngestResult(0, len(batch))}
+        (frame,) = await site.pools[1].find_frames([batch.frame_ids[0].as_py()])
+        np.testing.assert_array_equal(frame.features, batch.features[0])
+        assert frame.group_id == (batch.group_ids and batch.group_ids[0].as_py())
+    assert await site.pools[0].get_sequence() <= 10

@@ -29,6 +29,7 @@ from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.storage.tables.partial_file import PartialFile
+from fedlabel.storage.tables.source import TableSource
 
 _MAX_LINE_BYTES = 1 << 24
 
@@ -41,7 +42,22 @@ class _Request(msgspec.Struct, frozen=True):
     feature_names: tuple[str, ...]
     partial_sizes: tuple[int, int] | None
     """The `byte_count` and `footer_bytes` of a `PartialFile`."""
+    content: bytes | None
+    """Replaces `path` for a small file."""
     format_version: Literal[1] = 1
+
+    @classmethod
+    def from_source(cls, request_id: int, source: TableSource, names: tuple[str, ...]) -> Self:
+        if isinstance(source, bytes):
+            return cls(request_id, b"", names, None, source)
+        path, sizes = (source, None) if isinstance(source, Path) else (source.path, source[1:])
+        return cls(request_id, os.fsencode(path), names, sizes, None)
+
+    def get_source(self) -> TableSource:
+        if self.content is not None:
+            return self.content
+        path = Path(os.fsdecode(self.path))
+        return PartialFile(path, *self.partial_sizes) if self.partial_sizes else path
 
 
 class _Reply(msgspec.Struct, frozen=True):
@@ -60,8 +76,7 @@ async def _serve_requests(config: NodeConfig, feature_count: int, channel: socke
     trimmer = IdleTrimmer(_release_memory)
 
     async def answer_request(pool: WorkerPool, request: _Request) -> None:
-        path, sizes = Path(os.fsdecode(request.path)), request.partial_sizes
-        source = PartialFile(path, *sizes) if sizes else path
+        source = request.get_source()
         order = FeatureOrder(request.feature_names, config.feature_order_file)
         try:
             reply = _Reply(
@@ -111,10 +126,9 @@ class _Child:
         self.task = asyncio.create_task(self._read_replies(reader))
 
     async def ingest_file(
-        self, source: Path | PartialFile, feature_names: tuple[str, ...]
+        self, source: TableSource, feature_names: tuple[str, ...]
     ) -> IngestResult:
-        path, sizes = (source, None) if isinstance(source, Path) else (source.path, source[1:])
-        request = _Request(next(self._request_ids), os.fsencode(path), feature_names, sizes)
+        request = _Request.from_source(next(self._request_ids), source, feature_names)
         reply = self._replies[request.request_id] = asyncio.Future[_Reply]()
         if not self._writer.is_closing():
             self._writer.write(msgspec.json.encode(request) + b"\n")
@@ -159,7 +173,7 @@ class UploadProcess:
         await asyncio.wait([self._child.task])
 
     async def ingest_file(
-        self, source: Path | PartialFile, feature_names: tuple[str, ...]
+        self, source: TableSource, feature_names: tuple[str, ...]
     ) -> IngestResult:
         """Return once every new frame of the file is durable on two nodes."""
         async with self._start_lock:

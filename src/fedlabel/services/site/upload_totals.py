@@ -5,7 +5,9 @@ from datetime import datetime
 import msgspec
 
 from fedlabel.core import codec
+from fedlabel.services.web.concurrency import GroupCommit
 from fedlabel.services.web.documents import convert_time
+from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 from fedlabel.storage.tables.frames import IngestResult
 
@@ -31,8 +33,19 @@ async def read_upload_totals(store: Store) -> UploadTotals:
     return _decode_totals(await store.get(_TOTALS_KEY))
 
 
-async def record_upload(store: Store, result: IngestResult, now: float) -> None:
-    value = None
+class UploadCounter:
+    """Concurrent uploads share one write, because their comparisons would fail each other."""
+
+    def __init__(self, store: Store, clock: Clock) -> None:
+        async def add_group(results: list[IngestResult]) -> list[IngestResult]:
+            await _add_results(store, results, clock())
+            return results
+
+        self.record_upload = GroupCommit(add_group).submit_item
+
+
+async def _add_results(store: Store, results: list[IngestResult], now: float) -> None:
+    result, value = sum(results, IngestResult()), None
     while True:
         item = await store.get(_TOTALS_KEY)
         if item and item.value == value:
@@ -40,7 +53,7 @@ async def record_upload(store: Store, result: IngestResult, now: float) -> None:
         totals = _decode_totals(item)
         value = codec.encode(
             UploadTotals(
-                totals.file_count + 1,
+                totals.file_count + len(results),
                 totals.accepted_count + result.accepted_count,
                 totals.duplicate_count + result.duplicate_count,
                 totals.rejected_count + result.rejected_count,

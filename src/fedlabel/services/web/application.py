@@ -26,7 +26,8 @@ _CONTENT_TYPES = {
     ".js": "text/javascript",
     ".svg": "image/svg+xml",
 }
-_READ_BUFFER_BYTES = 1 << 20
+_READ_BUFFER_BYTES = 1 << 18
+"""The event loop decrypts up to about three times this much of an upload without a break."""
 _SHUTDOWN_SECONDS = 0.5
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST, PUT",

@@ -12,6 +12,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from fedlabel.errors import InvalidInputError, TooLargeError, UnavailableError
+from fedlabel.services.web.concurrency import PriorityGate
 from fedlabel.services.web.problems import (
     CSV_TYPE,
     JSON_TYPE,
@@ -24,7 +25,12 @@ MAX_JSON_BYTES = 16 * 1024
 MAX_ACTIVE_UPLOAD_COUNT = 4
 MAX_UPLOAD_COUNT = 64
 """Active and queued uploads at one replica."""
+MAX_SMALL_UPLOAD_BYTES = 128 * 1024
+MAX_SMALL_UPLOAD_COUNT = 512
+"""Small uploads stay in memory and never queue behind large ones."""
 _CHUNK_TIMEOUT_SECONDS = 30
+_MAX_PAUSE_SECONDS = 0.02
+"""For each chunk of a large upload, so that experts' requests cannot starve it."""
 
 
 async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
@@ -45,28 +51,34 @@ async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator
         yield chunk
 
 
+async def _read_bytes(request: web.Request, max_bytes: int) -> bytes:
+    return b"".join([chunk async for chunk in _iterate_chunks(request, max_bytes)])
+
+
 async def read_json_bytes(request: web.Request) -> bytes:
-    return b"".join([chunk async for chunk in _iterate_chunks(request, MAX_JSON_BYTES)])
+    return await _read_bytes(request, MAX_JSON_BYTES)
 
 
 class SpooledBody(NamedTuple):
-    """A file body that is still being written to `path`. If that fails, `path` is unlinked."""
+    """The content of a small body, or the path that `transfer` writes and unlinks if it fails."""
 
-    path: Path
+    source: Path | bytes
     byte_count: int | None
     """The final size, if the headers give it."""
-    transfer: asyncio.Task[None]
+    transfer: asyncio.Task[None] | None = None
 
-    async def wait_for_file(self) -> Path:
-        await self.transfer
-        return self.path
+    async def wait_for_file(self) -> Path | bytes:
+        if self.transfer is not None:
+            await self.transfer
+        return self.source
 
 
-async def _write_body(request: web.Request, max_bytes: int, path: Path) -> None:
+async def _write_body(request: web.Request, max_bytes: int, path: Path, gate: PriorityGate) -> None:
     try:
         with _translate_os_error(), path.open("ab") as file:
             async for chunk in _iterate_chunks(request, max_bytes):
                 await asyncio.to_thread(file.write, chunk)
+                await gate.wait_until_idle(_MAX_PAUSE_SECONDS)
     except Exception:
         await asyncio.to_thread(path.unlink)
         raise
@@ -80,46 +92,71 @@ def _translate_os_error() -> Iterator[None]:
         raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
 
 
+class _UploadLimit:
+    def __init__(self, max_count: int) -> None:
+        self._max_count = max_count
+        self._count = 0
+
+    def __enter__(self) -> None:
+        if self._count >= self._max_count:
+            raise RateLimitError(f"more than {self._max_count} concurrent uploads")
+        self._count += 1
+
+    def __exit__(self, *_: object) -> None:
+        self._count -= 1
+
+
 class UploadSpool:
-    """Writes file bodies to disk, so that memory use does not depend on their size."""
+    """Writes large file bodies to disk, so that memory use does not depend on their size."""
 
     def __init__(self, directory: Path) -> None:
         shutil.rmtree(directory, ignore_errors=True)
         self._directory = directory
         self._semaphore = asyncio.Semaphore(MAX_ACTIVE_UPLOAD_COUNT)
-        self._upload_count = 0
+        self._large_uploads = _UploadLimit(MAX_UPLOAD_COUNT)
+        self._small_uploads = _UploadLimit(MAX_SMALL_UPLOAD_COUNT)
+        self.gate = PriorityGate()
 
     @contextlib.asynccontextmanager
     async def receive_file(
-        self, request: web.Request, max_bytes: int
+        self, request: web.Request, max_bytes: int, *, admits_small: bool
     ) -> AsyncIterator[SpooledBody]:
-        """The block ends with the transfer, whose error replaces any that the block raised."""
+        """The block ends with the transfer, whose error replaces any that the block raised.
+
+        With `admits_small`, a small body skips the queue, so the block must bound its own memory.
+        """
         if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
             raise UnsupportedMediaTypeError(
                 f"Content-Type is {request.content_type}; "
                 f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
             )
-        if self._upload_count >= MAX_UPLOAD_COUNT:
-            raise RateLimitError(f"more than {MAX_UPLOAD_COUNT} concurrent uploads")
-        self._upload_count += 1
+        byte_count = None if "Content-Encoding" in request.headers else request.content_length
+        if admits_small and byte_count is not None and byte_count <= MAX_SMALL_UPLOAD_BYTES:
+            with self._small_uploads:
+                yield SpooledBody(await _read_bytes(request, max_bytes), byte_count)
+        else:
+            with self._large_uploads:
+                async with self._spool_body(request, max_bytes) as (path, transfer):
+                    yield SpooledBody(path, byte_count, transfer)
+
+    @contextlib.asynccontextmanager
+    async def _spool_body(
+        self, request: web.Request, max_bytes: int
+    ) -> AsyncIterator[tuple[Path, asyncio.Task[None]]]:
         path = self._directory / secrets.token_hex(8)
         try:
             async with self._semaphore:
                 with _translate_os_error():
                     await asyncio.to_thread(self._create_file, path)
-                transfer = asyncio.create_task(_write_body(request, max_bytes, path))
-                is_encoded = "Content-Encoding" in request.headers
+                transfer = asyncio.create_task(_write_body(request, max_bytes, path, self.gate))
                 try:
-                    yield SpooledBody(
-                        path, None if is_encoded else request.content_length, transfer
-                    )
+                    yield path, transfer
                 except asyncio.CancelledError:
                     transfer.cancel()
                     raise
                 finally:
                     await transfer
         finally:
-            self._upload_count -= 1
             await asyncio.to_thread(path.unlink, missing_ok=True)
 
     def _create_file(self, path: Path) -> None:

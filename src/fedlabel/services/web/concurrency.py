@@ -1,15 +1,17 @@
-"""Rate limiting, read coalescing and background loops."""
+"""Rate limiting, coalescing, priorities and background loops."""
 
 import asyncio
+import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Generic, NoReturn, TypeVar
 
 from fedlabel.errors import FedlabelError
 from fedlabel.services.web.problems import RateLimitError
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 _BURST_SECONDS = 2
 
@@ -59,6 +61,52 @@ class CoalescedRead(Generic[T]):
         async with self._lock:
             self._next_task = None
             return await self._read()
+
+
+class GroupCommit(Generic[T, R]):
+    """Writes the items that arrive during one commit together in the next.
+
+    `commit` returns one result for each item. Its error is raised for every item of the group.
+    """
+
+    def __init__(self, commit: Callable[[list[T]], Awaitable[Sequence[R]]]) -> None:
+        self._commit = commit
+        self._items: list[T] = []
+        self._commits = CoalescedRead(self._commit_items)
+
+    async def submit_item(self, item: T) -> R:
+        index = len(self._items)
+        self._items.append(item)
+        return (await self._commits.read())[index]
+
+    async def _commit_items(self) -> Sequence[R]:
+        items, self._items = self._items, []
+        return await self._commit(items)
+
+
+class PriorityGate:
+    """Lets bulk work on an event loop wait while interactive requests are in progress."""
+
+    def __init__(self) -> None:
+        self._request_count = 0
+        self._is_idle = asyncio.Event()
+
+    @contextlib.contextmanager
+    def prioritize_request(self) -> Iterator[None]:
+        self._request_count += 1
+        self._is_idle.clear()
+        try:
+            yield
+        finally:
+            self._request_count -= 1
+            if not self._request_count:
+                self._is_idle.set()
+
+    async def wait_until_idle(self, timeout_seconds: float) -> None:
+        if self._request_count:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await self._is_idle.wait()
 
 
 def discard_result(future: asyncio.Future[T]) -> None:

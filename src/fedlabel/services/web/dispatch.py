@@ -1,5 +1,6 @@
 """The path of one request: authentication, validation, the handler and the response."""
 
+import contextlib
 from typing import Any
 
 import msgspec
@@ -9,7 +10,7 @@ from aiohttp.typedefs import Handler
 from fedlabel.errors import ForbiddenError, InvalidInputError
 from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.bodies import UploadSpool, read_json_bytes
-from fedlabel.services.web.endpoints import Download, Endpoint, Route
+from fedlabel.services.web.endpoints import EXPERT, Download, Endpoint, Route
 from fedlabel.services.web.problems import (
     JSON_TYPE,
     PROBLEM_TYPE,
@@ -81,9 +82,13 @@ def create_handler(endpoint: Endpoint, accounts: AccountRegistry, spool: UploadS
             if data or endpoint.body.is_required:
                 arguments["body"] = _parse_body(data, endpoint.body.value_type)
         if endpoint.max_upload_bytes is not None:
-            async with spool.receive_file(request, endpoint.max_upload_bytes) as upload:
+            async with spool.receive_file(
+                request, endpoint.max_upload_bytes, admits_small=route.admits_small_uploads
+            ) as upload:
                 return _create_response(await endpoint.handler(upload=upload, **arguments))
-        return _create_response(await endpoint.handler(**arguments))
+        is_expert = account is not None and account.role in EXPERT
+        with spool.gate.prioritize_request() if is_expert else contextlib.nullcontext():
+            return _create_response(await endpoint.handler(**arguments))
 
     return handle_request
 

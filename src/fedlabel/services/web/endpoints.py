@@ -49,6 +49,7 @@ class Route(NamedTuple):
     path: str
     roles: tuple[TokenRole, ...]
     download_type: str | None
+    admits_small_uploads: bool
 
 
 class Parameter(NamedTuple):
@@ -67,12 +68,17 @@ class Endpoint(NamedTuple):
 
 
 def endpoint(
-    method: str, path: str, roles: tuple[TokenRole, ...], download_type: str | None = None
+    method: str,
+    path: str,
+    roles: tuple[TokenRole, ...],
+    download_type: str | None = None,
+    *,
+    admits_small_uploads: bool = False,
 ) -> Callable[[Handler], Handler]:
     """Declare a method as an endpoint. `download_type` is the media type of a `Download` result."""
 
     def attach_route(handler: Handler) -> Handler:
-        handler.__dict__["route"] = Route(method, path, roles, download_type)
+        handler.__dict__["route"] = Route(method, path, roles, download_type, admits_small_uploads)
         return handler
 
     return attach_route

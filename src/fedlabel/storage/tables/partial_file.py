@@ -6,8 +6,9 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from fedlabel.errors import UnavailableError
+from fedlabel.errors import InvalidInputError, UnavailableError
 
+PARQUET_SIGNATURE = b"PAR1"
 _POLL_SECONDS = 0.004
 
 
@@ -20,6 +21,14 @@ class PartialFile(NamedTuple):
     path: Path
     byte_count: int
     footer_bytes: int
+
+
+def check_parquet_start(start: bytes, footer_bytes: int) -> None:
+    if not start.startswith(PARQUET_SIGNATURE):
+        raise InvalidInputError(
+            f"no Parquet file starts after the first {footer_bytes} bytes of the body; "
+            "omit footer_bytes, or move that many bytes from the end of the file to its start"
+        )
 
 
 class PartialFileReader(io.FileIO):

@@ -14,7 +14,12 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import TableChunk
 from fedlabel.storage.tables.csv_reader import CsvTable
 from fedlabel.storage.tables.parquet_reader import ParquetTable
-from fedlabel.storage.tables.partial_file import PartialFile, PartialFileReader
+from fedlabel.storage.tables.partial_file import (
+    PARQUET_SIGNATURE,
+    PartialFile,
+    PartialFileReader,
+    check_parquet_start,
+)
 
 TableSource = Path | bytes | PartialFile
 
@@ -58,14 +63,10 @@ def open_table(source: TableSource, text_columns: Collection[str]) -> Iterator[T
             for signatures, description in _UNSUPPORTED_FORMATS.items():
                 if signature.startswith(signatures):
                     raise InvalidInputError(f"the file is {description}")
-            if signature.startswith(b"PAR1"):
+            if isinstance(source, PartialFile):
+                check_parquet_start(signature, source.footer_bytes)
+            if signature.startswith(PARQUET_SIGNATURE):
                 yield ParquetTable(stream)
-            elif isinstance(source, PartialFile):
-                raise InvalidInputError(
-                    f"no Parquet file starts after the first {source.footer_bytes} bytes of the "
-                    "body; omit footer_bytes, or move that many bytes from the end of the file to "
-                    "its start"
-                )
             else:
                 compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
                 yield CsvTable(functools.partial(_open_stream, source, compression), text_columns)

@@ -4,11 +4,11 @@ from typing import Annotated
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.upload_totals import record_upload
+from fedlabel.services.site.upload_totals import UploadCounter
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.storage.tables.frames import IngestResult
-from fedlabel.storage.tables.partial_file import PartialFile
+from fedlabel.storage.tables.partial_file import PartialFile, check_parquet_start
 
 MAX_FRAME_FILE_BYTES = 16 * 1024**3
 
@@ -16,8 +16,9 @@ MAX_FRAME_FILE_BYTES = 16 * 1024**3
 class UploadApi:
     def __init__(self, services: SiteServices) -> None:
         self._services = services
+        self._counter = UploadCounter(services.store, services.clock)
 
-    @endpoint("POST", "/v1/frames", OPERATOR)
+    @endpoint("POST", "/v1/frames", OPERATOR, admits_small_uploads=True)
     async def upload_frames(
         self, upload: Annotated[SpooledBody, MAX_FRAME_FILE_BYTES], footer_bytes: Index = 0
     ) -> IngestResult:
@@ -35,15 +36,18 @@ class UploadApi:
         feature_names = self._services.get_federation().feature_names
         await self._services.store.verify_watermarks()
         result = await self._services.uploads.ingest_file(source, feature_names)
-        await record_upload(self._services.store, result, self._services.clock())
+        await self._counter.record_upload(result)
         await self._services.store.verify_watermarks()
         return result
 
 
-def _describe_partial_file(upload: SpooledBody, footer_bytes: int) -> PartialFile:
+def _describe_partial_file(upload: SpooledBody, footer_bytes: int) -> PartialFile | bytes:
     if upload.byte_count is None or upload.byte_count < footer_bytes:
         raise InvalidInputError(
             f"footer_bytes {footer_bytes} needs a Content-Length of at least that size, "
             "and no Content-Encoding"
         )
-    return PartialFile(upload.path, upload.byte_count, footer_bytes)
+    if isinstance(upload.source, bytes):
+        check_parquet_start(upload.source[footer_bytes:], footer_bytes)
+        return upload.source[footer_bytes:] + upload.source[:footer_bytes]
+    return PartialFile(upload.source, upload.byte_count, footer_bytes)

@@ -7,10 +7,11 @@ prepared on the assumption that they commit, and is prepared again if one does n
 
 import asyncio
 import dataclasses
+import itertools
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from typing import Any
@@ -19,7 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.errors import UnavailableError
-from fedlabel.services.web.concurrency import discard_result
+from fedlabel.services.web.concurrency import GroupCommit, discard_result
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
@@ -32,12 +33,17 @@ from fedlabel.storage.tables.frames import (
     FrameBatch,
     IngestResult,
     RejectedRow,
+    concatenate_batches,
 )
 from fedlabel.storage.tables.prefetch import prefetch_items
 
 MAX_ATTEMPT_COUNT = 10
 BUILDER_THREAD_COUNT = 3
 MAX_PENDING_BATCH_COUNT = 6
+MAX_READER_COUNT = 6
+"""Files that are being decoded. It exceeds the number of large uploads that a server admits."""
+MAX_SMALL_BATCH_ROW_COUNT = 128
+"""Concurrent uploads of up to this many rows are committed together."""
 CONFLICT_SECONDS = 5.0
 """For this long after a conflict, batches are not pipelined, because most would be discarded."""
 PRIORITY_TIMEOUT_SECONDS = 2.0
@@ -115,6 +121,23 @@ def _reject_earlier_frames(batch: FrameBatch, min_captured_at: float) -> FrameBa
     )
 
 
+def _read_first_batches(batches: Iterator[FrameBatch]) -> list[FrameBatch]:
+    """Return the first batch, and also the second if the first is small."""
+    first = list(itertools.islice(batches, 1))
+    return [*first, *itertools.islice(batches, 1)] if _is_small(first) else first
+
+
+def _is_small(batches: Sequence[FrameBatch]) -> bool:
+    return len(batches) == 1 and len(batches[0]) <= MAX_SMALL_BATCH_ROW_COUNT
+
+
+def _split_result(batches: Sequence[FrameBatch], indices: np.ndarray) -> list[IngestResult]:
+    """`indices` are the accepted rows of the concatenation of `batches`."""
+    ends = np.cumsum([len(batch) for batch in batches])
+    counts = np.bincount(np.searchsorted(ends, indices, "right"), minlength=len(batches))
+    return list(map(FrameBatch.create_result, batches, counts.tolist()))
+
+
 class Ingestor:
     def __init__(
         self, server_name: str, manifests: ManifestStore, reader: ShardReader, writer: SegmentWriter
@@ -127,24 +150,35 @@ class Ingestor:
         self._batch_slots = asyncio.Semaphore(MAX_PENDING_BATCH_COUNT)
         self._attempts: list[_Attempt] = []
         self._serial_until = 0.0
+        self._reader_slots = asyncio.Semaphore(MAX_READER_COUNT)
+        self._small_uploads = GroupCommit(self._commit_batches)
 
     async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
         """Commit each batch atomically. After an error, the earlier batches stay committed."""
+        async with self._reader_slots:
+            remaining = iter(batches)
+            first = await asyncio.to_thread(_read_first_batches, remaining)
+            if not _is_small(first):
+                return await self._run_pipeline(itertools.chain(first, remaining))
+        return await self._small_uploads.submit_item(first[0])
+
+    async def _run_pipeline(self, batches: Iterable[FrameBatch]) -> IngestResult:
         result = IngestResult()
         parsed = prefetch_items(batches)
-        commits: list[asyncio.Task[IngestResult]] = []
+        commits: list[asyncio.Task[list[IngestResult]]] = []
         try:
             while (batch := await asyncio.to_thread(next, parsed, None)) is not None:
                 await self._batch_slots.acquire()
-                commits.append(asyncio.create_task(self._commit_batch(batch)))
+                commits.append(asyncio.create_task(self._commit_batches([batch])))
                 commits[-1].add_done_callback(lambda _: self._batch_slots.release())
                 if len(commits) >= MAX_PENDING_BATCH_COUNT:
-                    result += await commits.pop(0)
-            return sum(await asyncio.gather(*commits), result)
+                    result = sum(await commits.pop(0), result)
+            return sum(itertools.chain(*await asyncio.gather(*commits)), result)
         finally:
             _cancel_tasks(commits)
 
-    async def _commit_batch(self, batch: FrameBatch) -> IngestResult:
+    async def _commit_batches(self, batches: list[FrameBatch]) -> list[IngestResult]:
+        """Commit `batches` as one sequence."""
         for _ in range(MAX_ATTEMPT_COUNT):
             earlier, attempt = list(self._attempts), _Attempt()
             self._attempts.append(attempt)
@@ -152,7 +186,7 @@ class Ingestor:
                 if time.monotonic() < self._serial_until:
                     while earlier:
                         await earlier.pop().is_finished.wait()
-                if (result := await self._run_attempt(batch, attempt, earlier)) is not None:
+                if (result := await self._run_attempt(batches, attempt, earlier)) is not None:
                     attempt.is_committed = True
                     return result
             finally:
@@ -175,13 +209,13 @@ class Ingestor:
             await asyncio.sleep(PRIORITY_POLL_SECONDS)
 
     async def _run_attempt(
-        self, batch: FrameBatch, attempt: _Attempt, earlier: Sequence[_Attempt]
-    ) -> IngestResult | None:
+        self, batches: list[FrameBatch], attempt: _Attempt, earlier: Sequence[_Attempt]
+    ) -> list[IngestResult] | None:
         """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
         if manifest.min_captured_at is not None:
-            batch = _reject_earlier_frames(batch, manifest.min_captured_at)
-        upload, results = await self._probe_batch(manifest, batch)
+            batches = [_reject_earlier_frames(batch, manifest.min_captured_at) for batch in batches]
+        upload, results = await self._probe_batch(manifest, concatenate_batches(batches))
         predecessors = await _find_predecessors(earlier, manifest)
         accepted = await asyncio.to_thread(
             _accept_rows, upload, results, manifest.sequence, list(predecessors.values())
@@ -196,7 +230,7 @@ class Ingestor:
                 return None
         if written and not await self._commit_segments(manifest, accepted.sequence, written):
             return None
-        return batch.create_result(len(accepted.indices))
+        return _split_result(batches, accepted.indices)
 
     async def _probe_batch(
         self, manifest: Manifest, batch: FrameBatch
