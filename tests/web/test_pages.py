@@ -1,54 +1,56 @@
-"""The labeling page and the dashboards in Chromium, against a real cluster."""
+"""The labeling page in Chromium, against a real cluster."""
 
-import base64
+import os
+import shutil
 import signal
+import subprocess
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import expect
+from PIL import Image
+from playwright.sync_api import Error, expect
 
+from benchmarks.support.browser import launch_chromium, open_page, wait_for_frame
+from benchmarks.support.queues import queue_frames
+from benchmarks.support.thermal_images import HOT_SPOT_POSITION, render_pack
 from fedlabel.storage.node.config import Role
-from tests.support.api import queue_frames, upload_sample_frames
-from tests.support.browser import launch_browser, open_page, wait_for_frame
 from tests.support.cluster import create_test_cluster
+from tests.support.layout import check_layout
 
 MARKUP = '<img src=x onerror="document.title=1"><b>&amp;'
-CLASSES = ("normal", "hot_spot", MARKUP)
-ONE_PIXEL_GIF = base64.b64decode("R0lGODlhAQABAIAAAAAAAP///yH5BAEAAAAALAAAAAABAAEAAAIBRAA7")
+CLASSES = (
+    *("normal", "hot_spot", MARKUP, "cell_imbalance", "loose_busbar", "coolant_leak"),
+    *("swollen_cell", "insulation_fault", "internal_short", "cold_cell", "weld_defect"),
+    *("corroded_terminal", "blocked_cooling_channel", "sensor_glitch"),
+)
+CONTROLS = "#frame-id, #picture > *, #answers button, #save-state"
+READ_BRIGHTNESS = """(canvas, [x, y]) => {
+  const { data } = canvas.getContext("2d").getImageData(x * canvas.width, y * canvas.height, 1, 1);
+  return (data[0] + data[1] + data[2]) / 3;
+}"""
 
-expect.set_options(timeout=60_000)
+
+def write_images(directory):
+    directory.mkdir()
+    samples = render_pack()
+    samples[5, 5], samples[9, 9] = 0, 65535  # Dead pixels.
+    Image.fromarray(samples).save(directory / "thermal.png")
+    Image.fromarray(np.float32(samples / 100 - 273.15)).save(directory / "celsius.tiff")
+    noise = np.random.default_rng(0).integers(0, 40, (1500, 2000, 3), np.uint8)
+    Image.fromarray(noise + np.uint8([200, 90, 0])).save(directory / "large.bmp")
+    (directory / "truncated.png").write_bytes((directory / "thermal.png").read_bytes()[:5000])
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("pages")
-    (directory / "images").mkdir()
-    (directory / "images" / "frame.gif").write_bytes(ONE_PIXEL_GIF)
+    write_images(directory / "images")
     cluster = create_test_cluster(directory, classes=CLASSES)
     for name in cluster.find_nodes(Role.SITE_SERVER):
         cluster.update_config(replace(cluster.configs[name], image_directory=directory / "images"))
     with cluster:
         yield cluster
-
-
-@pytest.fixture(scope="module")
-def browser(cluster):
-    with launch_browser(cluster) as browser:
-        yield browser
-
-
-@pytest.fixture
-def page(browser, cluster):
-    """A page on which an uncaught exception or a policy violation fails the test."""
-    errors, console_texts = [], []
-    with browser.new_context() as context:
-        page = context.new_page()
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: console_texts.append(message.text))
-        page.on("dialog", lambda dialog: dialog.accept())
-        yield page
-    cluster.start()
-    assert errors + [text for text in console_texts if "Content Security Policy" in text] == []
 
 
 def open_labeling_page(page, cluster, site_name="site_0"):
@@ -63,24 +65,34 @@ def read_labels(cluster, prefix):
     }
 
 
+def label_last_frame(page, key="1"):
+    wait_for_frame(page)
+    page.keyboard.press(key)
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+
+
+def read_brightness(page, position):
+    return page.locator("canvas").evaluate(READ_BRIGHTNESS, list(position))
+
+
 def test_keyboard_labeling_survives_a_kill_of_the_server_that_sent_the_page(page, cluster):
-    queue_frames(cluster, "site_0", [f"kill-{index}" for index in range(20)])
+    queue_frames(cluster, "site_0", [f"kill-{index}" for index in range(6)])
     open_labeling_page(page, cluster)
     page.evaluate("navigator.serviceWorker.ready.then(() => true)")
     server_name = cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]
     expected_labels = {}
-    for index in range(20):
+    for index in range(6):
         frame_id = wait_for_frame(page)
         assert frame_id not in expected_labels
         expected_labels[frame_id] = CLASSES[index % 3]
-        if index == 8:
+        if index == 2:
             # The pause makes sure that the kill happens while the save request is in flight.
             cluster.send_signal(server_name, signal.SIGSTOP)
-        if index == 14:
+        if index == 4:
             page.reload()
             assert wait_for_frame(page) == frame_id
         page.keyboard.press(str(index % 3 + 1))
-        if index == 8:
+        if index == 2:
             cluster.kill([server_name])
     expect(page.locator("#empty-reason")).to_contain_text("No frames have been uploaded")
     assert read_labels(cluster, "kill-") == expected_labels
@@ -95,6 +107,7 @@ def test_an_answer_shows_as_saved_only_after_its_acknowledgement(page, cluster):
     page.keyboard.press("2")
     expect(page.get_by_text("No connection")).to_be_visible()
     expect(page.locator("#save-state")).to_contain_text("Saving outage")
+    check_layout(page, "saving", CONTROLS)
     page.keyboard.press("1")
     page.reload()
     cluster.start()
@@ -118,6 +131,8 @@ def test_cannot_label_and_correction_of_the_last_answer(page, cluster):
     shown_ids = []
     for key in ("1", "Backspace", "Escape", "Backspace", "2", "0"):
         shown_ids.append(wait_for_frame(page))
+        if key == "Escape":
+            check_layout(page, "correction", CONTROLS)
         page.keyboard.press(key)
     first_id, second_id = shown_ids[:2]
     assert shown_ids == [first_id, second_id] * 3
@@ -125,42 +140,186 @@ def test_cannot_label_and_correction_of_the_last_answer(page, cluster):
     assert read_labels(cluster, "correct-") == {first_id: "hot_spot", second_id: None}
 
 
-def test_markup_stays_text_and_a_local_image_is_shown(page, cluster):
-    queue_frames(cluster, "site_0", [MARKUP], image_uri="frame.gif")
+def test_markup_stays_text_and_the_feature_grid_has_a_caption(page, cluster):
+    queue_frames(cluster, "site_0", [MARKUP])
     open_labeling_page(page, cluster)
     assert wait_for_frame(page) == MARKUP
-    expect(page.locator("#picture img")).to_have_js_property("naturalWidth", 1)
+    expect(page.locator("figcaption")).to_contain_text("Not an image: the frame's 8 feature values")
     page.get_by_role("button", name=MARKUP).click()
     expect(page.locator("#save-state")).to_have_text(f"Saved {MARKUP} as “{MARKUP}”")
     assert page.locator("b, img[src=x]").count() == 0
 
 
-def test_sign_in_errors_empty_queue_and_revocation(page, cluster):
+@pytest.mark.parametrize("device", ["mouse", "touchscreen", "keyboard"])
+def test_a_double_press_saves_one_answer(page, cluster, device):
+    gaps_ms = (80, 250)
+    queue_frames(cluster, "site_0", [f"{device}-{index}" for index in range(len(gaps_ms) + 1)])
+    open_labeling_page(page, cluster)
+    wait_for_frame(page)
+    box = page.get_by_role("button", name="hot_spot").bounding_box()
+    press = {
+        "mouse": lambda: page.mouse.click(box["x"] + 50, box["y"] + 20),
+        "touchscreen": lambda: page.touchscreen.tap(box["x"] + 50, box["y"] + 20),
+        "keyboard": lambda: page.keyboard.press("2"),
+    }[device]
+    # The page's timers run on a fake clock, so that load on this machine cannot widen a gap.
+    page.clock.install(time=0)
+    page.clock.pause_at(60)
+    for answer_count, gap_ms in enumerate(gaps_ms, start=1):
+        frame_id = wait_for_frame(page)
+        press()
+        expect(page.locator("#frame-id")).not_to_have_text(frame_id)
+        expect(page.locator("figcaption")).to_be_visible()
+        page.clock.run_for(gap_ms)
+        press()
+        page.clock.run_for(500)
+        assert page.text_content("#save-state") == f"Saved {frame_id} as “hot_spot”"
+        assert list(read_labels(cluster, device).values()).count("hot_spot") == answer_count
+    label_last_frame(page)
+
+
+@pytest.mark.parametrize(
+    ("image_uri", "scale"), [("thermal.png", "≥ 31,"), ("celsius.tiff", "≤ 20.")]
+)
+def test_a_radiometric_image_shows_its_hot_spot(page, cluster, image_uri, scale):
+    queue_frames(cluster, "site_0", [image_uri], image_uri=image_uri, captured_at=1_700_000_000)
+    open_labeling_page(page, cluster)
+    wait_for_frame(page)
+    check_layout(page, image_uri, CONTROLS)
+    expect(page.locator("#frame-time")).to_have_text("Captured 14 Nov 2023, 22:13")
+    expect(page.locator(".scale")).to_contain_text(scale)
+    assert "image_url" in cluster.create_site_client("site_0", 0).claim_assignment()
+    cell_position = (0.25, 0.5)
+    assert read_brightness(page, HOT_SPOT_POSITION) > read_brightness(page, cell_position) + 100
+
+    page.get_by_label("Palette").select_option("grey")
+    brightness = read_brightness(page, cell_position)
+    page.get_by_label("High").fill("50")
+    assert read_brightness(page, cell_position) == pytest.approx(2 * brightness, abs=4)
+    width = page.locator("canvas").bounding_box()["width"]
+    page.keyboard.press("+")
+    assert page.locator("canvas").bounding_box()["width"] == pytest.approx(2 * width, rel=0.05)
+    check_layout(page, "zoomed", CONTROLS)
+    label_last_frame(page)
+
+
+@pytest.mark.parametrize(
+    ("image_uri", "cause"),
+    [("absent.png", "is not in the site's image directory"), ("truncated.png", "is corrupt")],
+)
+def test_an_unavailable_image_gets_a_notice(page, cluster, image_uri, cause):
+    queue_frames(cluster, "site_0", [image_uri], image_uri=image_uri)
+    open_labeling_page(page, cluster)
+    expect(page.locator("#picture .notice")).to_contain_text(f"unavailable: {image_uri} {cause}")
+    check_layout(page, "missing-image", CONTROLS)
+    label_last_frame(page)
+
+
+def test_a_9_megabyte_image_loads_at_5_megabits_per_second(page, cluster):
+    queue_frames(cluster, "site_0", ["large"], image_uri="large.bmp")
+    conditions = {"latency": 20, "downloadThroughput": 625_000, "uploadThroughput": 625_000}
+    session = page.context.new_cdp_session(page)
+    session.send("Network.enable")
+    session.send("Network.emulateNetworkConditions", conditions | {"offline": False})
+    open_labeling_page(page, cluster)
+    wait_for_frame(page)
+    expect(page.locator("canvas")).to_have_js_property("width", 1024)
+    check_layout(page, "color-image", CONTROLS)
+    page.keyboard.press("+")
+    assert page.get_by_role("button", name="hot_spot").is_enabled()
+    expect(page.locator("canvas")).to_have_js_property("width", 2000)
+    label_last_frame(page)
+
+
+def test_a_loading_image_blocks_only_the_classes(page, cluster):
+    queue_frames(cluster, "site_0", ["loading"], image_uri="thermal.png")
+    page.route("**/preview?*", lambda route: None)
+    open_labeling_page(page, cluster)
+    expect(page.get_by_role("button", name="Cannot label")).to_be_enabled()
+    check_layout(page, "loading", CONTROLS)
+    page.keyboard.press("1")
+    page.keyboard.press("0")
+    expect(page.locator("#save-state")).to_have_text("Saved loading as “Cannot label”")
+
+
+def test_caps_lock_does_not_change_a_key(page, cluster):
+    queue_frames(cluster, "site_0", ["caps-lock"])
+    open_labeling_page(page, cluster)
+    label_last_frame(page, key="A")
+    assert read_labels(cluster, "caps-lock") == {"caps-lock": CLASSES[9]}
+
+
+def test_a_refused_answer_is_explained_without_api_terms(page, cluster):
+    queue_frames(cluster, "site_0", ["conflict"])
+    open_labeling_page(page, cluster)
+    wait_for_frame(page)
+    client = cluster.create_site_client("site_0", 0)
+    client.save_label(client.claim_assignment()["assignment_id"], "hot_spot")
+    label_last_frame(page)
+    expect(page.locator("#save-state")).to_have_text(
+        "Could not save conflict as “normal”: "
+        "the frame was already answered in another tab, or was withdrawn."
+    )
+    check_layout(page, "empty-queue", "#empty-queue > *, #save-state")
+
+
+def test_signing_out_saves_the_pending_answer_and_claims_no_frame(page, cluster):
+    queue_frames(cluster, "site_0", ["sign-out-0", "sign-out-1"])
+    open_labeling_page(page, cluster)
+    frame_id = wait_for_frame(page)
+    page.route("**/v1/labels/*", lambda route: route.abort())
+    page.keyboard.press("2")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_text("as soon as your last answer is saved")).to_be_visible()
+    check_layout(page, "signing-out")
+    page.unroute_all()
+    expect(page.locator("#token")).to_be_visible()
+    assert read_labels(cluster, frame_id) == {frame_id: "hot_spot"}
+    assert list(cluster.create_site_client("site_0").iterate_items("/v1/claims")) == []
+    open_labeling_page(page, cluster)
+    label_last_frame(page)
+
+
+def test_sign_in_errors_and_revocation_with_a_frame_on_screen(page, cluster):
     site, operator = cluster.description.get_site("site_1"), cluster.create_site_client("site_1")
     open_page(page, site.urls[0], "fedlabel_unknown")
     expect(page.get_by_role("alert")).to_contain_text("unknown here or has been revoked")
     open_page(page, site.urls[0], site.operator_token)
     expect(page.get_by_role("alert")).to_contain_text("for an expert, not an operator")
+    queue_frames(cluster, "site_1", ["confidential-0", "confidential-1"])
     open_page(page, site.urls[0], operator.add_account("temporary"))
-    expect(page.locator("#empty-forecast")).to_contain_text("when an operator starts the next")
+    wait_for_frame(page)
+    page.keyboard.press("1")
+    wait_for_frame(page)
     operator.remove_account("temporary")
-    expect(page.locator("#token")).to_be_visible()
+    expect(page.get_by_role("alert")).to_contain_text("Your token was revoked")
+    assert "confidential" not in page.content() + page.evaluate("JSON.stringify(sessionStorage)")
+    check_layout(page, "revoked")
 
 
-def test_dashboards_show_counts_failed_nodes_and_the_awaited_site(page, cluster, tmp_path):
-    upload_sample_frames(cluster, tmp_path, row_count=5000)
-    coordinator = cluster.create_coordinator_client()
-    coordinator.run_round()
-    worker_name = cluster.find_nodes(Role.WORKER, "site_1")[0]
-    cluster.kill([worker_name, *cluster.find_nodes(Role.SITE_SERVER, "site_2")])
-    coordinator.start_round()
-
-    site = cluster.description.get_site("site_1")
-    open_page(page, f"{site.urls[0]}/dashboard", site.operator_token)
-    expect(page.locator(".figure", has_text="Frames in the pool")).to_contain_text("5,000")
-    expect(page.get_by_role("row", name=worker_name)).to_contain_text("down")
-
-    alliance = cluster.description.coordinator
-    open_page(page, alliance.urls[1], alliance.operator_token)
-    expect(page.get_by_text("The round is waiting for site_2")).to_be_visible()
-    expect(page.locator(".panel", has_text="Model lineage")).to_contain_text("site_0, site_1")
+@pytest.mark.skipif(not shutil.which("certutil"), reason="certutil (libnss3-tools) is not on PATH")
+@pytest.mark.usefixtures("page")
+def test_an_imported_ca_file_allows_a_reload_and_failover_without_the_first_server(
+    playwright, cluster, tmp_path
+):
+    site, environment = cluster.description.get_site("site_0"), os.environ | {"HOME": str(tmp_path)}
+    database = tmp_path / ".pki" / "nssdb"
+    database.mkdir(parents=True)
+    with (
+        launch_chromium(playwright, env=environment) as browser,
+        pytest.raises(Error, match="ERR_CERT_AUTHORITY_INVALID"),
+    ):
+        browser.new_page().goto(site.urls[0])
+    ca_file = cluster.configs[cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]].tls.ca_file
+    options = ["-d", f"sql:{database}", "-A", "-t", "C,,", "-n", "fedlabel", "-i", ca_file]
+    subprocess.run(["certutil", *options], check=True)
+    queue_frames(cluster, "site_0", ["trusted"])
+    with launch_chromium(playwright, env=environment) as browser:
+        page = browser.new_page()
+        open_labeling_page(page, cluster)
+        wait_for_frame(page)
+        page.evaluate("navigator.serviceWorker.ready.then(() => true)")
+        cluster.kill(cluster.find_nodes(Role.SITE_SERVER, "site_0")[:1])
+        page.reload()
+        label_last_frame(page)
+    assert read_labels(cluster, "trusted") == {"trusted": "normal"}

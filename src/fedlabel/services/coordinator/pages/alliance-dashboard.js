@@ -1,17 +1,8 @@
 // The alliance dashboard: a rendering of GET /v1/status, which holds public values only.
 
-import {
-  createFigure,
-  createHealthBadge,
-  createNodePanel,
-  createNote,
-  createNotice,
-  createPanel,
-  createTable,
-  describeSchedule,
-  runDashboard,
-} from "./dashboard.js";
-import { createBadge, formatCount, formatTime } from "./dom.js";
+import { createFigure, createPanel, createTable } from "./components.js";
+import { createLinkBadge, describeSchedule, runDashboard, startDashboardSession } from "./dashboard.js";
+import { createBadge, createNote, formatCount, formatTime } from "./dom.js";
 
 const STATE_TONES = { running: "warning", committed: "good", aborted: "bad" };
 
@@ -45,7 +36,7 @@ function renderSites(sites) {
   const rows = sites.map(({ name, waiting_reason: reason, is_connected: isConnected }) => [
     name,
     reason && createBadge("warning", reason.replaceAll("_", " ")),
-    createHealthBadge(isConnected),
+    createLinkBadge(isConnected),
   ]);
   return createPanel(
     "Sites",
@@ -54,25 +45,9 @@ function renderSites(sites) {
   );
 }
 
-function renderModels(models) {
-  const formatRange = ([start, end]) => (end - start > 1 ? `${start}–${end - 1}` : start);
-  const rosters = models.map(({ sites, members }) =>
-    sites.map((name) => (members.includes(name) ? name : `${name} (left)`)).join(", "),
-  );
-  const rows = models.map((model, index) => [
-    model.version,
-    formatTime(model.published_at),
-    model.round_ranges.map(formatRange).join(", "),
-    rosters[index] === rosters[index - 1] ? "the same" : rosters[index],
-  ]);
-  return createPanel("Model lineage", createTable(rows, ["Version", "Published", "Rounds", "Sites"]));
-}
-
+await startDashboardSession();
 await runDashboard((status) => [
-  ...status.warnings.map((warning) => createNotice("bad", warning)),
   ...renderFigures(status),
   renderRounds(status.rounds),
   renderSites(status.sites),
-  renderModels(status.models),
-  createNodePanel(status.nodes.map((node) => [node.name, node.role, node.is_healthy])),
 ]);

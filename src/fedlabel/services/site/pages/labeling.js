@@ -1,155 +1,146 @@
 // The labeling page: claim a frame, wait for an answer, save it, and repeat.
 //
-// Input is accepted only while a frame is on screen and no request is running, so an answer cannot
-// apply to a frame that the expert has not seen. An unacknowledged answer is resent after a reload.
+// A class is accepted only for a frame that the expert has had time to see. An unacknowledged
+// answer is resent after a reload.
 
+import { describeAnswer, enableActions, highlightAnswer, showClasses, waitForAction } from "./answers.js";
 import { ApiError, callApi, sleep, storage } from "./api.js";
-import { createBadge, createElement, formatTime, getElement } from "./dom.js";
-import { createPicture } from "./picture.js";
-import { startSession } from "./session.js";
+import { createBadge, formatTime, getElement } from "./dom.js";
+import { describeEmptyQueue } from "./empty-queue.js";
+import { watchRequest } from "./outage.js";
+import { showPicture } from "./picture.js";
+import { startSession, waitForTick } from "./session.js";
 
-const CLASS_KEYS = "123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ,.-";
-const CANNOT_LABEL_KEY = "0";
-const POLL_INTERVAL_MS = 2000;
+/** The default double-click interval of desktop systems. See journal/labeling-page.md. */
+const MIN_ANSWER_INTERVAL_MS = 500;
+/** A press that follows the picture sooner cannot be a reaction to it. */
+const MIN_DISPLAY_MS = 200;
 
-const buttonsByKey = new Map([
-  ["Backspace", getElement("correct")],
-  ["Escape", getElement("cancel")],
-]);
-const buttonsByLabel = new Map();
-let resolveAction = () => {};
-
-const describeLabel = (label) => label ?? "Cannot label";
-
-function addAnswerButton(key, label) {
-  const onclick = () => resolveAction({ type: "answer", label });
-  const keyCap = createElement("kbd", {}, key);
-  const button = createElement("button", { onclick, disabled: true }, keyCap, describeLabel(label));
-  buttonsByKey.set(key, button);
-  buttonsByLabel.set(label, button);
-  getElement("answers").append(button);
-}
-
-function handleKey(event) {
-  const button = buttonsByKey.get(event.key);
-  if (!button || event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
-  event.preventDefault();
-  button.click();
-}
-
-function enableActions(types) {
-  for (const button of buttonsByLabel.values()) button.disabled = !types.includes("answer");
-  getElement("correct").disabled = !types.includes("correct") || !storage.get("lastAnswer");
-  getElement("cancel").disabled = getElement("cancel").hidden = !types.includes("cancel");
-  getElement("correct").hidden = types.includes("cancel");
-}
-
-/** Resolve with the expert's next action of one of `types`, or with type "timeout". */
-async function waitForAction(types, timeoutMs) {
-  enableActions(types);
-  const action = await new Promise((resolve) => {
-    resolveAction = resolve;
-    if (timeoutMs) setTimeout(resolve, timeoutMs, { type: "timeout" });
-  });
-  enableActions([]);
-  return action;
-}
-
-function highlightLabel(selectedLabel) {
-  for (const [label, button] of buttonsByLabel) {
-    button.classList.toggle("selected", label === selectedLabel);
-  }
-}
+let answerInterval = Promise.resolve();
+let pendingSave = Promise.resolve();
 
 function showSaveState(tone, textContent) {
   Object.assign(getElement("save-state"), { className: `notice ${tone}`, textContent });
 }
 
-function showSection(visibleId) {
+function showSection(visibleId, title) {
   for (const id of ["frame", "empty-queue"]) getElement(id).hidden = id !== visibleId;
+  document.title = `${title} · fedlabel`;
 }
 
-async function showFrame(assignment, note, selectedLabel) {
-  getElement("picture").replaceChildren(...(await createPicture(assignment)));
-  getElement("frame-id").textContent = assignment.frame_id;
-  getElement("frame-note").replaceChildren(note);
-  highlightLabel(selectedLabel);
-  showSection("frame");
+function showMessage(title, reason = "", forecast = "") {
+  getElement("empty-title").textContent = title;
+  getElement("empty-reason").textContent = reason;
+  getElement("empty-forecast").textContent = forecast;
+  highlightAnswer(undefined);
+  showSection("empty-queue", title);
 }
 
-function describeForecast({ schedule, is_connected: isConnected }) {
-  if (!isConnected) return "This site is cut off from the alliance. Rounds resume when it reconnects.";
-  if (schedule.is_paused) return "Rounds are paused. More frames come when an operator resumes them.";
-  if (!schedule.next_round_at) return "More frames come when an operator starts the next round.";
-  return `The next round is due at ${formatTime(schedule.next_round_at)}.`;
+function showFrameHeading(assignment, badge) {
+  const { frame_id: frameId, captured_at: capturedAt } = assignment;
+  getElement("frame-id").textContent = frameId;
+  getElement("frame-time").textContent = capturedAt && `Captured ${formatTime(capturedAt)}`;
+  getElement("frame-note").replaceChildren(badge);
+  showClasses(assignment.classes);
+  showSection("frame", "● Frame to label");
 }
 
-async function showEmptyQueue() {
-  const queue = await callApi("GET", "/v1/queue");
-  getElement("empty-reason").textContent = {
-    no_frames: "No frames have been uploaded to this site yet.",
-    no_round: "No round has run yet.",
-    all_claimed:
-      "Rounds select the most useful frames across all sites. " +
-      "Every frame selected here so far is labeled or is with another expert.",
-  }[queue.empty_reason];
-  getElement("empty-forecast").textContent = describeForecast(queue);
-  highlightLabel(undefined);
-  showSection("empty-queue");
+/** Show `assignment`, and resolve with an answer or with an action of one of `otherTypes`. */
+async function presentFrame(assignment, badge, otherTypes, savedAnswer) {
+  const controller = new AbortController();
+  const { signal } = controller;
+  const enable = (...types) => signal.aborted || enableActions([...otherTypes, ...types]);
+  showFrameHeading(assignment, badge);
+  highlightAnswer(savedAnswer);
+  const display = showPicture(getElement("picture"), assignment, signal).then(() => sleep(MIN_DISPLAY_MS));
+  Promise.all([answerInterval, sleep(MIN_DISPLAY_MS)]).then(async () => {
+    enable("discard");
+    await display;
+    enable("discard", "classify");
+  });
+  const action = await waitForAction();
+  controller.abort();
+  enableActions([]);
+  answerInterval = sleep(MIN_ANSWER_INTERVAL_MS);
+  return action;
 }
 
-async function saveAnswer(answer) {
-  const { assignment, label, replace } = answer;
-  const description = `${assignment.frame_id} as “${describeLabel(label)}”`;
-  storage.set("pendingAnswer", answer);
-  highlightLabel(label);
+async function presentEmptyQueue(otherTypes) {
+  showMessage("No frames to label", ...describeEmptyQueue(await callSite("GET", "/v1/queue")));
+  enableActions(otherTypes);
+  const action = await Promise.race([waitForAction(), waitForTick().then(() => ({}))]);
+  enableActions([]);
+  return action;
+}
+
+function callSite(method, path) {
+  return watchRequest(callApi(method, path), ({ warnings }) =>
+    showMessage("The site is unavailable", "Your saved answers are kept. Tell your operator:", warnings[0]),
+  );
+}
+
+function describeRefusal({ status }, answer) {
+  if (status === 400) return "the list of classes has changed. Choose again.";
+  if (answer.replace) return "the saved answer can no longer be changed here. Ask your operator to correct it.";
+  return "the frame was already answered in another tab, or was withdrawn.";
+}
+
+async function sendAnswer({ assignment, answer }) {
+  const description = `${assignment.frame_id} as “${describeAnswer(answer)}”`;
+  highlightAnswer(answer);
   showSaveState("warning", `Saving ${description}…`);
   try {
-    const path = `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`;
-    await callApi("PUT", path, { label, replace });
-    storage.set("lastAnswer", answer);
-    storage.set("savedCount", storage.get("savedCount") + (replace ? 0 : 1));
+    await callApi("PUT", `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`, { body: answer });
+    storage.set("savedAnswer", { assignment, answer });
+    storage.set("savedCount", storage.get("savedCount") + (answer.replace ? 0 : 1));
     showSaveState("good", `Saved ${description}`);
   } catch (error) {
-    showSaveState("bad", `Not saved: ${error.message}`);
+    showSaveState("bad", `Could not save ${description}: ${describeRefusal(error, answer)}`);
   }
-  storage.set("pendingAnswer", null);
+  storage.set("unsavedAnswer", null);
+}
+
+function saveAnswer(submission) {
+  storage.set("unsavedAnswer", submission);
+  pendingSave = sendAnswer(submission);
+  return pendingSave;
 }
 
 async function correctLastAnswer() {
-  const { assignment, label: savedLabel } = storage.get("lastAnswer");
-  await showFrame(assignment, createBadge("warning", "Correcting the last answer"), savedLabel);
-  const { type, label } = await waitForAction(["answer", "cancel"]);
-  if (type === "answer") await saveAnswer({ assignment, label, replace: true });
+  const { assignment, answer: savedAnswer } = storage.get("savedAnswer");
+  const badge = createBadge("warning", "Correcting the last answer");
+  assignment.classes = storage.get("session").classes;
+  const { answer } = await presentFrame(assignment, badge, ["cancel"], savedAnswer);
+  if (answer) await saveAnswer({ assignment, answer: { ...answer, replace: true } });
 }
 
 async function labelNextFrame() {
-  const assignment = await callApi("POST", "/v1/claims");
-  const progress = createBadge("neutral", `${storage.get("savedCount") ?? 0} saved this session`);
-  await (assignment ? showFrame(assignment, progress) : showEmptyQueue());
-  const { type, label } = await (assignment
-    ? waitForAction(["answer", "correct"])
-    : waitForAction(["correct"], POLL_INTERVAL_MS));
-  if (type === "answer") await saveAnswer({ assignment, label, replace: false });
+  const assignment = await callSite("POST", "/v1/claims");
+  const badge = createBadge("neutral", `${storage.get("savedCount") ?? 0} saved this session`);
+  const otherTypes = storage.get("savedAnswer") ? ["correct"] : [];
+  const { type, answer } = await (assignment
+    ? presentFrame(assignment, badge, otherTypes)
+    : presentEmptyQueue(otherTypes));
+  if (answer) await saveAnswer({ assignment, answer });
   if (type === "correct") await correctLastAnswer();
 }
 
-const session = await startSession(["expert"], "Expert token");
-session.classes.forEach((label, index) => addAnswerButton(CLASS_KEYS[index], label));
-addAnswerButton(CANNOT_LABEL_KEY, null);
-for (const type of ["correct", "cancel"]) getElement(type).onclick = () => resolveAction({ type });
-addEventListener("keydown", handleKey);
-addEventListener("beforeunload", (event) => {
-  if (storage.get("pendingAnswer")) event.preventDefault();
-});
+if (storage.get("unsavedAnswer")) saveAnswer(storage.get("unsavedAnswer"));
+const session = await startSession(["expert"], "Expert token", () => pendingSave);
+showClasses(session.classes);
+window.onbeforeunload = (event) => {
+  if (storage.get("unsavedAnswer")) event.preventDefault();
+};
+// Chromium does not freeze a background tab that holds a Web Lock.
+navigator.locks.request("labeling", { mode: "shared" }, () => new Promise(() => {}));
 
-if (storage.get("pendingAnswer")) await saveAnswer(storage.get("pendingAnswer"));
-for (;;) {
+await pendingSave;
+while (!storage.get("isSigningOut")) {
   try {
     await labelNextFrame();
   } catch (error) {
     if (!(error instanceof ApiError)) throw error;
-    showSaveState("bad", `Cannot load the next frame: ${error.message}`);
-    await sleep(POLL_INTERVAL_MS);
+    showMessage("Labeling is suspended", "Tell your operator:", `${error.message}.`);
+    await waitForTick();
   }
 }

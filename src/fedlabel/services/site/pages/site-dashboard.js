@@ -1,17 +1,8 @@
 // The site dashboard: a rendering of GET /v1/status.
 
-import {
-  createFigure,
-  createMeter,
-  createNodePanel,
-  createNote,
-  createNotice,
-  createPanel,
-  createTable,
-  describeSchedule,
-  runDashboard,
-} from "./dashboard.js";
-import { formatCount } from "./dom.js";
+import { createFigure, createMeter, createPagedPanel, createPanel, createTable } from "./components.js";
+import { createLinkBadge, describeSchedule, runDashboard, startDashboardSession } from "./dashboard.js";
+import { createNote, formatCount, formatTime } from "./dom.js";
 
 function formatBytes(byteCount) {
   const exponent = Math.min(Math.floor(Math.log10(byteCount || 1) / 3), 4);
@@ -34,9 +25,13 @@ function renderFigures({ labeling, pool, privacy, protocol }) {
   ];
 }
 
-function renderPool(pool) {
+function renderPool({ pool, uploads }) {
   return createPanel("Ingestion", createTable([
-    ["Committed uploads", formatCount(pool.sequence)],
+    ["Uploaded files", formatCount(uploads.file_count)],
+    ["Last upload", formatTime(uploads.last_upload_at)],
+    ["Accepted rows", formatCount(uploads.accepted_count)],
+    ["Duplicate rows", formatCount(uploads.duplicate_count)],
+    ["Rejected rows", formatCount(uploads.rejected_count)],
     ["Size of one replica", formatBytes(pool.byte_count)],
     ["Shards", formatCount(pool.shard_count)],
     ["Under-replicated shards", formatCount(pool.under_replicated_shard_count)],
@@ -44,13 +39,14 @@ function renderPool(pool) {
   ]));
 }
 
-function renderRounds({ labeling, protocol, schedule }) {
+function renderRounds({ labeling, protocol, schedule, coordinator_links: links }) {
   return createPanel("Rounds", createTable([
     [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
     ["Next round", describeSchedule(schedule)],
     ["Model version", protocol.model_version],
     ["Units offered, given expert capacity", formatPercent(protocol.keep_probability)],
     ["Frames that could not be labeled", formatCount(labeling.discarded_count)],
+    ...Object.entries(links).map(([url, isUp]) => [`Link to ${url}`, createLinkBadge(isUp)]),
   ]));
 }
 
@@ -71,19 +67,18 @@ function renderPrivacy(privacy) {
   );
 }
 
-function renderNodes({ nodes, coordinator_links: links }) {
-  const rows = [
-    ...nodes.map((node) => [node.name, node.role, node.is_healthy]),
-    ...Object.entries(links).map(([url, isUp]) => [url, "coordinator link", isUp]),
-  ];
-  return createNodePanel(rows);
+function renderClaims(claims) {
+  const rows = claims.map((claim) => [claim.expert, claim.frame_id, formatTime(claim.claimed_at)]);
+  return createTable(rows, ["Expert", "Frame", "Since"]);
 }
 
-await runDashboard((status) => [
-  ...status.warnings.map((warning) => createNotice("bad", warning)),
+const renderStatus = (status) => [
   ...renderFigures(status),
   renderRounds(status),
-  renderPool(status.pool),
+  renderPool(status),
   renderPrivacy(status.privacy),
-  renderNodes(status),
-]);
+];
+
+const { role } = await startDashboardSession();
+const operatorPanels = [createPagedPanel("Open frames", "/v1/claims", renderClaims)];
+await runDashboard(renderStatus, role === "operator" ? operatorPanels : []);

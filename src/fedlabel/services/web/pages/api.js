@@ -2,8 +2,8 @@
 
 import { REPLICA_ORIGINS } from "./settings.js";
 
-const REQUEST_TIMEOUT_MS = 1500;
-const MAX_REQUEST_TIMEOUT_MS = 12000;
+const TIMEOUT_MS = 1500;
+const MAX_TIMEOUT_MS = 12000;
 const RETRY_INTERVAL_MS = 250;
 
 /** A definite refusal. Repeating the request would not help. */
@@ -22,9 +22,19 @@ export const storage = {
 
 let preferredOrigin = location.origin;
 
+const listOrigins = () => [...new Set([preferredOrigin, location.origin, ...REPLICA_ORIGINS])];
+
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
-async function sendRequest(url, method, body, timeoutMs) {
+/** `timeoutMs` limits each gap in the response, so a large body completes on a slow network. */
+async function sendRequest(url, { method, body, signal, timeoutMs }) {
+  const controller = new AbortController();
+  let timer;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), timeoutMs);
+  };
+  restartTimer();
   const response = await fetch(url, {
     method,
     headers: {
@@ -32,31 +42,35 @@ async function sendRequest(url, method, body, timeoutMs) {
       ...(body && { "Content-Type": "application/json" }),
     },
     body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(timeoutMs),
+    signal: AbortSignal.any([controller.signal, signal].filter(Boolean)),
   });
   if (response.status >= 500 || response.status === 429) throw new Error(response.statusText);
   if (response.status === 204) return null;
   if (!response.ok) throw new ApiError(response.status, (await response.json()).detail);
-  const isJson = response.headers.get("Content-Type").startsWith("application/json");
-  return isJson ? response.json() : response.blob();
+  if (response.headers.get("Content-Type").startsWith("application/json")) return response.json();
+  const transform = (chunk, stream) => {
+    restartTimer();
+    stream.enqueue(chunk);
+  };
+  const stream = response.body.pipeThrough(new TransformStream({ transform }));
+  return new Response(stream, response).formData();
 }
 
 function reportConnection(isConnected) {
   dispatchEvent(new CustomEvent("connection", { detail: isConnected }));
 }
 
-/** Return the JSON value, Blob or null of a response. Retries until a replica answers. */
-export async function callApi(method, path, body) {
-  let timeoutMs = REQUEST_TIMEOUT_MS;
+/** Return the JSON value, FormData or null of a response. Retries until a replica answers. */
+export async function callApi(method, path, { body, signal, timeoutMs = TIMEOUT_MS } = {}) {
   for (;;) {
-    const origins = new Set([preferredOrigin, location.origin, ...REPLICA_ORIGINS]);
-    for (const origin of origins) {
+    for (const origin of listOrigins()) {
       try {
-        const result = await sendRequest(origin + path, method, body, timeoutMs);
+        const result = await sendRequest(origin + path, { method, body, signal, timeoutMs });
         preferredOrigin = origin;
         reportConnection(true);
         return result;
       } catch (error) {
+        signal?.throwIfAborted();
         if (!(error instanceof ApiError)) continue;
         reportConnection(true);
         if (error.status === 401) dispatchEvent(new Event("unauthorized"));
@@ -64,7 +78,11 @@ export async function callApi(method, path, body) {
       }
     }
     reportConnection(false);
-    timeoutMs = Math.min(2 * timeoutMs, MAX_REQUEST_TIMEOUT_MS);
+    if (timeoutMs < MAX_TIMEOUT_MS) timeoutMs *= 2;
     await sleep(RETRY_INTERVAL_MS);
   }
 }
+
+/** Return the first successful response of any replica, without retries. */
+export const callAnyReplica = (path, timeoutMs) =>
+  Promise.any(listOrigins().map((origin) => sendRequest(origin + path, { timeoutMs })));

@@ -1,66 +1,102 @@
-// The components and the refresh loop of both dashboards.
+// The panels and the refresh loop that both dashboards share.
 
-import { callApi, sleep } from "./api.js";
-import { createBadge, createElement, formatTime } from "./dom.js";
+import { callApi, sleep, storage } from "./api.js";
+import { createPagedPanel, createPanel, createTable, updateChildren } from "./components.js";
+import { createBadge, createElement, createNotice, formatTime } from "./dom.js";
+import { watchRequest } from "./outage.js";
 import { startSession } from "./session.js";
 
 const REFRESH_INTERVAL_MS = 5000;
+const STATUS_TIMEOUT_MS = 4000;
 
-export const createNote = (text) => createElement("p", { className: "muted" }, text);
+export const startDashboardSession = () =>
+  startSession(["operator", "observer"], "Operator or observer token");
 
-export const createNotice = (tone, text) => createElement("p", { className: `notice ${tone}` }, text);
-
-export const createHealthBadge = (isUp) => createBadge(isUp ? "good" : "bad", isUp ? "up" : "down");
-
-export function createFigure(title, value, note) {
-  const children = [createNote(title), createElement("strong", {}, value), createNote(note)];
-  return createElement("section", { className: "card figure" }, ...children);
-}
-
-export function createPanel(title, ...children) {
-  const heading = createElement("h2", {}, title);
-  return createElement("section", { className: "card panel" }, heading, ...children);
-}
-
-/** `rows` holds arrays of strings, numbers or elements. */
-export function createTable(rows, headings) {
-  if (rows.length === 0) return createNote("None yet.");
-  const createRow = (tagName, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tagName, {}, cell ?? "–")));
-  const headingRows = headings ? [createRow("th", headings)] : [];
-  return createElement("table", {}, ...headingRows, ...rows.map((cells) => createRow("td", cells)));
-}
-
-/** `nodes` holds `[name, role, isUp]` arrays. Nodes that are down come first. */
-export function createNodePanel(nodes) {
-  const rows = nodes
-    .toSorted((first, second) => first[2] - second[2])
-    .map(([name, role, isUp]) => [name, role, createHealthBadge(isUp)]);
-  return createPanel("Nodes", createTable(rows, ["Node", "Role", "State"]));
-}
-
-export function createMeter(fraction) {
-  const bar = createElement("div");
-  bar.style.width = `${100 * Math.min(fraction || 0, 1)}%`;
-  return createElement("div", { className: "meter" }, bar);
-}
+export const createLinkBadge = (isUp) => createBadge(isUp ? "good" : "bad", isUp ? "up" : "down");
 
 export function describeSchedule(schedule) {
   if (schedule.is_paused) return "paused";
   return schedule.next_round_at ? formatTime(schedule.next_round_at) : "manual";
 }
 
-/** Sign in, then keep the page filled with the elements that `renderStatus(status)` returns. */
-export async function runDashboard(renderStatus) {
-  await startSession(["operator", "observer"], "Operator or observer token");
-  let previousText = null;
+function createNodeBadge(node) {
+  if (node.is_healthy === undefined) return createBadge("neutral", "unknown");
+  if (node.is_running && !node.is_healthy) return createBadge("warning", "unhealthy");
+  return createLinkBadge(node.is_healthy);
+}
+
+function renderNodes(nodes) {
+  const rows = nodes
+    .toSorted((first, second) => (second.is_healthy === false) - (first.is_healthy === false))
+    .map((node) => [node.name, node.role, createNodeBadge(node)]);
+  const panel = createPanel("Nodes", createTable(rows, ["Node", "Role", "State"]));
+  panel.classList.add("live");
+  return panel;
+}
+
+function renderModels(models) {
+  const formatRange = ([start, end]) => (end - start > 1 ? `${start}–${end - 1}` : start);
+  const rosters = models.map(({ sites, members }) =>
+    sites.map((name) => (members.includes(name) ? name : `${name} (left)`)).join(", "),
+  );
+  const rows = models.map((model, index) => [
+    model.version,
+    formatTime(model.published_at),
+    model.round_ranges.map(formatRange).join(", "),
+    rosters[index] === rosters[index - 1] ? "the same" : rosters[index],
+  ]);
+  return createTable(rows, ["Version", "Published", "Rounds", "Sites"]);
+}
+
+function createStaleNotice(snapshot) {
+  const text = snapshot
+    ? `Out of date: the greyed figures are from ${formatTime(snapshot.time)}.`
+    : "The status is unavailable.";
+  return createNotice("bad", createElement("strong", {}, text));
+}
+
+/**
+ * Keep the page filled with the elements of `renderStatus(status)` and of `extraPanels`, each of
+ * which has an `element` and optionally a `refresh` function.
+ */
+export async function runDashboard(renderStatus, extraPanels = []) {
+  const main = document.querySelector("main");
+  const panels = [...extraPanels, createPagedPanel("Model versions", "/v1/models", renderModels)];
+
+  function render({ warnings, nodes }, isStale) {
+    const snapshot = storage.get("snapshot");
+    main.classList.toggle("stale", isStale);
+    updateChildren(main, [
+      ...(isStale ? [createStaleNotice(snapshot)] : []),
+      ...warnings.map((warning) => createNotice("bad", warning)),
+      ...(snapshot ? renderStatus(snapshot.status) : []),
+      ...panels.map((panel) => panel.element),
+      renderNodes(nodes),
+    ]);
+  }
+
+  function showOutage({ warnings, nodes }) {
+    const unprobedNodes = (storage.get("snapshot")?.status.nodes ?? [])
+      .filter(({ name }) => nodes.every((node) => node.name !== name))
+      .map(({ name, role }) => ({ name, role }));
+    render({ warnings, nodes: [...nodes, ...unprobedNodes] }, true);
+  }
+
+  async function refresh() {
+    const [status] = await Promise.all([
+      callApi("GET", "/v1/status", { timeoutMs: STATUS_TIMEOUT_MS }),
+      ...panels.map((panel) => panel.refresh?.()),
+    ]);
+    storage.set("snapshot", { status, time: new Date() });
+    render(status, false);
+  }
+
+  main.append(createNotice("neutral", "Loading the status…"));
   for (;;) {
-    const status = await callApi("GET", "/v1/status");
-    // Rendering clears the text selection, so an unchanged status is skipped.
-    if (JSON.stringify(status) !== previousText) {
-      document.querySelector("main").replaceChildren(...renderStatus(status));
-    }
-    previousText = JSON.stringify(status);
+    await watchRequest(refresh(), showOutage).catch((error) => {
+      const warning = `Cannot show the status: ${error.message}. Reload the page.`;
+      showOutage({ warnings: [warning], nodes: [] });
+    });
     await sleep(REFRESH_INTERVAL_MS);
   }
 }

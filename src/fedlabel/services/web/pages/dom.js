@@ -12,6 +12,14 @@ export function createElement(tagName, properties = {}, ...children) {
 export const createBadge = (tone, text) =>
   createElement("span", { className: `badge ${tone}` }, text);
 
+export const createNotice = (tone, ...children) =>
+  createElement("p", { className: `notice ${tone}` }, ...children);
+
+export const createNote = (text) => createElement("p", { className: "muted" }, text);
+
+export const createButton = (text, onclick, properties) =>
+  createElement("button", { type: "button", onclick, ...properties }, text);
+
 export const formatCount = (count) => (count == null ? "–" : Math.round(count).toLocaleString("en"));
 
 /** Format an ISO 8601 time in the browser's time zone, with its date unless that is today. */

@@ -1,9 +1,17 @@
 // The sign-in form and the header that all pages share.
 
 import { ApiError, callApi, storage } from "./api.js";
-import { createBadge, createElement } from "./dom.js";
+import { createBadge, createElement, createNote } from "./dom.js";
+import { watchRequest } from "./outage.js";
 
+const REVOCATION_MESSAGE = "Your token was revoked. Ask your operator for a new one.";
 const TOKEN_PATTERN = /^[\w.~+/=-]+$/;
+
+const ticker = new Worker("/ticker.js");
+
+/** Resolve at the next polling time, also in a background tab. */
+export const waitForTick = () =>
+  new Promise((resolve) => ticker.addEventListener("message", resolve, { once: true }));
 
 function createSignInForm(tokenName) {
   const input = createElement("input", {
@@ -21,7 +29,7 @@ function createSignInForm(tokenName) {
     input,
     createElement("button", { className: "primary" }, "Sign in"),
     message,
-    createElement("p", { className: "muted" }, "The token is kept until you close this tab."),
+    createNote("The token is kept until you close this tab."),
   );
   return { form, input, message };
 }
@@ -36,10 +44,13 @@ async function fetchSession(roles) {
 async function signIn(roles, tokenName) {
   const { form, input, message } = createSignInForm(tokenName);
   form.addEventListener("submit", (event) => event.preventDefault());
+  message.textContent = storage.get("signOutReason");
+  const showOutage = ({ warnings }) => (message.textContent = warnings.join(" "));
   for (;;) {
     if (storage.get("token") !== null) {
       try {
-        const session = await fetchSession(roles);
+        const session = await watchRequest(fetchSession(roles), showOutage);
+        storage.set("session", session);
         form.remove();
         return session;
       } catch (error) {
@@ -55,13 +66,40 @@ async function signIn(roles, tokenName) {
   }
 }
 
-function signOut() {
-  sessionStorage.clear();
+/** Erase the token and all data of the session, and return to the sign-in form. */
+function endSession(reason = null) {
+  document.querySelector("main").hidden = true;
+  // Running requests can write to the storage until the page is unloaded.
+  addEventListener("pagehide", () => {
+    sessionStorage.clear();
+    storage.set("signOutReason", reason);
+  });
+  window.onbeforeunload = null;
   location.reload();
 }
 
-/** Resolve with the session, and show the page, once a token with one of `roles` is known. */
-export async function startSession(roles, tokenName) {
+async function signOut(flushWrites) {
+  storage.set("isSigningOut", true);
+  document.querySelector("main").hidden = true;
+  const text = "Signing out as soon as your last answer is saved. Leave this tab open.";
+  document.body.append(createElement("p", { className: "card sign-in", role: "status" }, text));
+  await flushWrites();
+  endSession();
+}
+
+/** Detect a revocation on a page that sends no other request. */
+async function pollSession() {
+  for (;;) {
+    await waitForTick();
+    storage.set("session", await callApi("GET", "/v1/session"));
+  }
+}
+
+/**
+ * Resolve with the session, and show the page, once a token with one of `roles` is known.
+ * Signing out waits for `flushWrites()`.
+ */
+export async function startSession(roles, tokenName, flushWrites = () => {}) {
   // Browsers refuse a service worker if the certificate is untrusted. Only reloads depend on it.
   navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {});
   const header = document.querySelector("header");
@@ -70,12 +108,17 @@ export async function startSession(roles, tokenName) {
   header.append(offlineBadge);
   addEventListener("connection", (event) => (offlineBadge.hidden = event.detail));
 
-  const session = await signIn(roles, tokenName);
-  addEventListener("unauthorized", signOut);
-  header.append(
-    createElement("span", { className: "muted" }, `${session.name} · ${session.site ?? "alliance"}`),
-    createElement("button", { onclick: signOut }, "Sign out"),
-  );
+  const isSignedIn = roles.includes(storage.get("session")?.role) && storage.get("token");
+  const session = isSignedIn ? storage.get("session") : await signIn(roles, tokenName);
+  addEventListener("unauthorized", () => endSession(REVOCATION_MESSAGE), { once: true });
+  addEventListener("unhandledrejection", (event) => {
+    if (event.reason.status === 401) event.preventDefault();
+  });
+  const button = createElement("button", {}, "Sign out");
+  button.addEventListener("click", () => signOut(flushWrites), { once: true });
+  header.append(createNote(`${session.name} · ${session.site ?? "alliance"}`), button);
   document.querySelector("main").hidden = false;
+  if (storage.get("isSigningOut")) button.click();
+  pollSession();
   return session;
 }

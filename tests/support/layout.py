@@ -1,0 +1,28 @@
+"""Checks a page at desktop and tablet sizes. FEDLABEL_SCREENSHOT_DIRECTORY saves screenshots."""
+
+import os
+from pathlib import Path
+
+from playwright.sync_api import expect
+
+VIEWPORTS = ((768, 1024), (1024, 768), (1440, 900))
+
+
+def check_layout(page, state_name, visible_selector=None):
+    """Assert no horizontal overflow, and that all matches of `visible_selector` are on screen."""
+    for width, height in VIEWPORTS:
+        page.set_viewport_size({"width": width, "height": height})
+        if directory := os.environ.get("FEDLABEL_SCREENSHOT_DIRECTORY"):
+            page.screenshot(path=Path(directory, f"{state_name}-{width}.png"), full_page=True)
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+        if visible_selector:
+            expect(page.locator(visible_selector).first).to_be_visible()
+            assert page.eval_on_selector_all(visible_selector, _LIST_CLIPPED_TEXTS) == []
+
+
+_LIST_CLIPPED_TEXTS = """(elements) => new Promise((resolve) => {
+  const observer = new IntersectionObserver((entries) => resolve(
+    entries.filter((entry) => entry.intersectionRatio < 0.99).map((entry) => entry.target.outerHTML)
+  ));
+  elements.forEach((element) => observer.observe(element));
+})"""

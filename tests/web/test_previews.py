@@ -1,0 +1,68 @@
+"""Decoding of images for the labeling page."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from PIL import Image
+
+from fedlabel.errors import InvalidInputError, NotFoundError
+from fedlabel.services.site.api.images import resolve_image
+from fedlabel.services.site.previews import compute_display_range, create_preview, reduce_samples
+
+
+@pytest.mark.parametrize(
+    ("name", "dtype", "offset"),
+    [
+        ("a.png", "u1", 0),
+        ("a.png", "<u2", 29_000),
+        ("a.tiff", ">u2", 29_000),
+        ("a.tiff", "i4", -100),
+        ("a.tiff", "f4", 20.25),
+    ],
+)
+def test_single_channel_samples_keep_their_values(tmp_path, name, dtype, offset):
+    samples = (np.arange(200).reshape(10, 20) + offset).astype(dtype)
+    Image.fromarray(samples).save(tmp_path / name)
+    metadata, content = create_preview(tmp_path / name, 256)
+    decoded = np.frombuffer(content, metadata.encoding).reshape(metadata.height, metadata.width)
+    np.testing.assert_array_equal(decoded, samples)
+
+
+def test_display_range_ignores_dead_pixels_and_lines_but_not_a_small_hot_spot():
+    samples = np.full((50, 50), 300, np.float32)
+    samples[10], samples[3, 3], samples[40:, 40:] = 0, 65_535, np.nan
+    samples[20:22, 20:22] = 312
+    assert compute_display_range(samples) == (300, 312)
+
+
+@pytest.mark.parametrize(
+    ("samples", "expected"),
+    [([[7]], (7, 7)), ([[1, 1], [1, 9]], (1, 9)), ([[np.nan] * 2] * 2, (0, 0))],
+)
+def test_display_range_of_degenerate_images(samples, expected):
+    assert compute_display_range(np.array(samples)) == expected
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.integers(2, 6), st.integers(0, 30), st.integers(0, 36), st.sampled_from([-900, 900]))
+def test_reduction_keeps_a_hot_or_cold_spot_of_one_pixel(factor, row, column, difference):
+    samples = np.random.default_rng(0).integers(30_000, 30_010, (31, 37), np.uint16)
+    samples[row, column] = 30_000 + difference
+    assert reduce_samples(samples, factor)[row // factor, column // factor] == samples[row, column]
+
+
+def test_an_image_with_too_many_pixels_is_refused(tmp_path):
+    Image.new("1", (8000, 8000)).save(tmp_path / "large.png")
+    with pytest.raises(InvalidInputError, match="over 50,000,000 pixels"):
+        create_preview(tmp_path / "large.png", 256)
+
+
+def test_a_file_outside_the_image_directory_is_not_served(tmp_path):
+    directory, outside = tmp_path / "images", tmp_path / "outside.png"
+    directory.mkdir()
+    outside.touch()
+    (directory / "link.png").symlink_to(outside)
+    for image_uri in ("../outside.png", outside.as_uri(), "link.png"):
+        with pytest.raises(NotFoundError, match="not in the site's image directory"):
+            resolve_image(directory, image_uri)
