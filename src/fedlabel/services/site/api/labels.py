@@ -54,6 +54,7 @@ class AssignmentItem(msgspec.Struct, frozen=True):
 class LabelApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
+        self._store = services.store
         self._get_federation = services.get_federation
 
     @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT)
