@@ -126,6 +126,15 @@ class Client:
     def list_labels(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/labels"))
 
+    def start_erasure(self, *, group_id: str = "", frame_id: str = "") -> JsonObject:
+        """Start erasing a group, or a frame without a group, from every disk of the site."""
+        document = {"group_id": group_id, "frame_id": frame_id}
+        return self._call("POST", "/v1/erasures", document, wait_seconds=60)
+
+    def get_erasure(self, erasure_id: str) -> JsonObject:
+        """Return an erasure, which is complete once its `stage` is `done`."""
+        return self._call("GET", f"/v1/erasures/{quote(erasure_id, safe='')}")
+
     def get_privacy(self) -> JsonObject:
         return self._call("GET", "/v1/privacy")
 
@@ -141,6 +150,19 @@ class Client:
 
     def approve_model(self, version: int) -> JsonObject:
         return self._call("PUT", "/v1/models/approved", {"version": version})
+
+    def get_quality(self) -> JsonObject:
+        """Return the site's own quality figures for each version, and its feature drift."""
+        return self._call("GET", "/v1/quality", wait_seconds=60)
+
+    def set_test_file(self, source: Source) -> JsonObject:
+        """Replace the labeled file on which the site scores versions, and return the figures."""
+        body = create_file_body(source, None)
+        path, wait_seconds = "/v1/quality/test-file", body.processing_seconds + 60
+        return _parse_object(self._upload_transport.send("PUT", path, body, wait_seconds))
+
+    def remove_test_file(self) -> None:
+        self._call("DELETE", "/v1/quality/test-file")
 
     def download_model(self, version: int) -> bytes:
         """Return `version` as an ONNX file."""

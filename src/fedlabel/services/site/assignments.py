@@ -23,6 +23,7 @@ from fedlabel.storage.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
     Item,
     Store,
+    format_descending_key,
     iterate_items,
 )
 
@@ -31,6 +32,9 @@ QUEUE_PREFIX = "labeling/queue/"
 CLAIM_PREFIX = "labeling/claims/"
 UNPUBLISHED_PREFIX = "labeling/unpublished/"
 """Copies of the labeled assignments that no model version includes yet."""
+_PUBLISHED_PREFIX = "labeling/published/"
+"""For each model version, newest first, a uniform sample of the units whose label entered it."""
+_MAX_PUBLISHED_SAMPLE_COUNT = 2000
 DISCARDED_PREFIX = "labeling/discarded/"
 REVIEW_PREFIX = "labeling/reviews/"
 IMPORT_COMMIT_PREFIX = "labeling/imports/"
@@ -294,8 +298,14 @@ async def mark_labels_published(store: Store, labels: Mapping[int, int], version
     A label that was corrected after the cutoff stays unpublished.
     """
 
+    new_units = set()
+
     def set_version(_: str, old: Assignment | None) -> Assignment | None:
-        if old is None or old.is_retired or old.first_model_version is not None:
+        if old is None or old.is_retired:
+            return None
+        if old.first_model_version in (None, version):
+            new_units.add(old.frame.unit)
+        if old.first_model_version is not None:
             return None
         label, history = labels[old.frame.unit], list(old.history)
         if old.label == label:
@@ -307,6 +317,21 @@ async def mark_labels_published(store: Store, labels: Mapping[int, int], version
         return replace(old, history=tuple(history))
 
     await update_assignments(store, list(map(format_assignment_id, labels)), set_version)
+    if new_units:
+        sample = codec.encode(sorted(new_units)[:_MAX_PUBLISHED_SAMPLE_COUNT])
+        await store.commit({}, {format_descending_key(_PUBLISHED_PREFIX, version): sample})
+
+
+async def list_recent_labels(store: Store, limit: int) -> list[Assignment]:
+    """Return up to `limit` labels with features, from the unpublished ones back in time."""
+    items = await store.list_items(UNPUBLISHED_PREFIX, limit=_MAX_PUBLISHED_SAMPLE_COUNT)
+    assignment_ids = [item.key.removeprefix(UNPUBLISHED_PREFIX) for item in items]
+    async for item in iterate_items(store, _PUBLISHED_PREFIX):
+        assignment_ids += map(format_assignment_id, codec.decode(item.value, list[int]))
+        if len(assignment_ids) >= limit:
+            break
+    found = await read_assignments(store, list(dict.fromkeys(assignment_ids[:limit])))
+    return [item for item in found if item.state == "labeled" and len(item.frame.features)]
 
 
 async def create_assignments(store: Store, assignments: Sequence[Assignment]) -> int:

@@ -138,8 +138,14 @@ class LabelImporter:
 
     async def _commit_import(self, import_id: int, lock: Item) -> None:
         expected = {_LOCK_KEY: lock.revision, REGRESSION_KEY: ABSENT}
-        writes = {format_import_key(import_id): b"", **_RELEASE_WRITES}
-        if not await self._store.commit(expected, writes):
+        key = format_import_key(import_id)
+        try:
+            is_committed = bool(await self._store.commit(expected, {key: b"", **_RELEASE_WRITES}))
+        except UnavailableError:
+            # etcd reports an error for the transaction that exceeds its quota, but applies it.
+            if not (is_committed := bool(await self._store.get(key))):
+                raise
+        if not is_committed:
             check_regression(await self._store.get(REGRESSION_KEY))
             raise UnavailableError("the import stalled and was rolled back; retry it")
 

@@ -10,15 +10,19 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.api.claims import ClaimApi
 from fedlabel.services.site.api.corrections import CorrectionApi
+from fedlabel.services.site.api.erasures import ErasureApi
 from fedlabel.services.site.api.images import ImageApi
 from fedlabel.services.site.api.imports import ImportApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
+from fedlabel.services.site.api.quality import QualityApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
+from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.readiness import check_site_readiness
 from fedlabel.services.site.rollback import guard_store
 from fedlabel.services.site.uplink import Uplink
@@ -90,7 +94,13 @@ async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(check_site_readiness, etcd_store, services)
     common_api = CommonApi(config, services.get_federation, store, check_dependencies)
-    apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
+    apis: list[object] = [
+        *(api_class(services) for api_class in _API_CLASSES),
+        ModelListApi(services.models),
+    ]
+    monitor = QualityMonitor(store, services.pool)
+    eraser = Eraser(config, store, services.pool.eraser, services.participant.get_status)
+    apis += [QualityApi(services, monitor), ErasureApi(services, eraser)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
     async with (
@@ -100,5 +110,7 @@ async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())
+        tasks.create_task(monitor.run_refreshes())
+        tasks.create_task(eraser.run_erasures())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

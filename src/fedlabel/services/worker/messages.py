@@ -27,6 +27,10 @@ class SampleQuery(msgspec.Struct, frozen=True, tag="sample"):
     feature_count: int
 
 
+class UnitFramesQuery(msgspec.Struct, frozen=True, tag="unit_frames"):
+    units: np.ndarray
+
+
 class FindQuery(msgspec.Struct, frozen=True, tag="find"):
     frame_ids: list[str]
 
@@ -44,7 +48,7 @@ class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
     units: np.ndarray
 
 
-SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery
+SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery | UnitFramesQuery
 ScanQuery = BinsQuery | CandidatesQuery | FramesQuery
 Query = SegmentQuery | ScanQuery
 
@@ -79,6 +83,7 @@ class MergeRequest(msgspec.Struct, frozen=True):
     epoch: int
     shard: tuple[int, int] | None = None
     """If set, only the content of this (shard index, shard count) is retained."""
+    erased_units: tuple[int, ...] = ()
 
 
 class ReplicaAssignment(msgspec.Struct, frozen=True):

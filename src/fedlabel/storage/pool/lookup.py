@@ -75,3 +75,17 @@ def find_frames(segments: Sequence[Segment], frame_ids: Sequence[str]) -> list[F
         for segment in segments
         for row in match_sorted(queries, hash_text(segment.frame_ids, Domain.FRAME_ID))[0].tolist()
     ]
+
+
+def list_unit_frames(segments: Sequence[Segment], units: np.ndarray) -> list[Frame]:
+    """Return every stored frame of `units`, including expired ones."""
+    return [
+        segment.get_frame(row)
+        for segment in segments
+        for start, end in zip(
+            segment.run_offsets[np.searchsorted(segment.run_units, units)],
+            segment.run_offsets[np.searchsorted(segment.run_units, units, "right")],
+            strict=True,
+        )
+        for row in range(start, end)
+    ]

@@ -36,9 +36,14 @@ def select_merge(byte_counts: Sequence[int]) -> list[int]:
 
 
 def merge_segments(
-    segments: Sequence[Segment], min_sequence: int, shard: tuple[int, int] | None = None
+    segments: Sequence[Segment],
+    min_sequence: int,
+    shard: tuple[int, int] | None = None,
+    erased_units: Sequence[int] = (),
 ) -> Segment:
     """Combine segments of one shard, and drop the rows of units below `min_sequence`.
+
+    The rows of `erased_units` are dropped in the same way, so that their hashes remain.
 
     With `shard`, an index and a shard count, only the content of that shard is kept. The output
     does not depend on the order of `segments`, so every replica gets the same bytes.
@@ -50,6 +55,7 @@ def merge_segments(
 
     rows = concatenate_rows([segment.get_rows() for segment in segments])
     is_expired = rows.unit_sequences < min_sequence
+    is_expired |= np.isin(rows.units, np.array(erased_units, np.uint64))
     parts = [segment.expired for segment in segments]
     parts.append(ExpiredUnits(rows.units[is_expired], rows.unit_sequences[is_expired]))
     units, indices = np.unique(np.concatenate([part.units for part in parts]), return_index=True)

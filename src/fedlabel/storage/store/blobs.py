@@ -38,3 +38,10 @@ async def read_blob(store: Store, blob: Blob) -> bytes:
     if len(data) != blob.byte_count:
         raise UnavailableError(f"chunks under {blob.chunk_prefix} were deleted during the read")
     return data
+
+
+async def delete_chunks(store: Store, prefix: str, kept_prefix: str = "") -> None:
+    """Delete the chunks under `prefix`, except those under `kept_prefix`. Their keys are ASCII."""
+    if kept_prefix:
+        await store.delete_range(prefix, kept_prefix)
+    await store.delete_range(f"{kept_prefix}\x7f" if kept_prefix else prefix, f"{prefix}\x7f")

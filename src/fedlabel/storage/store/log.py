@@ -196,6 +196,15 @@ class ReplicatedLog(Generic[State, Record]):
         return codec.decode(data, value_type)
 
 
+async def fence_snapshots(store: Store) -> None:
+    """Make every `ReplicatedLog.compact` that is now writing a snapshot fail its comparison."""
+    while True:
+        item = await store.get("log/snapshots")
+        writes = {"log/snapshots": codec.encode(_decode_snapshot_heads(item))}
+        if await store.commit({"log/snapshots": item.revision if item else ABSENT}, writes):
+            return
+
+
 def _format_key(kind: str, index: int) -> str:
     return f"log/{kind}/{index:012d}/"
 

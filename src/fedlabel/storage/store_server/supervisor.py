@@ -22,6 +22,7 @@ from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
 from fedlabel.storage.store_server.admission import Action, MemberStatus
 from fedlabel.storage.store_server.maintenance import run_maintenance
+from fedlabel.storage.store_server.member_files import create_purge_routes
 from fedlabel.storage.store_server.membership import Membership
 from fedlabel.storage.store_server.process import (
     EtcdCommand,
@@ -171,9 +172,12 @@ class _Supervisor:
 
 
 @contextlib.asynccontextmanager
-async def _serve_status(config: NodeConfig, supervisor: _Supervisor) -> AsyncIterator[None]:
+async def _serve_status(
+    config: NodeConfig, gateway: Gateway, supervisor: _Supervisor
+) -> AsyncIterator[None]:
     application = web.Application()
     application.router.add_post(STATUS_PATH, supervisor.handle_status)
+    application.add_routes(create_purge_routes(config, gateway))
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=_POLL_SECONDS)
     await runner.setup()
     address = config.control_listen_address
@@ -190,5 +194,5 @@ async def run_store_member(config: NodeConfig) -> None:
     """Run until cancelled."""
     async with open_gateway(config) as gateway:
         supervisor = _Supervisor(config, gateway)
-        async with _serve_status(config, supervisor):
+        async with _serve_status(config, gateway, supervisor):
             await supervisor.supervise_etcd()

@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import asdict
 
-from fedlabel.services.site.api.labels import AssignmentId, AssignmentItem, describe_assignment
+from fedlabel.services.site.api.labels import AssignmentItem, describe_assignment
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import Assignment, AssignmentState
 from fedlabel.services.site.corrections import Correction, correct_label
@@ -15,6 +15,7 @@ from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import (
     MAX_PAGE_SIZE,
     OPERATOR,
+    AssignmentId,
     Cursor,
     Page,
     PageSize,

@@ -53,6 +53,16 @@ class Compactor:
         finally:
             self.active_epochs.pop(index, None)
 
+    async def erase_units(
+        self, manifest: Manifest, index: int, source: SegmentEntry, units: Sequence[int]
+    ) -> None:
+        """Rewrite `source` without the rows of `units`, unless another rewrite replaces it."""
+        file_names = manifest.list_file_names([source])
+        request = MergeRequest(file_names, 0, manifest.epoch, erased_units=tuple(units))
+        written = await self._writer.merge_segments(manifest, index, request)
+        written = written._replace(entry=replace(written.entry, half=source.half))
+        await self._commit_outputs(manifest, index, [source], [written])
+
     async def _write_outputs(
         self, manifest: Manifest, index: int, sources: Sequence[SegmentEntry]
     ) -> list[WrittenSegment]:

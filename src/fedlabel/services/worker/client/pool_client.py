@@ -8,6 +8,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.maintenance import Maintenance
@@ -41,7 +42,9 @@ class WorkerPool:
         self._links = links
         self._manifests = ManifestStore(store, links.get_worker_hosts)
         self._reader = ShardReader(links, self._manifests)
-        writer = SegmentWriter(links, SegmentStorage(config.data_directory))
+        hints = SegmentStorage(config.data_directory)
+        self.eraser = PoolEraser(links, self._manifests, hints)
+        writer = SegmentWriter(links, hints)
         self._ingestor = Ingestor(config.name, self._manifests, self._reader, writer)
         self._maintenance = Maintenance(config.name, links, self._manifests, writer)
         self._last_coverage: float | None = None

@@ -128,7 +128,7 @@ class _WorkerApi:
     def _write_merged(self, request: messages.MergeRequest) -> SegmentEntry:
         # Without verification, a merge would give corrupt rows a valid checksum.
         sources = [self._storage.verify(name) for name in request.file_names]
-        merged = merge_segments(sources, request.min_sequence, request.shard)
+        merged = merge_segments(sources, request.min_sequence, request.shard, request.erased_units)
         pool_id = parse_file_name(request.file_names[0]).pool_id
         self._store_segment(str(FileName(pool_id, request.epoch, merged.digest)), [merged.buffer])
         return describe_segment(merged, request.epoch)

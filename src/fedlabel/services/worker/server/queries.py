@@ -14,7 +14,7 @@ from fedlabel.services.worker import messages
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.interface import ScanRequest
-from fedlabel.storage.pool.lookup import count_units, find_frames, sample_features
+from fedlabel.storage.pool.lookup import count_units, find_frames, list_unit_frames, sample_features
 from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.scan import ShardScan, scan_shard
 from fedlabel.storage.pool.segment import Segment
@@ -44,6 +44,8 @@ def _query_segments(segments: list[Segment], query: messages.SegmentQuery) -> ob
             return sample_features(segments, view, sample_rate, salt, feature_count)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
+        case messages.UnitFramesQuery(units):
+            return list_unit_frames(segments, units)
 
 
 def _query_scan(scan: ShardScan, query: messages.ScanQuery) -> object:

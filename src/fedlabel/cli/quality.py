@@ -1,0 +1,69 @@
+"""`fedlabel quality`."""
+
+from pathlib import Path
+
+import click
+
+from fedlabel.cli.connection import client_options
+from fedlabel.cli.options import INPUT_FILE
+from fedlabel.cli.output import format_table, json_option, print_result
+from fedlabel.client import Client, JsonObject
+
+_PRINTED_VERSION_COUNT = 16
+_FIGURE_HEADINGS = {
+    "average_precision": "AP",
+    "local_average_precision": "local AP",
+    "test_average_precision": "test AP",
+    "local_test_average_precision": "local test AP",
+}
+
+
+@click.group()
+def quality() -> None:
+    """Show how good each model version is at a site."""
+
+
+def _print_report(report: JsonObject, as_json: bool) -> None:
+    rows = [
+        [
+            f"{item['version']}{' (approved)' * (item['version'] == report['approved_version'])}",
+            f"{item['label_count']:,}",
+            *(None if item[key] is None else f"{item[key]:.3f}" for key in _FIGURE_HEADINGS),
+        ]
+        for item in report["versions"][-_PRINTED_VERSION_COUNT:]
+    ]
+    drift = report["drift"]
+    lines = [
+        format_table([["version", "unseen labels", *_FIGURE_HEADINGS.values()], *rows]),
+        "AP is the mean over the defect classes. The local model has only this site's labels.",
+        f"Test file: {report['test_row_count']:,} rows. Drift distance: "
+        + (f"{drift['distance']:.2f}." if drift else "too few uploads to measure."),
+        *(f"Warning: {warning}" for warning in report["warnings"]),
+    ]
+    print_result(report, "\n".join(lines), as_json)
+
+
+@quality.command("show")
+@json_option
+@client_options()
+def show_quality(client: Client, as_json: bool) -> None:
+    """Print the average precision (AP) of the recent versions, and the feature drift."""
+    _print_report(client.get_quality(), as_json)
+
+
+@quality.command("set-test-file")
+@click.argument("file", type=INPUT_FILE)
+@json_option
+@client_options()
+def set_test_file(client: Client, file: Path, as_json: bool) -> None:
+    """Score versions on FILE too, which has features and a label column."""
+    _print_report(client.set_test_file(file), as_json)
+
+
+@quality.command("remove-test-file")
+@json_option
+@client_options()
+def remove_test_file(client: Client, as_json: bool) -> None:
+    """Remove the site's test file."""
+    client.remove_test_file()
+    print_result({}, "Removed the test file.", as_json)

@@ -1,0 +1,73 @@
+"""Erasure of a group, or of a frame without a group."""
+
+from datetime import datetime
+from typing import Annotated
+
+import msgspec
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import format_assignment_id, read_assignments
+from fedlabel.services.site.erasure import Eraser, Erasure, ErasureStage
+from fedlabel.services.web.accounts import Account
+from fedlabel.services.web.documents import convert_time
+from fedlabel.services.web.endpoints import OPERATOR, endpoint
+from fedlabel.storage.pool.hashing import hash_unit
+
+ErasureId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
+
+
+class ErasureRequest(msgspec.Struct, frozen=True):
+    """Exactly one id. `frame_id` is for a frame that has no group."""
+
+    group_id: str = ""
+    frame_id: str = ""
+
+
+class ErasureItem(msgspec.Struct, frozen=True):
+    """`stage` names the nodes that the erasure waits for. `last_error` tells why it has stalled.
+
+    `first_model_version` is the first version that was trained on the unit's label, if any was.
+    """
+
+    erasure_id: str
+    stage: ErasureStage
+    last_error: str | None
+    frame_count: int
+    first_model_version: int | None
+    requested_by: str
+    requested_at: datetime | None
+
+
+class ErasureApi:
+    def __init__(self, services: SiteServices, eraser: Eraser) -> None:
+        self._services = services
+        self._eraser = eraser
+
+    @endpoint("POST", "/v1/erasures", OPERATOR)
+    async def start_erasure(self, account: Account, body: ErasureRequest) -> ErasureItem:
+        """Start erasing a group's frames and label from every disk of the site, for good."""
+        if bool(body.group_id) == bool(body.frame_id):
+            raise InvalidInputError("give either a group_id or a frame_id")
+        unit, now = hash_unit(body.frame_id, body.group_id), self._services.clock()
+        return await self._describe_erasure(
+            await self._eraser.start_erasure(unit, account.name, now)
+        )
+
+    @endpoint("GET", "/v1/erasures/{erasure_id}", OPERATOR)
+    async def get_erasure(self, erasure_id: ErasureId) -> ErasureItem:
+        """Return an erasure. It is complete once its `stage` is `done`."""
+        return await self._describe_erasure(await self._eraser.get_erasure(int(erasure_id, 16)))
+
+    async def _describe_erasure(self, erasure: Erasure) -> ErasureItem:
+        erasure_id = format_assignment_id(erasure.unit)
+        assignments = await read_assignments(self._services.store, [erasure_id])
+        return ErasureItem(
+            erasure_id,
+            erasure.stage,
+            erasure.last_error,
+            erasure.frame_count,
+            assignments[0].get_earliest_version() if assignments else None,
+            erasure.requested_by,
+            convert_time(erasure.requested_at),
+        )

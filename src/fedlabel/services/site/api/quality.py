@@ -1,0 +1,50 @@
+"""The site's quality report and its test file."""
+
+from typing import Annotated
+
+import numpy as np
+
+from fedlabel.errors import TooLargeError
+from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.held_out import HeldOutSet, write_held_out
+from fedlabel.services.site.quality import QualityMonitor, QualityReport
+from fedlabel.services.web.bodies import SpooledBody
+from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, endpoint
+from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units
+from fedlabel.storage.pool.text import TextColumn
+
+MAX_TEST_VALUE_COUNT = 8_000_000
+
+
+class QualityApi:
+    def __init__(self, services: SiteServices, monitor: QualityMonitor) -> None:
+        self._services = services
+        self._monitor = monitor
+
+    @endpoint("GET", "/v1/quality", OBSERVER)
+    async def get_quality(self) -> QualityReport:
+        """Return the quality of each model version at this site, and the drift of its features."""
+        return await self._monitor.refresh_report()
+
+    @endpoint("PUT", "/v1/quality/test-file", OPERATOR)
+    async def set_test_file(
+        self, upload: Annotated[SpooledBody, MAX_LABEL_FILE_BYTES]
+    ) -> QualityReport:
+        """Replace the test file: Parquet or CSV with features and `label`. It is not trained on."""
+        batch, labels = await read_label_file(self._services, upload, require_ids=False)
+        if batch.features.size > MAX_TEST_VALUE_COUNT:
+            max_row_count = MAX_TEST_VALUE_COUNT // batch.features.shape[1]
+            raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
+        units = hash_text(TextColumn.from_strings(batch.frame_ids.to_pylist()), Domain.FRAME_ID)
+        if batch.group_ids is not None:
+            group_ids = batch.group_ids.fill_null("").to_pylist()
+            units = hash_units(units, TextColumn.from_strings(group_ids))
+        held_out = HeldOutSet(units, batch.features.astype(np.float32), np.array(labels, np.int64))
+        await write_held_out(self._services.store, held_out)
+        return await self._monitor.refresh_report()
+
+    @endpoint("DELETE", "/v1/quality/test-file", OPERATOR)
+    async def remove_test_file(self) -> None:
+        """Remove the test file, if there is one."""
+        await write_held_out(self._services.store, HeldOutSet())

@@ -1,0 +1,70 @@
+"""The site's optional test file. It is only scored, and never trained on."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from fedlabel.core import codec
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
+from fedlabel.storage.store.interface import ABSENT, Item, Store
+
+HELD_OUT_KEY = "quality/held_out"
+_CHUNK_PREFIX = "quality/held_out_chunks/"
+
+
+class HeldOutSet(msgspec.Struct, frozen=True):
+    units: np.ndarray = np.zeros(0, np.uint64)
+    features: np.ndarray = np.zeros((0, 0), np.float32)
+    labels: np.ndarray = np.zeros(0, np.int64)
+
+
+async def _read_value(store: Store, item: Item | None) -> HeldOutSet:
+    if item is None:
+        return HeldOutSet()
+    return codec.decode(await read_blob(store, codec.decode(item.value, Blob)), HeldOutSet)
+
+
+async def _replace_value(store: Store, item: Item | None, held_out: HeldOutSet) -> Blob:
+    blob = await write_blob(store, _CHUNK_PREFIX, codec.encode(held_out))
+    expected = {HELD_OUT_KEY: item.revision if item else ABSENT}
+    if blob.chunk_prefix:  # An erasure may delete chunks that nothing refers to yet.
+        chunks = await store.list_items(blob.chunk_prefix)
+        expected |= {chunk.key: chunk.revision for chunk in chunks}
+        await read_blob(store, blob)
+    if not await store.commit(expected, {HELD_OUT_KEY: codec.encode(blob)}):
+        raise UnavailableError("the test file was changed concurrently; retry")
+    return blob
+
+
+async def read_held_out(store: Store) -> HeldOutSet:
+    return await _read_value(store, await store.get(HELD_OUT_KEY))
+
+
+async def write_held_out(store: Store, held_out: HeldOutSet) -> None:
+    item = await store.get(HELD_OUT_KEY)
+    blob = await _replace_value(store, item, held_out)
+    old_prefix = codec.decode(item.value, Blob).chunk_prefix if item else ""
+    if old_prefix not in ("", blob.chunk_prefix):
+        await delete_chunks(store, old_prefix)
+
+
+async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
+    """Remove the rows with the unit or the features of one of `frames`, and unused chunks."""
+    item = await store.get(HELD_OUT_KEY)
+    held_out = await _read_value(store, item)
+    units, vectors = (
+        {frame.unit for frame in frames},
+        {frame.features.tobytes() for frame in frames},
+    )
+    is_kept = [
+        unit not in units and row.tobytes() not in vectors
+        for unit, row in zip(held_out.units.tolist(), held_out.features, strict=True)
+    ]
+    blob = codec.decode(item.value, Blob) if item else Blob()
+    if not all(is_kept):
+        kept = HeldOutSet(*(column[is_kept] for column in msgspec.structs.astuple(held_out)))
+        blob = await _replace_value(store, item, kept)
+    await delete_chunks(store, _CHUNK_PREFIX, blob.chunk_prefix)

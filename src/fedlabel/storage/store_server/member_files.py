@@ -1,0 +1,45 @@
+"""A member's part of `fedlabel.storage.store.purge`."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from fedlabel.errors import UnavailableError
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.gateway import Gateway
+from fedlabel.storage.store.purge import DEFRAGMENT_PATH, FILES_PATH, MemberFiles
+from fedlabel.storage.store_server.maintenance import defragment_member
+from fedlabel.storage.store_server.process import get_etcd_directory
+
+_INTERRUPTED_PATTERNS = ("snap/*.snap.db", "snap/tmp*", "snap/db.tmp*")
+"""Of a snapshot transfer or a defragmentation. Each ends by renaming its file to `snap/db`."""
+
+
+def clean_member_files(config: NodeConfig) -> MemberFiles:
+    """Delete the copies that etcd makes of a WAL with a torn write, and describe what remains."""
+    etcd_directory = get_etcd_directory(config)
+    directory = etcd_directory / "member"
+    for path in directory.glob("wal/*.broken"):
+        path.unlink(missing_ok=True)
+    leftovers = [path for pattern in _INTERRUPTED_PATTERNS for path in directory.glob(pattern)]
+    leftovers += config.data_directory.glob(f"{etcd_directory.name}-unreadable-*/member")
+    sequences = [int(path.name.partition("-")[0], 16) for path in directory.glob("wal/*.wal")]
+    return MemberFiles(
+        min(sequences, default=0), max(sequences, default=0), list(map(str, leftovers))
+    )
+
+
+def create_purge_routes(config: NodeConfig, gateway: Gateway) -> list[web.RouteDef]:
+    async def describe_files(_: web.Request) -> web.Response:
+        files = await asyncio.to_thread(clean_member_files, config)
+        return web.json_response(body=msgspec.json.encode(files))
+
+    async def defragment_database(_: web.Request) -> web.Response:
+        try:
+            await defragment_member(config, gateway)
+        except UnavailableError as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+        return web.json_response({})
+
+    return [web.post(FILES_PATH, describe_files), web.post(DEFRAGMENT_PATH, defragment_database)]
