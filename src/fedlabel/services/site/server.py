@@ -10,16 +10,20 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.api.claims import ClaimApi
 from fedlabel.services.site.api.corrections import CorrectionApi
+from fedlabel.services.site.api.erasures import ErasureApi
 from fedlabel.services.site.api.images import ImageApi
 from fedlabel.services.site.api.imports import ImportApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
+from fedlabel.services.site.api.quality import QualityApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
+from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.readiness import check_site_readiness
 from fedlabel.services.site.rollback import guard_store
 from fedlabel.services.site.uplink import Uplink
@@ -32,7 +36,7 @@ from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
-from fedlabel.storage.node.masking_keys import read_masking_keys
+from fedlabel.storage.node.masking_keys import watch_masking_keys
 from fedlabel.storage.node.tls import create_api_server_context
 from fedlabel.storage.store.etcd import EtcdStore, open_store
 
@@ -57,7 +61,7 @@ async def run_site_server(config: NodeConfig) -> None:
     if config.site is None or config.masking_key_file is None:
         raise InvalidInputError(f"{config.config_file} must set site and masking_key_file")
     get_federation, clock = watch_federation(config), create_clock(config.clock_file)
-    masking_key = read_masking_keys(config.masking_key_file)[0]
+    get_masking_key = watch_masking_keys(config.masking_key_file)
     async with (
         UploadProcess(config, get_federation().feature_count) as uploads,
         open_store(config) as etcd_store,
@@ -66,7 +70,7 @@ async def run_site_server(config: NodeConfig) -> None:
     ):
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         identity = SiteIdentity(
-            config.site, lambda _: masking_key, ExactNoise(), is_simulation=config.is_local_cluster
+            config.site, get_masking_key, ExactNoise(), is_simulation=config.is_local_cluster
         )
         participant = Participant(identity, get_federation, store, pool, clock)
         uplink = Uplink(config, get_federation, participant.handle)
@@ -92,7 +96,13 @@ async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(check_site_readiness, etcd_store, services)
     common_api = CommonApi(config, services.get_federation, store, check_dependencies)
-    apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
+    apis: list[object] = [
+        *(api_class(services) for api_class in _API_CLASSES),
+        ModelListApi(services.models),
+    ]
+    monitor = QualityMonitor(store, services.pool)
+    eraser = Eraser(config, store, services.pool.eraser, services.participant.get_status)
+    apis += [QualityApi(services, monitor), ErasureApi(services, eraser)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
     async with (
@@ -102,5 +112,7 @@ async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())
+        tasks.create_task(monitor.run_refreshes())
+        tasks.create_task(eraser.run_erasures())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)
