@@ -1,7 +1,10 @@
 """`fedlabel audit`."""
 
 import asyncio
+import functools
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -13,14 +16,19 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.masking_keys import read_masking_keys
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.tools.audit.attribution import SETTINGS, AttributionOptions, audit_attribution
+from fedlabel.tools.audit.attribution import audit_attribution
 from fedlabel.tools.audit.endurance import audit_endurance
+from fedlabel.tools.audit.location import audit_location
 from fedlabel.tools.audit.membership import MembershipOptions, audit_membership
+from fedlabel.tools.audit.removal import MAX_RATIO, audit_removal
+from fedlabel.tools.audit.settings import SETTINGS, WorldOptions
 from fedlabel.tools.audit.site import SiteAudit, audit_site, read_outbound_records
 from fedlabel.tools.audit.timing import audit_timing
 
+_MIN_TRIAL_COUNT = 10
+
 _trials_option = click.option(
-    "--trials", "trial_count", type=click.IntRange(10), default=400, show_default=True
+    "--trials", "trial_count", type=click.IntRange(_MIN_TRIAL_COUNT), default=400, show_default=True
 )
 _seed_option = click.option("--seed", type=click.IntRange(0), default=0, help="Of the first trial.")
 _processes_option = click.option(
@@ -67,7 +75,7 @@ async def _audit_servers(configs: list[NodeConfig]) -> SiteAudit:
         raise InvalidInputError(f"{configs[0].config_file} must set masking_key_file")
     records = read_outbound_records(config.data_directory for config in configs)
     async with open_store(configs[0]) as store:
-        return await audit_site(store, read_masking_keys(key_file)[0], records)
+        return await audit_site(store, read_masking_keys(key_file), records)
 
 
 def _print_verdict(document: object, summary: str, violations: list[str], as_json: bool) -> None:
@@ -77,41 +85,90 @@ def _print_verdict(document: object, summary: str, violations: list[str], as_jso
         raise SystemExit(1)
 
 
+_WorldAudit = Callable[[WorldOptions, range, int | None, bool], None]
+
+
+def _world_options(trial_count: int, round_count: int) -> Callable[[_WorldAudit], Any]:
+    """Add the options of the audits in which one of two sites holds a defect."""
+
+    def decorate(run_audit: _WorldAudit) -> Any:
+        @click.option("--setting", type=click.Choice(list(SETTINGS)), default="equal")
+        @click.option(
+            "--barrier/--no-barrier",
+            "--window/--no-window",
+            "has_barrier",
+            default=True,
+            help="Without the barrier, the audit must find a leak.",
+        )
+        @click.option("--rounds", "round_count", type=click.IntRange(2), default=round_count)
+        @click.option(
+            "--defects",
+            "defect_count",
+            type=click.IntRange(1),
+            default=WorldOptions.defect_count,
+            help="Frames of the rare defect.",
+        )
+        @click.option(
+            "--camera-offset",
+            type=FiniteFloatRange(0, 100),
+            default=0.0,
+            help="The difference of one feature between the two sites, in standard deviations.",
+        )
+        @click.option("--trials", type=click.IntRange(1), default=trial_count)
+        @_seed_option
+        @_processes_option
+        @json_option
+        @functools.wraps(run_audit)
+        def run_command(
+            trials: int, seed: int, process_count: int | None, as_json: bool, **options: Any
+        ) -> None:
+            run_audit(WorldOptions(**options), range(seed, seed + trials), process_count, as_json)
+
+        return run_command
+
+    return decorate
+
+
+@audit.command("location")
+@_world_options(trial_count=8, round_count=WorldOptions.round_count)
+def run_location_audit(
+    options: WorldOptions, seeds: range, process_count: int | None, as_json: bool
+) -> None:
+    """Move a defect between two simulated sites, and measure the change of all that is opened."""
+    result = audit_location(options, seeds, process_count)
+    summary = (
+        f"Largest rho {result.max_rho:.2g}. The barrier differed in {result.differing_trial_count} "
+        f"of {result.trial_count} trials. {result.late_test_count} of {result.test_count} tests "
+        "found a late site."
+    )
+    _print_verdict(result, summary, result.list_violations(), as_json)
+
+
+@audit.command("removal")
+@_world_options(trial_count=8, round_count=192)
+def run_removal_audit(
+    options: WorldOptions, seeds: range, process_count: int | None, as_json: bool
+) -> None:
+    """Remove one labeled unit at a time, and compare the change of the sums with its charges."""
+    result = audit_removal(options, seeds, process_count)
+    summary = (
+        f"In {result.replay_count} replays, the largest change was rho {result.max_rho:.3f}, and "
+        f"at most {result.max_ratio:.1%} of the unit's charges."
+    )
+    is_exceeded = result.max_ratio > MAX_RATIO or result.max_count_change > 1
+    violations = ["a unit changed the sums by more than it paid for"] if is_exceeded else []
+    _print_verdict(result, summary, violations, as_json)
+
+
 @audit.command("attribution")
-@click.option("--setting", type=click.Choice(list(SETTINGS)), default="equal", show_default=True)
-@click.option(
-    "--window/--no-window",
-    "has_training_window",
-    default=True,
-    help="The training window of the shift and capacity defences.",
-)
-@click.option(
-    "--rounds", "round_count", type=click.IntRange(2), default=AttributionOptions.round_count
-)
-@click.option(
-    "--defects",
-    "defect_count",
-    type=click.IntRange(1),
-    default=AttributionOptions.defect_count,
-    help="Frames of the rare defect.",
-)
-@_trials_option
-@_seed_option
-@_processes_option
-@json_option
+@_world_options(trial_count=400, round_count=144)
 def run_attribution_audit(
-    setting: str,
-    has_training_window: bool,
-    round_count: int,
-    defect_count: int,
-    trial_count: int,
-    seed: int,
-    process_count: int | None,
-    as_json: bool,
+    options: WorldOptions, seeds: range, process_count: int | None, as_json: bool
 ) -> None:
     """Guess which of two simulated sites holds a rare defect. Chance is 50%."""
-    options = AttributionOptions(setting, has_training_window, round_count, defect_count)
-    result = audit_attribution(options, range(seed, seed + trial_count), process_count)
+    if len(seeds) < _MIN_TRIAL_COUNT:
+        raise click.UsageError(f"a classifier needs --trials of at least {_MIN_TRIAL_COUNT}")
+    result = audit_attribution(options, seeds, process_count)
     rows = [["Coalition's view", result.accuracy], ["Without masks", result.unmasked_accuracy]]
     print_result(result, format_table(rows), as_json)
 
@@ -125,15 +182,21 @@ def run_attribution_audit(
 )
 @_trials_option
 @_seed_option
+@click.option("--clusters", "cluster_count", type=click.IntRange(1), default=1, help="In parallel.")
 @json_option
 def run_timing_audit(
-    pool_reply_seconds: float, step_reply_seconds: float, trial_count: int, seed: int, as_json: bool
+    pool_reply_seconds: float,
+    step_reply_seconds: float,
+    trial_count: int,
+    seed: int,
+    cluster_count: int,
+    as_json: bool,
 ) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
     timing = TimingSettings(
         pool_reply_seconds=pool_reply_seconds, step_reply_seconds=step_reply_seconds
     )
-    accuracies = audit_timing(trial_count, seed, timing)
+    accuracies = audit_timing(trial_count, seed, timing, cluster_count)
     print_result(accuracies, format_table(list(accuracies.items())), as_json)
 
 

@@ -23,9 +23,14 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 
-async def read_features(store: Store, units: list[int]) -> dict[int, np.ndarray]:
-    assignments = await read_assignments(store, list(map(format_assignment_id, units)))
-    return {assignment.frame.unit: assignment.frame.features for assignment in assignments}
+async def read_features(
+    store: Store, units: list[int], cached: dict[int, np.ndarray]
+) -> dict[int, np.ndarray]:
+    features = {unit: cached[unit] for unit in units if unit in cached}
+    missing_ids = [format_assignment_id(unit) for unit in units if unit not in cached]
+    for assignment in await read_assignments(store, missing_ids):
+        features[assignment.frame.unit] = assignment.frame.features
+    return features
 
 
 def sum_labels(
@@ -62,7 +67,8 @@ class LabelReader:
         if not state.public.get_round().has_label_step:
             new_labels = await self._read_new_labels(state)
             labels = labels.add_labels(new_labels)
-        features = await self._read_features(labels.units.tolist())
+        features = await read_features(self._store, labels.units.tolist(), self._features)
+        self._features = features
         vector, paid = await self._run_blocking(
             lambda: sum_labels(state.public, query, labels, features)
         )
@@ -84,9 +90,3 @@ class LabelReader:
             labels=np.array([item.label for item in saved], np.int64),
             is_unused=np.array([not item.was_published for item in saved], np.bool_),
         )
-
-    async def _read_features(self, units: list[int]) -> dict[int, np.ndarray]:
-        features = {unit: self._features[unit] for unit in units if unit in self._features}
-        features |= await read_features(self._store, [u for u in units if u not in features])
-        self._features = features
-        return features

@@ -1,37 +1,47 @@
 """The small simulated alliance on which the statistical audits run."""
 
+import asyncio
+import dataclasses
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
-from fedlabel.core.federation import Federation, Member, PrivacySettings, Shift, TimingSettings
+from fedlabel.core.entries import Query, Step
+from fedlabel.core.federation import Shift
+from fedlabel.core.messages import Reply, Request, StepRequest
+from fedlabel.core.noise import NoiseSource
+from fedlabel.errors import FedlabelError
+from fedlabel.services.coordinator.rounds import RoundSummary
 from fedlabel.storage.tables.frames import FrameBatch
-from fedlabel.tools.simulation.experts import ExpertTeam
+from fedlabel.tools.audit.replay import remove_masks
+from fedlabel.tools.simulation.engine import SimulationOptions
 from fedlabel.tools.simulation.in_process import (
-    NO_WRAPPERS,
     InProcessAlliance,
     InProcessSite,
     Wrappers,
     derive_masking_key,
 )
-from fedlabel.tools.simulation.scenario import DEFAULT_START_TIME
+from fedlabel.tools.simulation.in_process_engine import InProcessSiteHandle, create_federation
+from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite
+from fedlabel.tools.simulation.staff import SiteStaff
 
 CLASSES = ("normal", "common_defect", "rare_defect")
 NORMAL, COMMON_DEFECT, RARE_DEFECT = range(len(CLASSES))
 FEATURE_COUNT = 8
 CLASS_CENTERS = 6 * np.eye(len(CLASSES), FEATURE_COUNT, k=-1, dtype=np.float32)
-LABELS_PER_EXPERT_PER_DAY = 40
+ROUNDS_PER_DAY = 48
 
 
-def create_member(index: int, expert_count: int, shifts: tuple[Shift, ...] = ()) -> Member:
-    name = f"site_{index}"
-    return Member(
-        name,
-        derive_masking_key(name).public_key,
-        expert_count=expert_count,
-        daily_label_capacity=expert_count * LABELS_PER_EXPERT_PER_DAY,
-        shifts=shifts,
+def create_scenario(expert_counts: Sequence[int]) -> Scenario:
+    """Return sites that label around the clock. The audits upload the frames themselves."""
+    sites = [
+        ScenarioSite(index, f"site_{index}", count) for index, count in enumerate(expert_counts)
+    ]
+    return Scenario(
+        classes=CLASSES, feature_count=FEATURE_COUNT, sites=tuple(sites), arrival_schedule=()
     )
 
 
@@ -48,44 +58,108 @@ def draw_ordinary_frames(count: int, generator: np.random.Generator) -> FrameBat
     return draw_frames(np.where(generator.random(count) < 0.01, COMMON_DEFECT, NORMAL), generator)
 
 
-async def label_next_frame(site: InProcessSite) -> bool:
-    """Label one frame as a simulated expert. Return `False` if the queue is empty."""
-    if assignment := await site.queue.claim("expert"):
-        label = int(assignment.frame.frame_id.rpartition("-")[2])
-        await site.queue.save_label(assignment.assignment_id, "expert", label)
-    return assignment is not None
+def parse_label(frame_id: str) -> int:
+    return int(frame_id.rpartition("-")[2])
+
+
+@dataclasses.dataclass(frozen=True)
+class Faults:
+    """Deliberate faults of all sites, which an audit must detect."""
+
+    noise_scale: float = 1.0
+    has_barrier: bool = True
+    """If false, every round uses the full budget and trains on whatever has been labeled."""
+
+
+NO_FAULTS = Faults()
+
+
+@dataclasses.dataclass(frozen=True)
+class FaultyNoise:
+    source: NoiseSource
+    faults: Faults
+
+    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
+        samples = self.source.draw_gaussian(count, honest_site_count)
+        return np.asarray(samples * self.faults.noise_scale, np.int64)
+
+    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
+        return self.source.draw_one_sided(noise_level, honest_site_count)
+
+    def draw_uniform(self) -> int:
+        return self.source.draw_uniform() * self.faults.has_barrier
+
+
+class Observation(NamedTuple):
+    """The vectors of one step, with their noise and without their masks."""
+
+    query: Query
+    vectors: dict[str, np.ndarray]
+    shadow_vectors: dict[InProcessSite, np.ndarray]
 
 
 class StaffedAlliance(InProcessAlliance):
-    """Its simulated experts keep to their members' shifts and capacities."""
+    """An alliance with simulated experts and shadow sites.
+
+    A shadow is a copy of a site with other data. It follows the same public log with the same
+    noise, experts' attendance and sampling hashes, and its replies are only observed.
+    """
 
     def __init__(
-        self,
-        members: Sequence[Member],
-        privacy: PrivacySettings,
-        seed: int,
-        wrappers: Wrappers = NO_WRAPPERS,
+        self, scenario: Scenario, seed: int, runner: asyncio.Runner, faults: Faults = NO_FAULTS
     ) -> None:
-        timing = TimingSettings(pool_reply_seconds=0, step_reply_seconds=0)
-        federation = Federation(
-            CLASSES, FEATURE_COUNT, tuple(members), privacy=privacy, timing=timing
-        )
-        super().__init__(federation, DEFAULT_START_TIME.timestamp(), seed, wrappers)
-        self._teams = {
-            member.name: ExpertTeam(
-                member,
-                LABELS_PER_EXPERT_PER_DAY,
-            )
-            for member in members
-        }
+        federation = create_federation(scenario, SimulationOptions())
+        if not faults.has_barrier:
+            unlimited = {"shifts": (Shift(0.0, 24.0, 1),), "daily_label_capacity": 10**6}
+            members = tuple(replace(member, **unlimited) for member in federation.members)
+            federation = replace(federation, members=members)
+        wrappers = Wrappers(wrap_noise=lambda _, source: FaultyNoise(source, faults))
+        super().__init__(federation, scenario.get_round_time(0), seed, wrappers)
+        self.run = runner.run
+        self.round_index = 0
+        self._scenario = scenario
+        self._runner = runner
+        self._shadows: list[InProcessSite] = []
+        self._staff = {site: self._create_staff(site) for site in self.sites.values()}
+        self._vectors: dict[InProcessSite, np.ndarray] = {}
 
-    async def run_period(self) -> None:
-        """Run a round, and then let the experts label until the next one is due."""
-        await self.run_round()
-        round_seconds = self.federation.timing.round_seconds
-        for name, team in self._teams.items():
-            for expert_index in team.iterate_turns(self.time, round_seconds):
-                if not await label_next_frame(self.sites[name]):
-                    break
-                team.record_label(expert_index)
-        self.time += round_seconds
+    def add_shadow(self, site_name: str) -> InProcessSite:
+        shadow = InProcessSite(site_name, self)
+        self._shadows.append(shadow)
+        self._staff[shadow] = self._create_staff(shadow)
+        return shadow
+
+    def observe_step(self, observation: Observation) -> None:
+        """Called once all sites have answered a step, before its sum is opened."""
+
+    def run_period(self) -> RoundSummary:
+        """Run a round, let the experts work, and advance to the time of the next round."""
+        summary = self.run(self.run_round())
+        for handle, staff in self._staff.values():
+            staff.work_period(handle, self.round_index, summary.releases_picks)
+        self.round_index += 1
+        self.run(self.set_time(self._scenario.get_round_time(self.round_index)))
+        for shadow in self._shadows:
+            self.run(shadow.participant.follow_log())
+        return summary
+
+    async def call(self, site_name: str, request: Request) -> Reply:
+        shadows = [shadow for shadow in self._shadows if shadow.name == site_name]
+        for site in *shadows, self.sites[site_name]:
+            reply = await site.participant.handle(request)
+            if reply.status != "ok":
+                raise FedlabelError(f"{site_name} replied with status {reply.status!r}")
+            if isinstance(request, StepRequest):
+                key, digest = derive_masking_key(site_name), request.proposal.digest
+                self._vectors[site] = remove_masks(key, reply.vector, digest, self.federation)
+        if len(self._vectors) == len(self._staff):
+            vectors, self._vectors, step = self._vectors, {}, request.proposals[0].entry.action
+            assert isinstance(step, Step)
+            real = {name: vectors.pop(site) for name, site in self.sites.items()}
+            self.observe_step(Observation(step.query, real, vectors))
+        return reply
+
+    def _create_staff(self, site: InProcessSite) -> tuple[InProcessSiteHandle, SiteStaff]:
+        declared = self._scenario.sites[self.federation.site_names.index(site.name)]
+        staff = SiteStaff(self._scenario, declared, parse_label, self.federation.privacy, self.seed)
+        return InProcessSiteHandle(site, self.federation, self._runner), staff

@@ -7,18 +7,21 @@ import numpy as np
 from tqdm import trange
 
 from fedlabel.core.accounting import compute_epsilon
-from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.services.coordinator.rounds import RoundSummary
 from fedlabel.services.site.state import SiteState
-from fedlabel.tools.audit.alliance import StaffedAlliance, create_member, draw_ordinary_frames
+from fedlabel.tools.audit.alliance import (
+    ROUNDS_PER_DAY,
+    StaffedAlliance,
+    create_scenario,
+    draw_ordinary_frames,
+)
 from fedlabel.tools.audit.replay import LogAuditor
-from fedlabel.tools.simulation.in_process import derive_masking_key
+from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 
-_ROUNDS_PER_DAY = 48
 _INITIAL_FRAMES_PER_SITE = 5000
 _ARRIVALS_PER_SITE_AND_ROUND = 30
-_MAX_REPLIES_BEFORE_CRASH = 15
+_MEAN_REPLIES_BEFORE_CRASH = 5
 
 
 class EnduranceResult(msgspec.Struct, frozen=True):
@@ -37,8 +40,8 @@ class _CoordinatorCrashError(Exception):
 class _RetryingAlliance(StaffedAlliance):
     """Its coordinator can crash after a site has answered, and then sends the step again."""
 
-    def __init__(self, seed: int) -> None:
-        super().__init__([create_member(index, 40) for index in range(3)], PrivacySettings(), seed)
+    def __init__(self, seed: int, runner: asyncio.Runner) -> None:
+        super().__init__(create_scenario([20, 40, 60]), seed, runner)
         self.replies_before_crash = self.retried_round_count = 0
         self.violations: list[str] = []
         self._last_messages: dict[str, tuple[int, bytes]] = {}
@@ -46,7 +49,7 @@ class _RetryingAlliance(StaffedAlliance):
     async def call(self, site_name: str, request: Request) -> Reply:
         reply = await super().call(site_name, request)
         if isinstance(request, StepRequest):
-            index, message = request.entry.index, reply.vector.tobytes()
+            index, message = request.proposal.entry.index, reply.vector.tobytes()
             last_index, last_message = self._last_messages.get(site_name, (None, b""))
             if index == last_index and message != last_message:
                 self.violations.append(f"{site_name} sent two different messages for entry {index}")
@@ -65,32 +68,36 @@ class _RetryingAlliance(StaffedAlliance):
 
 
 def audit_endurance(day_count: int, retry_rate: float, seed: int) -> EnduranceResult:
-    return asyncio.run(_run_days(day_count, retry_rate, seed))
+    with asyncio.Runner() as runner:
+        return _run_days(_RetryingAlliance(seed, runner), day_count, retry_rate)
 
 
-async def _run_days(day_count: int, retry_rate: float, seed: int) -> EnduranceResult:
-    alliance, generator = _RetryingAlliance(seed), np.random.default_rng(seed)
-    sites = list(alliance.sites.values())
-    auditors = [LogAuditor(SiteState(), derive_masking_key(site.name)) for site in sites]
+async def _audit_new_records(site: InProcessSite, auditor: LogAuditor, start_index: int) -> None:
+    log = site.participant.log
+    await auditor.check_records(site.store, log.read_records(start_index, log.record_count))
+
+
+def _run_days(alliance: _RetryingAlliance, day_count: int, retry_rate: float) -> EnduranceResult:
+    sites, generator = list(alliance.sites.values()), np.random.default_rng(alliance.seed)
+    auditors = [LogAuditor(SiteState(), [derive_masking_key(site.name)]) for site in sites]
     daily_counts = [0] * day_count
-    for index in trange(day_count * _ROUNDS_PER_DAY, disable=None):
+    for index in trange(day_count * ROUNDS_PER_DAY, disable=None):
         frame_count = _ARRIVALS_PER_SITE_AND_ROUND if index else _INITIAL_FRAMES_PER_SITE
         for site in sites:
             site.pool.ingest(draw_ordinary_frames(frame_count, generator))
-        crash_position = int(generator.integers(1, _MAX_REPLIES_BEFORE_CRASH))
-        alliance.replies_before_crash = crash_position if generator.random() < retry_rate else 0
-        logs = [site.participant.log for site in sites]
-        start_indexes = [log.record_count for log in logs]
-        await alliance.run_period()
-        for auditor, log, start_index in zip(auditors, logs, start_indexes, strict=True):
-            async for record in log.read_records(start_index, log.record_count):
-                auditor.check_record(record)
-        days = [log.state.budget_day for log in logs]
-        if days[0].day == alliance.driver.log.state.budget.day:
-            daily_counts[index // _ROUNDS_PER_DAY] = sum(day.assigned_count for day in days)
+        # A crash for which the round has too few steps hits the next round.
+        if generator.random() < retry_rate:
+            alliance.replies_before_crash = int(generator.geometric(1 / _MEAN_REPLIES_BEFORE_CRASH))
+        start_indexes = [site.participant.log.record_count for site in sites]
+        alliance.run_period()
+        for site, auditor, start_index in zip(sites, auditors, start_indexes, strict=True):
+            alliance.run(_audit_new_records(site, auditor, start_index))
+        states = [auditor.state for auditor in auditors]
+        counts = [state.ledger.get_assigned_count(state.public) for state in states]
+        daily_counts[index // ROUNDS_PER_DAY] = sum(counts)
     charge = max(sum(auditor.charges.get_max_charges().values()) for auditor in auditors)
     return EnduranceResult(
-        day_count * _ROUNDS_PER_DAY,
+        day_count * ROUNDS_PER_DAY,
         alliance.retried_round_count,
         compute_epsilon(charge, alliance.federation.privacy),
         daily_counts,

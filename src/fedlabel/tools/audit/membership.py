@@ -1,8 +1,8 @@
 """An empirical lower bound on epsilon, from the optimal test for one worst-case unit.
 
 Three sites run the real protocol. One colludes, and holds all frames but the canary, so the
-coalition knows every other contribution. A replica of the canary's site, which always holds the
-canary and adds no noise, gives the vector that the canary would add to each sum. The test is the
+coalition knows every other contribution. A shadow of the canary's site, which differs from it by
+the canary, gives the vector that the canary would add to each sum. The test is the
 likelihood ratio of the opened sums with and without those vectors.
 """
 
@@ -17,27 +17,22 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.accounting import NOISE_STD
-from fedlabel.core.entries import Entry
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.masks import open_sum
 from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.core.messages import Reply, Request, StepRequest
-from fedlabel.core.noise import NoiseSource
+from fedlabel.core.mechanisms.sums import LearnerQuery
 from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
-from fedlabel.services.protocol.entries import Step
 from fedlabel.tools.audit.alliance import (
     CLASS_CENTERS,
     COMMON_DEFECT,
     RARE_DEFECT,
+    Faults,
+    Observation,
     StaffedAlliance,
-    create_member,
+    create_scenario,
     draw_frames,
     draw_ordinary_frames,
-    label_next_frame,
 )
-from fedlabel.tools.audit.replay import remove_masks
 from fedlabel.tools.audit.statistics import Accuracy, estimate_accuracy, run_trials
-from fedlabel.tools.simulation.in_process import Wrappers, derive_masking_key
 
 _COLLUDER, _CANARY_SITE = "site_0", "site_1"
 _COLLUDER_FRAME_COUNT = 5000
@@ -66,21 +61,6 @@ class MembershipResult(msgspec.Struct, frozen=True):
 class Trial(NamedTuple):
     is_correct: bool
     canary_rho: float
-
-
-@dataclasses.dataclass(frozen=True)
-class ScaledNoise:
-    """A deliberately faulty `NoiseSource`."""
-
-    source: NoiseSource
-    scale: float
-
-    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
-        samples: np.ndarray = self.source.draw_gaussian(count, honest_site_count) * self.scale
-        return samples.astype(np.int64)
-
-    def draw_pad(self, pad_level: int, honest_site_count: int) -> int:
-        return self.source.draw_pad(pad_level, honest_site_count) if self.scale else 0
 
 
 def audit_membership(
@@ -118,65 +98,39 @@ def compute_gaussian_epsilon(mu: float, delta: float) -> float:
 
 def run_trial(options: MembershipOptions, seed: int) -> Trial:
     generator = np.random.default_rng(seed)
-    alliance = _ObservedAlliance(options.noise_scale, seed)
-    alliance.sites[_COLLUDER].pool.ingest(draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator))
     # An outlier is picked early. A label that contradicts its neighbours keeps a large gradient.
     canary = dataclasses.replace(
         draw_frames(np.array([RARE_DEFECT]), generator),
         features=1.2 * CLASS_CENTERS[[COMMON_DEFECT]],
     )
-    alliance.replica.pool.ingest(canary)
     is_present = bool(generator.integers(2))
-    if is_present:
-        alliance.sites[_CANARY_SITE].pool.ingest(canary)
     with asyncio.Runner() as runner:
+        scenario, faults = create_scenario([200] * 3), Faults(options.noise_scale)
+        alliance = _ObservedAlliance(scenario, seed, runner, faults)
+        alliance.is_present, shadow = is_present, alliance.add_shadow(_CANARY_SITE)
+        frames = draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator)
+        alliance.sites[_COLLUDER].pool.ingest(frames)
+        (alliance.sites[_CANARY_SITE] if is_present else shadow).pool.ingest(canary)
         for _ in range(options.round_count):
-            runner.run(alliance.run_period())
-            runner.run(label_next_frame(alliance.replica))
+            alliance.run_period()
     return Trial((alliance.log_likelihood_ratio > 0) == is_present, alliance.canary_rho)
 
 
-def _scale_noise(scale: float) -> Wrappers:
-    return Wrappers(wrap_noise=lambda _, source: ScaledNoise(source, scale))
-
-
 class _ObservedAlliance(StaffedAlliance):
-    def __init__(self, noise_scale: float, seed: int) -> None:
-        members = [create_member(index, expert_count=200) for index in range(3)]
-        super().__init__(members, PrivacySettings(), seed, _scale_noise(noise_scale))
-        noise_free = StaffedAlliance(members, PrivacySettings(), seed, _scale_noise(0))
-        self.replica = noise_free.sites[_CANARY_SITE]
-        self.log_likelihood_ratio = self.canary_rho = 0.0
-        self._messages: dict[str, np.ndarray] = {}
-        self._replica_message = np.zeros(0, np.uint64)
+    is_present = False
+    log_likelihood_ratio = canary_rho = 0.0
 
-    async def call(self, site_name: str, request: Request) -> Reply:
-        if site_name == _CANARY_SITE:
-            self._replica_message = (await self.replica.participant.handle(request)).vector
-        reply = await super().call(site_name, request)
-        if isinstance(request, StepRequest):
-            self._messages[site_name] = reply.vector
-            if len(self._messages) == len(self.sites):
-                self._observe_sum(request.entry)
-                self._messages = {}
-        return reply
-
-    def _observe_sum(self, entry: Entry) -> None:
-        known, canary = (
-            remove_masks(derive_masking_key(name), message, entry, self.federation)
-            for name, message in [
-                (_COLLUDER, self._messages[_COLLUDER]),
-                (_CANARY_SITE, self._replica_message),
-            ]
-        )
-        residual = open_sum(self._messages.values()) - known
-        query = entry.action.query if isinstance(entry.action, Step) else None
-        if not isinstance(query, ReservationQuery):
+    def observe_step(self, observation: Observation) -> None:
+        query, vectors, shadow_vectors = observation
+        (shadow_vector,) = shadow_vectors.values()
+        canary = (vectors[_CANARY_SITE] - shadow_vector) * (1 if self.is_present else -1)
+        residual = np.sum(list(vectors.values()), axis=0) - vectors[_COLLUDER]
+        if isinstance(query, LearnerQuery):
             canary, residual = canary / NOISE_STD, residual / NOISE_STD
             self.log_likelihood_ratio += float(canary @ (residual - canary / 2))
             self.canary_rho += float(canary @ canary) / 2
-        elif canary[0]:
-            honest_count, pad = self.federation.honest_site_count, max(1, int(residual[0]))
-            shape = honest_count * count_geometric_draws(query.pad_level, honest_count)
-            mean = compute_geometric_mean(query.pad_level, honest_count)
-            self.log_likelihood_ratio += math.log(pad / (pad + shape - 1) * (1 + 1 / mean))
+        elif isinstance(query, ReservationQuery) and canary[0]:
+            honest_count, noise = self.federation.honest_site_count, max(1, int(residual[0]))
+            shape = honest_count * count_geometric_draws(query.noise_level, honest_count)
+            mean = compute_geometric_mean(query.noise_level, honest_count)
+            self.log_likelihood_ratio += math.log(noise / (noise + shape - 1) * (1 + 1 / mean))

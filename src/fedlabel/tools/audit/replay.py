@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
@@ -19,9 +20,10 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
 )
 from fedlabel.core.noise import compute_share_std
-from fedlabel.services.site.label_sums import sum_labels
+from fedlabel.services.site.label_sums import read_features, sum_labels
 from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState, apply_record, prepare_action
+from fedlabel.storage.store.interface import Store
 from fedlabel.tools.audit.charges import ChargeReplay
 
 _MAX_DEVIATION_STDS = 6
@@ -41,19 +43,26 @@ def remove_masks(
 
 
 class LogAuditor:
-    """Give it every record after `state`, in order. `features` has those of labeled units."""
+    """Give it every record after `state`, in order. `masking_keys` includes replaced ones."""
 
-    def __init__(
-        self, state: SiteState, masking_key: MaskingKey, features: dict[int, np.ndarray]
-    ) -> None:
-        self._features = features
+    def __init__(self, state: SiteState, masking_keys: Sequence[MaskingKey]) -> None:
         self.state = state
         self.charges = ChargeReplay(state)
         self.message_digests: dict[int, str] = {}
         """The SHA-256 of the stored answer to each entry index."""
-        self._masking_key = masking_key
+        self._masking_keys = masking_keys
+        self._features: dict[int, np.ndarray] = {}
         self._violations: list[str] = []
         self._noise_count, self._noise_square_sum = 0, 0.0
+
+    async def check_records(self, store: Store, records: AsyncIterator[SiteRecord]) -> None:
+        """Unlike `check_record`, this recomputes label sums from the features in `store`."""
+        async for record in records:
+            paid = record.contribution if isinstance(record, EntryRecord) else None
+            if paid and paid.new_labels:
+                units = self.state.ledger.labels.add_labels(paid.new_labels).units.tolist()
+                self._features = await read_features(store, units, self._features)
+            self.check_record(record)
 
     def check_record(self, record: SiteRecord) -> None:
         state = (
@@ -67,7 +76,9 @@ class LogAuditor:
                 self._violations.append(f"entry {entry.index} was answered twice")
             self.message_digests[entry.index] = hashlib.sha256(record.message.data).hexdigest()
             query, digest = entry.action.query, record.proposal.digest
-            vector = remove_masks(self._masking_key, record.message, digest, federation)
+            pinned_keys = {member.masking_key for member in federation.members}
+            key = next(key for key in self._masking_keys if key.public_key in pinned_keys)
+            vector = remove_masks(key, record.message, digest, federation)
             if not self._matches_charges(state, query, record.contribution, vector - record.noise):
                 self._violations.append(
                     f"the message for entry {entry.index} does not match its charges"

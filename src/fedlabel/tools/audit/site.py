@@ -8,9 +8,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.masks import MaskingKey
 from fedlabel.errors import FormatError
-from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
-from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.reports import PrivacyReport, create_privacy_report
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import Store
@@ -40,19 +38,14 @@ def read_outbound_records(data_directories: Iterable[Path]) -> Iterator[Outbound
 
 
 async def audit_site(
-    store: Store, masking_key: MaskingKey, outbound_records: Iterable[OutboundRecord] = ()
+    store: Store, masking_keys: list[MaskingKey], outbound_records: Iterable[OutboundRecord] = ()
 ) -> SiteAudit:
     """Replay the site's retained log. It only reads, so rounds may run meanwhile."""
     # Read before the store, so that the store must already hold every one of these vectors.
     sent = [record for record in outbound_records if record.kind == "vector"]
     first_state, records = await open_site_log(store).read_history()
-    features = await read_features(store, first_state.ledger.labels.units.tolist())
-    auditor = LogAuditor(first_state, masking_key, features)
-    async for record in records:
-        paid = record.contribution if isinstance(record, EntryRecord) else None
-        if paid and paid.new_labels:
-            features |= await read_features(store, paid.new_labels.units.tolist())
-        auditor.check_record(record)
+    auditor = LogAuditor(first_state, masking_keys)
+    await auditor.check_records(store, records)
     sent = [record for record in sent if record.next_index > first_state.public.next_index]
     violations = auditor.list_violations() + [
         f"the vector sent for entry {record.next_index - 1} is not the stored message"

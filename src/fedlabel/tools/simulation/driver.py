@@ -6,12 +6,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.calendars import compute_slot_seconds
 from fedlabel.learning.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
-from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.storage.tables.frames import IngestResult
-from fedlabel.tools.simulation.engine import Engine, SimulationOptions
-from fedlabel.tools.simulation.experts import ExpertTeam, LabelOracle
+from fedlabel.tools.simulation.engine import Engine, RoundRow, SimulationOptions
+from fedlabel.tools.simulation.experts import LabelOracle
 from fedlabel.tools.simulation.result import (
     MODEL_DIRECTORY_NAME,
     SimulationResult,
@@ -19,6 +17,7 @@ from fedlabel.tools.simulation.result import (
     write_tables,
 )
 from fedlabel.tools.simulation.scenario import Truth, load_scenario, name_file_in_errors
+from fedlabel.tools.simulation.staff import SiteStaff
 
 
 class Simulation:
@@ -30,12 +29,11 @@ class Simulation:
         self.round_count = options.round_count or scenario.round_count
         self._directory = scenario_directory
         self._truth = Truth(scenario_directory, len(scenario.classes))
-        self._oracle = LabelOracle(scenario, self._truth, options.seed)
-        self._teams = [ExpertTeam(scenario, site, options.seed) for site in scenario.sites]
-        self._max_poll_count = compute_max_idle_count(options.privacy)
-        self._is_queue_empty = [True] * len(scenario.sites)
-        self._remaining_polls = [0] * len(scenario.sites)
-        """An open page keeps polling, but polls beyond the barrier's wait have no effect."""
+        get_label = LabelOracle(scenario, self._truth, options.seed).get_label
+        self._staff = [
+            SiteStaff(scenario, site, get_label, options.privacy, options.seed)
+            for site in scenario.sites
+        ]
         self._version_rounds: dict[int, int] = {}
         self._ingestion = [IngestResult()] * len(scenario.sites)
         self._round_seconds: list[float] = []
@@ -55,10 +53,7 @@ class Simulation:
             self._round_seconds.append(time.perf_counter() - start_time)
             if summary.model_version:
                 self._version_rounds[summary.model_version] = round_index
-            if summary.releases_picks:
-                self._remaining_polls = [self._max_poll_count] * len(self._teams)
-                self._is_queue_empty = [False] * len(self._teams)
-            engine.map_sites(functools.partial(self._label_frames, engine, round_index))
+            engine.map_sites(functools.partial(self._label_frames, engine, round_index, summary))
             on_round(round_index)
 
     def save_result(self, engine: Engine, output_directory: Path) -> SimulationResult:
@@ -96,38 +91,12 @@ class Simulation:
                         raise InvalidInputError(f"every row is invalid; the first: {reason}")
                 self._ingestion[site_index] += result
 
-    def _label_frames(self, engine: Engine, round_index: int, site_index: int) -> None:
-        site, team = engine.sites[site_index], self._teams[site_index]
-        turns, present_index = team.plan_round(round_index)
-        busy_share = 0.0
-        for expert_index in turns:
-            frame_id = site.label_next_frame(expert_index, self._oracle.get_label)
-            self._is_queue_empty[site_index] = frame_id is None
-            if frame_id is None:
-                break
-            team.record_label(expert_index)
-            self._labeling_rounds[frame_id] = round_index
-            busy_share += 1 / len(turns)
-        if present_index is not None:
-            for poll_time in self._list_poll_times(round_index, site_index, busy_share):
-                site.poll_queue(present_index, poll_time)
-                self._remaining_polls[site_index] -= 1
-
-    def _list_poll_times(self, round_index: int, site_index: int, busy_share: float) -> list[float]:
-        """Return one time in each idle slot of the rest of the round's period."""
-        scenario = self.scenario
-        member = scenario.declare_member(scenario.sites[site_index])
-        if not (member.has_experts and self._is_queue_empty[site_index]):
-            return []
-        end_time, slot_seconds = (
-            scenario.get_round_time(round_index + 1),
-            compute_slot_seconds(member),
-        )
-        start_time = end_time - (1 - busy_share) * scenario.round_seconds
-        slots = range(round(start_time / slot_seconds), round(end_time / slot_seconds))
-        return [
-            (slot + 0.499) * slot_seconds for slot in slots[: self._remaining_polls[site_index]]
-        ]
+    def _label_frames(
+        self, engine: Engine, round_index: int, summary: RoundRow, site_index: int
+    ) -> None:
+        staff, site = self._staff[site_index], engine.sites[site_index]
+        frame_ids = staff.work_period(site, round_index, summary.releases_picks)
+        self._labeling_rounds.update(dict.fromkeys(frame_ids, round_index))
 
     def _collect_site(self, engine: Engine, site_index: int) -> SiteResult:
         site = engine.sites[site_index]

@@ -1,5 +1,6 @@
 """A whole alliance in one event loop: the cluster's protocol code on in-memory stores and pools."""
 
+import functools
 import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -36,6 +37,7 @@ class Wrappers:
 NO_WRAPPERS = Wrappers()
 
 
+@functools.cache
 def derive_masking_key(site_name: str) -> MaskingKey:
     """Return the reproducible, and therefore not secret, key of an in-process site."""
     return MaskingKey.from_bytes(hashlib.sha256(site_name.encode()).digest())

@@ -60,7 +60,7 @@ class _FailFastLink:
         return reply
 
 
-class _SiteHandle:
+class InProcessSiteHandle:
     def __init__(self, site: InProcessSite, federation: Federation, runner: asyncio.Runner) -> None:
         self._site = site
         self._feature_count = federation.feature_count
@@ -137,7 +137,7 @@ class InProcessEngine:
             ),
         )
         sites = self.alliance.sites.values()
-        self.sites = [_SiteHandle(site, self.alliance.federation, runner) for site in sites]
+        self.sites = [InProcessSiteHandle(site, self.alliance.federation, runner) for site in sites]
 
     def set_time(self, time: float) -> None:
         self._runner.run(self.alliance.set_time(time))

@@ -1,0 +1,140 @@
+"""The staffing and the data of the audits that ask which of two sites holds a defect.
+
+`site_0` and `site_1` are the suspects, and the other two sites collude with the coordinator.
+"""
+
+import dataclasses
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.tables.frames import FrameBatch
+from fedlabel.tools.audit.alliance import (
+    FEATURE_COUNT,
+    NORMAL,
+    RARE_DEFECT,
+    ROUNDS_PER_DAY,
+    StaffedAlliance,
+    create_scenario,
+    draw_frames,
+    draw_ordinary_frames,
+    parse_label,
+)
+from fedlabel.tools.simulation.in_process import InProcessSite
+from fedlabel.tools.simulation.scenario import Absence, Scenario, ScenarioShift
+
+SUSPECTS = "site_0", "site_1"
+COLLUDERS = "site_2", "site_3"
+_ARRIVAL_DAY_COUNT = 4
+_IMPORT_ROUND = 60
+_IMPORT_LABELS = np.repeat([NORMAL, RARE_DEFECT], [900, 100])
+
+
+@dataclasses.dataclass(frozen=True)
+class Setting:
+    scenario: Scenario
+    has_arrivals: bool = False
+    """Half of the defect's frames arrive on the first days, during their site's shift."""
+    has_import: bool = False
+    exclusive_share: float = 0.0
+    """Of all ordinary frames. They move with the defect."""
+
+
+def _change_first_site(scenario: Scenario, **changes: Any) -> Scenario:
+    return replace(scenario, sites=(replace(scenario.sites[0], **changes), *scenario.sites[1:]))
+
+
+def _add_shifts(scenario: Scenario, start_hours: Sequence[int], **changes: Any) -> Scenario:
+    sites = [
+        replace(site, shifts=(ScenarioShift(hour, 8, site.expert_count),), **changes)
+        for site, hour in zip(scenario.sites, start_hours, strict=True)
+    ]
+    return replace(scenario, sites=tuple(sites))
+
+
+_EQUAL, _SLOW = create_scenario([30] * 4), create_scenario([8, 52, 30, 30])
+_TIME_ZONES = _add_shifts(_SLOW, [0, 8, 16, 16])
+SETTINGS = {
+    "equal": Setting(_EQUAL),
+    "unequal": Setting(create_scenario([3, 57, 30, 30])),
+    "slow": Setting(_SLOW),
+    "borderline": Setting(create_scenario([17, 43, 30, 30])),
+    "similar": Setting(create_scenario([12, 15, 45, 48])),
+    "time-zones": Setting(_TIME_ZONES),
+    "undeclared": Setting(_add_shifts(_SLOW, [6, 14, 6, 14], declares_calendar=False)),
+    "weekend": Setting(_change_first_site(_EQUAL, closed_weekdays=("sat", "sun"))),
+    "closure": Setting(_change_first_site(_EQUAL, absences=(Absence(48, 48, 30),))),
+    "sick": Setting(_change_first_site(_EQUAL, absences=(Absence(48, 96, 15),))),
+    "sick-small": Setting(_change_first_site(_SLOW, absences=(Absence(48, 96, 4),))),
+    "bursts": Setting(replace(_add_shifts(_SLOW, [6] * 4), work_probability=0.5)),
+    "arrivals": Setting(_TIME_ZONES, has_arrivals=True),
+    "import": Setting(_SLOW, has_import=True),
+    "fifth": Setting(_SLOW, exclusive_share=0.2),
+    "all": Setting(_SLOW, exclusive_share=1.0),
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class WorldOptions:
+    setting: str
+    has_barrier: bool = True
+    round_count: int = 7 * ROUNDS_PER_DAY
+    defect_count: int = 40
+    frames_per_site: int = 40_000
+    camera_offset: float = 0.0
+    """Added to the last feature of every frame of `site_1`, in standard deviations."""
+
+
+class World:
+    """Uploads one trial's data to `sites`, of which `holder` gets the rare defect."""
+
+    def __init__(
+        self, options: WorldOptions, sites: dict[str, InProcessSite], holder: str, seed: int
+    ) -> None:
+        self._options = options
+        self._setting = SETTINGS[options.setting]
+        self._sites = sites
+        self._holder = holder
+        self._seed = seed
+        self.omitted_frame_id: str | None = None
+
+    def upload_frames(self, alliance: StaffedAlliance) -> None:
+        """Upload and import what is due before the alliance's next round."""
+        setting, options, round_index = self._setting, self._options, alliance.round_index
+        day, round_of_day = divmod(round_index, ROUNDS_PER_DAY)
+        daily_count = setting.has_arrivals * options.defect_count // (2 * _ARRIVAL_DAY_COUNT)
+        if round_index == 0:
+            generator = np.random.default_rng(self._seed)
+            moved_count = round(setting.exclusive_share * options.frames_per_site)
+            for name in *SUSPECTS, *COLLUDERS:
+                own_count = options.frames_per_site - moved_count
+                self._ingest(name, draw_ordinary_frames(own_count, generator))
+                self._ingest(self._holder, draw_ordinary_frames(moved_count, generator))
+            self._ingest_defects(options.defect_count - _ARRIVAL_DAY_COUNT * daily_count, 0)
+        if daily_count and day < _ARRIVAL_DAY_COUNT:
+            shift = setting.scenario.sites[SUSPECTS.index(self._holder)].shifts[0]
+            if round_of_day == 2 * shift.start_hour_utc + shift.duration_hours:
+                self._ingest_defects(daily_count, day + 1)
+        if setting.has_import and round_index == _IMPORT_ROUND and self._holder in self._sites:
+            frames = draw_frames(_IMPORT_LABELS, np.random.default_rng([self._seed, 2]))
+            rows = zip(frames.frame_ids.to_pylist(), frames.features, strict=True)
+            labeled = [
+                (Frame(hash_unit(id_, None), id_, row), parse_label(id_)) for id_, row in rows
+            ]
+            alliance.run(self._sites[self._holder].queue.import_labels(labeled))
+
+    def _ingest_defects(self, count: int, upload_index: int) -> None:
+        generator = np.random.default_rng([self._seed, 1, upload_index])
+        self._ingest(self._holder, draw_frames(np.full(count, RARE_DEFECT), generator))
+
+    def _ingest(self, site_name: str, frames: FrameBatch) -> None:
+        if site_name in self._sites and len(frames.features):
+            offsets = np.eye(FEATURE_COUNT, dtype=np.float32)[-1] * (site_name == SUSPECTS[1])
+            features = frames.features + self._options.camera_offset * offsets
+            is_kept = frames.frame_ids.to_numpy(zero_copy_only=False) != self.omitted_frame_id
+            batch = FrameBatch(frames.frame_ids.filter(is_kept), features[is_kept])
+            self._sites[site_name].pool.ingest(batch)
