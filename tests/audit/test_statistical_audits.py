@@ -2,13 +2,16 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from fedlabel.tools.audit.attribution import AttributionOptions, audit_attribution
+from fedlabel.tools.audit.attribution import audit_attribution
 from fedlabel.tools.audit.endurance import audit_endurance
+from fedlabel.tools.audit.location import audit_location
 from fedlabel.tools.audit.membership import (
     MembershipOptions,
     audit_membership,
     compute_gaussian_epsilon,
 )
+from fedlabel.tools.audit.removal import MAX_RATIO, audit_removal
+from fedlabel.tools.audit.settings import WorldOptions
 from fedlabel.tools.audit.statistics import cross_validate, estimate_accuracy
 
 
@@ -34,14 +37,38 @@ def test_gaussian_epsilon_has_the_requested_delta():
 
 @pytest.mark.parametrize(("noise_scale", "is_detected"), [(1.0, False), (0.1, True)])
 def test_membership_audit_detects_only_reduced_noise(noise_scale, is_detected):
-    result = audit_membership(MembershipOptions(noise_scale, round_count=2), range(16), 1)
+    result = audit_membership(MembershipOptions(noise_scale, round_count=3), range(16), 1)
     assert (result.epsilon_lower_bound > result.declared_epsilon) == is_detected
 
 
 def test_attribution_succeeds_only_without_masks():
-    result = audit_attribution(AttributionOptions("equal", round_count=8), range(24), 1)
+    result = audit_attribution(
+        WorldOptions("equal", round_count=12, defect_count=200, frames_per_site=1000), range(24), 1
+    )
     assert result.accuracy.lower_bound < 0.5
     assert result.unmasked_accuracy.lower_bound > 0.65
+
+
+@pytest.mark.parametrize("setting", ["unequal", "undeclared", "closure", "arrivals", "import"])
+def test_moving_a_defect_changes_nothing_that_is_opened(setting):
+    options = WorldOptions(setting, round_count=110, defect_count=200, frames_per_site=3000)
+    result = audit_location(options, range(1), 1)
+    assert result.test_count >= 2
+    assert (result.max_rho < 1e-4, result.differing_trial_count) == (True, 0)
+
+
+def test_location_audit_fails_without_the_barrier():
+    options = WorldOptions("slow", False, round_count=12, defect_count=800, frames_per_site=3000)
+    assert audit_location(options, range(1), 1).max_rho > 1
+
+
+@pytest.mark.parametrize("has_barrier", [True, False])
+def test_unit_changes_the_sums_by_at_most_its_charges_only_with_the_barrier(has_barrier):
+    options = WorldOptions("unequal", has_barrier, round_count=40, frames_per_site=3000)
+    result = audit_removal(options, range(1), 1)
+    assert result.replay_count == 4
+    assert result.max_rho > 0.001
+    assert (result.max_ratio <= MAX_RATIO) == has_barrier
 
 
 def test_retried_rounds_keep_the_cap_and_the_budget():

@@ -5,7 +5,6 @@ import asyncio
 import msgspec
 import numpy as np
 import pytest
-from fedlabel.services.protocol.entries import get_vector_length
 
 from fedlabel.core import codec
 from fedlabel.core.messages import StepRequest
@@ -56,10 +55,10 @@ def test_replies_of_unequal_sites_differ_only_in_vector_values(recording):
     for step in zip(*exchanges.values(), strict=True):
         request = step[0][0]
         is_step = isinstance(request, StepRequest)
-        length = get_vector_length(request.entry.action.query) if is_step else 0
+        length = request.proposal.entry.action.query.get_length() if is_step else 0
         assert {len(reply.vector) for _, reply in step} == {length}
         assert len({len(codec.encode(reply)) for _, reply in step}) == 1
-        headers = [msgspec.structs.replace(reply, vector=None) for _, reply in step]
+        headers = [msgspec.structs.replace(reply, vector=None, tags=None) for _, reply in step]
         assert len(set(headers)) == 1
 
 

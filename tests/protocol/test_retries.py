@@ -20,7 +20,7 @@ async def test_site_restarted_after_each_step_resends_its_message_despite_new_da
         records = codec.encode(await read_site_records(site))
         upload_frames(site, 5, seed=1000 + first.next_index)
         if isinstance(request, StepRequest):
-            query_types.add(type(request.entry.action.query).__name__)
+            query_types.add(type(request.proposal.entry.action.query).__name__)
             await label_queue(site)
         site.participant = site.create_participant()
         second = await site.participant.handle(request)
@@ -31,7 +31,7 @@ async def test_site_restarted_after_each_step_resends_its_message_despite_new_da
     alliance.intercept = restart_and_repeat
     for _ in range(3):
         assert (await alliance.run_next_round()).state == "committed"
-    assert query_types >= {"PoolQuery", "LabelQuery", "HistogramQuery", "ReservationQuery"}
+    assert query_types >= {"BarrierQuery", "TailQuery", "LabelQuery", "ReservationQuery"}
 
 
 async def test_round_retried_100_times_equals_round_without_retries():
@@ -44,7 +44,7 @@ async def test_round_retried_100_times_equals_round_without_retries():
 
     for alliance, intercept in (plain, None), (retried, repeat_request):
         await alliance.run_next_round()
-        assert await label_queue(alliance.sites["a"])
+        assert all((await alliance.finish_queues()).values())
         alliance.intercept = intercept
         await alliance.run_next_round()
     for name, site in plain.sites.items():
@@ -53,18 +53,20 @@ async def test_round_retried_100_times_equals_round_without_retries():
 
 
 async def count_daily_assignments(partition_round_index=None):
-    alliance = create_alliance(frame_count=6000)
+    alliance = create_alliance(frame_count=6000, is_scheduled=True)
     end_time = alliance.time + 86_400
     while alliance.time < end_time:
         summary = await alliance.run_next_round()
+        await alliance.finish_queues("ac" if summary.round_index == partition_round_index else None)
         if summary.round_index == partition_round_index:
             alliance.cut_off("b")
             blocked_round = await alliance.start_blocked_round()
             assert (await alliance.driver.get_round(summary.round_index + 1)).waiting_for == ("b",)
-            assert await label_queue(alliance.sites["b"])
+            assert (await alliance.finish_queues("b"))["b"]
             alliance.time += 6 * 3600
             alliance.intercept = None
             await blocked_round
+            await alliance.finish_queues()
     return len(await list_assignments(alliance))
 
 

@@ -1,22 +1,35 @@
-"""Aborts, midnight, shifts and expiry."""
+"""Aborts, planning errors, midnight, wrong clocks and expiry."""
 
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from fedlabel.core.federation import PrivacySettings, Shift
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.validation import compute_majority_time
+from fedlabel.learning import planner
+from fedlabel.learning.settings import get_learner
+from fedlabel.services.site import entry_records
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
-    create_member,
     get_label_versions,
-    label_queue,
     list_assignments,
     upload_frames,
 )
+
+DAY = 86_400
+
+
+async def abort_round(alliance, blocked_round):
+    round_index = (await alliance.rounds.get_current()).current.summary.round_index
+    await alliance.rounds.request_abort(round_index)
+    assert (await alliance.driver.get_round(round_index, wait_seconds=60)).state == "aborted"
+    alliance.intercept = None
+    await blocked_round
 
 
 async def test_empty_pool_commits_a_model_without_picks():
@@ -26,52 +39,80 @@ async def test_empty_pool_commits_a_model_without_picks():
     assert await list_assignments(alliance) == []
 
 
-@pytest.mark.parametrize("query_type", [None, HistogramQuery, ReservationQuery])
-async def test_aborted_round_publishes_nothing_and_loses_no_label(query_type):
+@pytest.mark.parametrize("query_type", [None, BarrierQuery, ReservationQuery])
+async def test_aborted_round_publishes_nothing_and_loses_no_label_or_pick(query_type):
     alliance = create_alliance()
     site = alliance.sites["a"]
     await alliance.run_next_round()
-    labeled = await label_queue(site)
+    labeled = (await alliance.finish_queues("a"))["a"]
     assignment_count = len(await list_assignments(alliance))
     alliance.cut_off("b", query_type)
-    blocked_round = await alliance.start_blocked_round()
-    await alliance.rounds.request_abort(1)
-    assert (await alliance.driver.get_round(1, wait_seconds=60)).state == "aborted"
-    alliance.intercept = None
-    await blocked_round
+    await abort_round(alliance, await alliance.start_blocked_round())
     assert len(await list_assignments(alliance)) == assignment_count
     assert await site.models.get_latest_version() == 1
 
+    assert all((await alliance.finish_queues("bc")).values())
     await alliance.run_next_round()
     assert await get_label_versions(site, labeled) == {2}
     assert (await alliance.sites["b"].models.get_lineage(2)).rounds == [0, 2]
 
 
-async def test_abort_waits_for_a_started_training_sum():
+async def test_round_that_has_started_to_train_ignores_an_abort():
     alliance = create_alliance()
-    await alliance.run_next_round()
     alliance.cut_off("b", LabelQuery)
     blocked_round = await alliance.start_blocked_round()
-    step_index = alliance.driver.log.state.next_index
-    await alliance.rounds.request_abort(1)
-    assert (await alliance.driver.get_round(1, wait_seconds=0.7)).state == "running"
+    await alliance.rounds.request_abort(0)
+    assert (await alliance.driver.get_round(0, wait_seconds=0.7)).state == "running"
     alliance.intercept = None
-    await blocked_round
-    assert len((await alliance.driver.log.read_record(step_index)).total) > 0
+    assert (await blocked_round).model_version == 1
 
 
-async def test_picks_reserved_before_midnight_are_dropped_after_it():
-    alliance = create_alliance()
-    alliance.time = MIDNIGHT - 1800
-    alliance.cut_off("b", ReservationQuery)
-    blocked_round = await alliance.start_blocked_round()
-    blocked_round.cancel()
-    await asyncio.wait([blocked_round])
-    alliance.time, alliance.intercept = MIDNIGHT + 5, None
+async def test_unknown_strategy_aborts_the_round_and_a_corrected_file_works():
+    alliance = create_alliance(strategy="margins")
     summary = await alliance.run_next_round()
-    assert (summary.round_index, summary.state, summary.releases_picks) == (0, "committed", False)
+    assert summary.state == "aborted"
+    assert "margins" in summary.note
+    alliance.federation = replace(alliance.federation, strategy="margin")
+    assert (await alliance.run_next_round()).model_version == 1
+
+
+async def test_planning_error_in_selection_aborts_the_round(monkeypatch):
+    alliance = create_alliance()
     await alliance.run_next_round()
-    assert {item.budget_day for item in await list_assignments(alliance)} == {MIDNIGHT // 86_400}
+    with monkeypatch.context() as patch:
+        patch.setattr(type(get_learner(alliance.federation)), "plan_picks", lambda *_: 1 / 0)
+        summary = await alliance.run_next_round()
+    assert summary.state == "aborted"
+    assert "ZeroDivisionError" in summary.note
+    assert (await alliance.run_next_round()).releases_picks
+
+
+async def test_planning_error_in_training_waits_for_an_abort(monkeypatch):
+    alliance = create_alliance()
+    with monkeypatch.context() as patch:
+        patch.setattr(type(get_learner(alliance.federation)), "plan_picks", lambda *_: 1 / 0)
+        blocked_round = asyncio.create_task(alliance.run_next_round())
+        await asyncio.sleep(0)
+        while not (summary := await alliance.driver.get_round(0, wait_seconds=0.3)).note:
+            pass
+        assert summary.state == "running"
+        await abort_round(alliance, blocked_round)
+    assert (await alliance.run_next_round()).model_version == 1
+
+
+async def test_step_that_the_sites_cannot_reproduce_can_be_aborted(monkeypatch):
+    def verify_other_plan(previous, current, entry):
+        if isinstance(previous.pending_query, LabelQuery):
+            entry = replace(entry, learner_changes={"other": entry.total})
+        planner.verify_plan(previous, current, entry)
+
+    alliance = create_alliance()
+    with monkeypatch.context() as patch:
+        patch.setattr(entry_records, "verify_plan", verify_other_plan)
+        blocked_round = await alliance.start_blocked_round()
+        assert "invalid_model" in alliance.driver.waiting_reasons.values()
+        await abort_round(alliance, blocked_round)
+    assert (await alliance.run_next_round()).model_version == 1
 
 
 async def test_reservation_that_waits_past_midnight_releases_nothing():
@@ -81,6 +122,8 @@ async def test_reservation_that_waits_past_midnight_releases_nothing():
     blocked_round = await alliance.start_blocked_round()
     alliance.time, alliance.intercept = MIDNIGHT + 3600, None
     assert not (await blocked_round).releases_picks
+    await alliance.run_next_round()
+    assert {item.budget_day for item in await list_assignments(alliance)} == {MIDNIGHT // DAY}
 
 
 @pytest.mark.parametrize(
@@ -91,23 +134,46 @@ def test_minority_of_clocks_cannot_advance_time(times, expected):
     assert compute_majority_time(times) == expected
 
 
-@pytest.mark.parametrize(
-    ("start_hours", "expected"), [((0, 8, 16), [0, 47]), ((5, 5, 5), range(50))]
-)
-async def test_different_shifts_train_once_a_day(start_hours, expected):
-    members = [
-        create_member(f"site_{index}", shifts=(Shift(hour, 8, 4),))
-        for index, hour in enumerate(start_hours)
-    ]
-    alliance = create_alliance(tuple(members), frame_count=200)
-    summaries = [await alliance.run_next_round() for _ in range(50)]
-    assert [item.round_index for item in summaries if item.model_version] == list(expected)
+async def test_round_names_a_site_with_a_wrong_clock_and_waits_for_it():
+    alliance = create_alliance(frame_count=0)
+    alliance.sites["b"].clock_offset_seconds = DAY
+    blocked_round = await alliance.start_blocked_round()
+    assert alliance.driver.waiting_reasons == {"b": "invalid_time"}
+    alliance.sites["b"].clock_offset_seconds = 0
+    assert (await blocked_round).finished_at == MIDNIGHT
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_scheduled):
+    alliance = create_alliance(is_scheduled=is_scheduled, daily_label_budget=400)
+
+    async def run_rounds(count):
+        summaries = []
+        for _ in range(count):
+            summaries.append(await alliance.run_next_round())
+            await alliance.finish_queues()
+        return summaries
+
+    await run_rounds(3)
+    alliance.time += 30 * DAY
+    await run_rounds(1)
+    assert (await alliance.driver.get_status()).batch.clock_jump_seconds > 29 * DAY
+    alliance.time -= 30 * DAY
+    summaries = await run_rounds(20)
+    assert {summary.budget_day for summary in summaries} == {MIDNIGHT // DAY}
+    assert any(summary.releases_picks for summary in summaries)
+    assert any(summary.model_version for summary in summaries)
+    first_day_count = len(await list_assignments(alliance))
+    assert first_day_count <= 400
+    alliance.time = MIDNIGHT + DAY
+    await run_rounds(5)
+    assert len(await list_assignments(alliance)) > first_day_count
 
 
 async def test_expired_units_are_not_picked_even_if_uploaded_again():
     alliance = create_alliance(privacy=PrivacySettings(unit_lifetime_days=1))
     await alliance.run_next_round()
-    alliance.time += 86_400
+    alliance.time += DAY
     for index, site in enumerate(alliance.sites.values()):
         upload_frames(site, 1500, seed=index)
         upload_frames(site, 500, seed=10 + index)

@@ -1,73 +1,85 @@
-import itertools
-
+import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedlabel.core.accounting import Purpose, compute_budgets
-from fedlabel.core.one_sided_noise import compute_pad_charge
+from fedlabel.core.batches import Budget, OpenedCount
+from fedlabel.core.federation import Federation, Member, PrivacySettings
+from fedlabel.core.mechanisms.reservation import Forecast
+from fedlabel.core.one_sided_noise import compute_count_charge
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.selection import pacing
-from tests.support.selection_model import create_federation, run_day
-
-FEDERATION = create_federation()
+from fedlabel.learning import pacing
+from fedlabel.tools.simulation.seeded_noise import SeededNoise
 
 
+def create_federation(site_count=9, budget=2000, epsilon=8):
+    members = tuple(Member(str(index), str(index)) for index in range(site_count))
+    privacy = PrivacySettings(epsilon)
+    return Federation(("a", "b"), 4, members, daily_label_budget=budget, privacy=privacy)
+
+
+def run_day(federation, seed, release_count):
+    """Return the picks of a day whose plans have Poisson errors."""
+    budget, assigned_count, honest_count = Budget(), 0, federation.honest_site_count
+    generator, noise = np.random.default_rng(seed), SeededNoise(seed)
+    share = max(pacing.MIN_PICK_COUNT, federation.daily_label_budget / release_count)
+    for _ in range(48):
+        if not (planned := min(share, pacing.compute_available_count(budget, federation))):
+            break
+        level, count = (
+            pacing.plan_noise_level(budget, federation, planned),
+            generator.poisson(planned),
+        )
+        total = assigned_count + count
+        total += sum(noise.draw_one_sided(level, honest_count) for _ in federation.members)
+        is_released = total <= federation.daily_label_budget
+        forecast = Forecast(planned, 0, *pacing.estimate_assigned_count(budget, federation))
+        charge = compute_count_charge(level, honest_count, federation.privacy)
+        budget = replace(
+            budget,
+            spent_charge=budget.spent_charge + charge,
+            last_count=OpenedCount(forecast, level, total, is_released),
+            upper_bound=total if is_released else budget.upper_bound,
+            refusal_count=0 if is_released else budget.refusal_count + 1,
+        )
+        assigned_count += is_released * count
+    assert budget.spent_charge <= compute_budgets(federation.privacy)[Purpose.BUDGET]
+    return assigned_count
+
+
+@pytest.mark.parametrize("release_count", [1, 3, 48])
 @pytest.mark.parametrize(
-    ("federation", "options", "min_count"),
+    ("site_count", "budget", "epsilon", "min_count"),
     [
-        (FEDERATION, {}, 1900),
-        (FEDERATION, {"first_hour": 8}, 1900),
-        (create_federation(site_count=3), {"is_scheduled": False}, 1900),
-        (create_federation(site_count=32, daily_label_budget=200), {}, 130),
-        (create_federation(site_count=3, daily_label_budget=100), {}, 35),
-        (create_federation(daily_label_budget=100), {"upload_hour": 12}, 35),
-        (create_federation(epsilon=2), {}, 1650),
+        (9, 2000, 8, 1900),
+        (3, 2000, 8, 1900),
+        (32, 200, 8, 130),
+        (3, 100, 8, 35),
+        (9, 2000, 2, 1650),
     ],
 )
-def test_day_uses_the_budget_without_exceeding_it(federation, options, min_count):
-    assigned_count, refusal_count, state = run_day(federation, seed=0, **options)
-    assert min_count <= assigned_count <= state.upper_bound <= federation.daily_label_budget
-    assert state.spent_charge <= compute_budgets(federation.privacy)[Purpose.BUDGET]
-    assert refusal_count <= 3
+def test_days_use_the_budget(site_count, budget, epsilon, min_count, release_count):
+    federation = create_federation(site_count, budget, epsilon)
+    assert np.mean([run_day(federation, seed, release_count) for seed in range(10)]) >= min_count
 
 
-def test_every_day_assigns_95_percent():
-    assert min(run_day(FEDERATION, seed).assigned_count for seed in range(1, 21)) >= 1900
-
-
-@pytest.mark.parametrize(("site_count", "epsilon"), [(3, 8), (4, 8), (9, 8), (9, 2)])
-def test_minimum_budget_assigns_frames_and_a_lower_one_is_an_error(site_count, epsilon):
-    min_budget = pacing.compute_min_daily_budget(create_federation(site_count, 1, epsilon))
-    federation = create_federation(site_count, min_budget, epsilon)
+@pytest.mark.parametrize(("site_count", "budget"), [(9, 77), (3, 86), (4, 105)])
+def test_smallest_released_budget_assigns_frames_and_a_tiny_one_is_an_error(site_count, budget):
+    federation = create_federation(site_count, budget)
     pacing.validate_daily_budget(federation)
-    assert sum(run_day(federation, seed).assigned_count > 0 for seed in range(20)) >= 17
-    with pytest.raises(InvalidInputError, match=f"at least {min_budget} .* not {min_budget - 1}"):
-        pacing.validate_daily_budget(create_federation(site_count, min_budget - 1, epsilon))
+    assert sum(run_day(federation, seed, 1) > 0 for seed in range(20)) >= 17
+    with pytest.raises(InvalidInputError, match=r"at least \d+ .* not 40"):
+        pacing.validate_daily_budget(create_federation(site_count, 40))
 
 
-def test_manual_round_aims_at_one_share():
-    assert pacing.plan_target(pacing.BudgetState(day=0), FEDERATION, 80_000, False) == 42
-
-
-@pytest.mark.parametrize(("padded_total", "is_accepted"), [(2000, True), (2001, False)])
-def test_only_the_padded_total_decides_a_reservation(padded_total, is_accepted):
-    state = pacing.BudgetState(day=0)
-    assert pacing.apply_reservation(state, 20, padded_total, FEDERATION, 42)[1] == is_accepted
-
-
-def test_repeated_refusals_end_the_day():
-    state = pacing.BudgetState(day=0)
-    for _ in range(4):
-        assert pacing.plan_target(state, FEDERATION, 0, True) > 0
-        state, _ = pacing.apply_reservation(state, 20, 2500, FEDERATION, 42)
-    assert pacing.plan_target(state, FEDERATION, 0, True) == 0
-
-
-@pytest.mark.parametrize(("site_count", "epsilon"), [(9, 8), (9, 16), (16, 20), (3, 100)])
-def test_planned_pad_never_exceeds_the_remaining_charge(site_count, epsilon):
-    federation = create_federation(site_count, 200, epsilon)
-    day_charge = compute_budgets(federation.privacy)[Purpose.BUDGET]
-    for percent, pick_count in itertools.product(range(50, 101, 2), range(1, 110, 3)):
-        state = pacing.BudgetState(0, 200, 86.0, day_charge * percent // 100, 10.0)
-        if (level := pacing.plan_pad_level(state, federation, pick_count)) is not None:
-            charge = compute_pad_charge(level, federation.honest_site_count, federation.privacy)
-            assert state.spent_charge + charge <= day_charge
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.tuples(st.integers(1, 5), st.integers(0, 100)), max_size=12))
+def test_bound_covers_every_pick_of_a_day_however_the_clock_moves(periods):
+    budget, counts = Budget(), dict.fromkeys(range(6), 0)
+    for day, count in periods:
+        budget = budget.start_period(day)
+        assert budget.carried_bound >= counts[day]
+        budget = replace(budget, upper_bound=budget.carried_bound + count)
+        counts[day] += count

@@ -4,21 +4,24 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlabel.services.site.ledger import SearchLedger, UnitCharges
+from fedlabel.core import codec
+from fedlabel.core.accounts import UnitAccounts
 
-unit_sets = st.sets(st.integers(0, 8) | st.integers(2**64 - 4, 2**64 - 1))
-rounds = st.tuples(st.lists(st.tuples(unit_sets, st.integers(1, 9)), max_size=3), unit_sets)
+UNITS = [*range(8), *range(2**64 - 4, 2**64)]
+steps = st.tuples(st.dictionaries(st.sampled_from(UNITS), st.integers(0, 9)), st.booleans())
 
 
 @settings(derandomize=True, deadline=None)
-@given(st.lists(rounds, max_size=5), st.integers(0, 20))
-def test_search_ledger_excludes_assigned_and_exhausted_units(history, max_spent_charge):
-    ledger, spent, assigned = SearchLedger(), Counter(), set()
-    for round_index, (steps, picks) in enumerate(history):
-        charges = [UnitCharges(np.array(list(units), np.uint64), charge) for units, charge in steps]
-        ledger = ledger.add_round(round_index, charges, np.array(list(picks), np.uint64))
-        assigned |= picks
-        for units, charge in steps:
-            spent.update(dict.fromkeys(units, charge))
-    exhausted = {unit for unit, charge in spent.items() if charge > max_spent_charge}
-    assert ledger.list_excluded_units(max_spent_charge).tolist() == sorted(assigned | exhausted)
+@given(st.lists(steps, max_size=8))
+def test_accounts_add_up_charges_and_never_change_an_earlier_state(history):
+    accounts, spent, assigned = UnitAccounts(), Counter(), set()
+    for round_index, (charges, is_assigned) in enumerate(history):
+        previous, encoded = accounts, codec.encode(accounts)
+        units, values = np.array([*charges], np.uint64), np.array([*charges.values()], np.int64)
+        accounts = accounts.add_step(round_index, units, values, is_assigned)
+        assert codec.encode(previous) == encoded
+        spent.update(charges)
+        assigned |= set(charges) if is_assigned else set()
+    actual = accounts.get_values(accounts.charges, np.array(UNITS, np.uint64))
+    assert actual.tolist() == [spent[unit] for unit in UNITS]
+    assert accounts.units[accounts.is_assigned].tolist() == sorted(assigned)

@@ -2,9 +2,11 @@
 
 import asyncio
 
-from fedlabel.core.federation import Federation, Member, TimingSettings
+from fedlabel.core.federation import Federation, Member, Shift, TimingSettings
 from fedlabel.core.messages import StepRequest
 from fedlabel.errors import UnavailableError
+from fedlabel.learning.calendars import compute_slot_seconds
+from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.services.site.state import open_site_log
 from fedlabel.tools.simulation.in_process import InProcessAlliance, derive_masking_key
 from tests.support.pools import create_batch, draw_features
@@ -12,12 +14,14 @@ from tests.support.pools import create_batch, draw_features
 MIDNIGHT = 1_803_859_200
 FEATURE_COUNT = 4
 SITE_NAMES = ("a", "b", "c")
+FAST_TEAM = {"shifts": (Shift(0, 24, 1),), "daily_label_capacity": 20_000}
 
 
 class InterceptedAlliance(InProcessAlliance):
     """`intercept(site, request)` replaces the delivery of every request."""
 
     intercept = None
+    is_scheduled = False
 
     async def call(self, site_name, request):
         site = self.sites[site_name]
@@ -39,34 +43,48 @@ class InterceptedAlliance(InProcessAlliance):
     async def start_blocked_round(self):
         """Return the task of a round that waits for a site."""
         task = asyncio.create_task(self.run_next_round())
-        while set((await self.driver.get_status()).waiting_reasons.values()) <= {"pending"}:
+        while set(self.driver.waiting_reasons.values()) <= {"pending"}:
             assert not task.done(), task.result()
             await asyncio.sleep(0.001)
         return task
 
     async def run_next_round(self):
-        summary = await self.run_round()
-        self.time += self.federation.timing.round_seconds
+        summary = await self.run_round(self.is_scheduled)
+        await self.set_time(self.time + self.federation.timing.round_seconds)
         return summary
+
+    async def finish_queues(self, site_names=None):
+        """Label and then poll at each site, in the last round's period. Return the labels."""
+        labeled = {}
+        for name in site_names or self.driver.log.state.federation.site_names:
+            site = self.sites[name]
+            labeled[name] = await label_queue(site)
+            member = self.driver.log.state.federation.get_member(name)
+            poll_count = self.is_scheduled * compute_max_idle_count(self.federation.privacy)
+            for slot in range(-poll_count if member.has_experts else 0, 0):
+                await site.queue.claim("expert", self.time + slot * compute_slot_seconds(member))
+        return labeled
 
 
 def has_query(request, query_type):
-    return isinstance(request, StepRequest) and isinstance(request.entry.action.query, query_type)
+    is_step = isinstance(request, StepRequest)
+    return is_step and isinstance(request.proposal.entry.action.query, query_type)
 
 
 def create_member(name, **settings):
-    return Member(name, derive_masking_key(name).public_key, **settings)
+    return Member(name, derive_masking_key(name).public_key, **FAST_TEAM | settings)
 
 
-def create_alliance(members=None, frame_count=1500, **settings):
+def create_alliance(members=None, frame_count=1500, is_scheduled=False, **settings):
     federation = Federation(
         classes=("normal", "defect"),
         feature_count=FEATURE_COUNT,
         members=members or tuple(map(create_member, SITE_NAMES)),
-        timing=TimingSettings(pool_reply_seconds=0, step_reply_seconds=0),
+        timing=TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0),
         **settings,
     )
     alliance = InterceptedAlliance(federation, MIDNIGHT)
+    alliance.is_scheduled = is_scheduled
     for index, site in enumerate(alliance.sites.values()):
         upload_frames(site, frame_count, seed=index)
     return alliance

@@ -1,0 +1,179 @@
+"""When a batch closes, and when uploads and imports take effect."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.services.site.progress import cancel_unclaimed_picks
+from fedlabel.storage.pool.interface import Frame
+from tests.support.protocol import (
+    MIDNIGHT,
+    create_alliance,
+    create_member,
+    get_label_versions,
+    label_queue,
+    read_site_records,
+    upload_frames,
+)
+
+SLOW_MEMBERS = tuple(create_member(name, daily_label_capacity=600) for name in "abc")
+
+
+async def list_entries(alliance):
+    return [record.proposal.entry for record in await read_site_records(alliance.sites["a"])]
+
+
+async def count_queries(alliance, query_type):
+    actions = [entry.action for entry in await list_entries(alliance)]
+    return sum(isinstance(getattr(action, "query", None), query_type) for action in actions)
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_no_label_is_read_until_every_site_has_finished(is_scheduled):
+    alliance = create_alliance(is_scheduled=is_scheduled)
+    await alliance.run_next_round()
+    label_query_count = await count_queries(alliance, LabelQuery)
+    labeled = (await alliance.finish_queues("ab"))["a"]
+    summary = await alliance.run_next_round()
+    assert (summary.state, summary.model_version, summary.waiting_for) == ("committed", None, ())
+    assert "not every site has finished" in summary.note
+    assert await count_queries(alliance, LabelQuery) == label_query_count
+    assert (await alliance.sites["c"].participant.get_status()).is_blocking_batch
+    await alliance.finish_queues()
+    assert not (await alliance.sites["c"].participant.get_status()).is_blocking_batch
+    assert (await alliance.run_next_round()).model_version == 2
+    assert await get_label_versions(alliance.sites["a"], labeled) == {2}
+
+
+async def test_failed_tests_open_fresh_uniform_values_and_reuse_one_wait():
+    alliance = create_alliance(is_scheduled=True)
+    for _ in range(9):
+        await alliance.run_next_round()
+    entries = await list_entries(alliance)
+    totals = [
+        opened.total.item()
+        for planned, opened in itertools.pairwise(entries)
+        if isinstance(getattr(planned.action, "query", None), BarrierQuery)
+    ]
+    assert len(set(totals)) == 8
+    assert min(map(abs, totals)) > 2**48
+    paid = [record.contribution for record in await read_site_records(alliance.sites["a"])]
+    assert len({item.wait_slot_count for item in paid if item and item.wait_slot_count}) == 1
+
+
+async def test_barrier_is_tested_only_at_the_deadline_and_at_coarse_later_times():
+    alliance = create_alliance(SLOW_MEMBERS, is_scheduled=True)
+    await alliance.run_next_round()
+    deadline = alliance.driver.log.state.batch.deadline
+    assert deadline - MIDNIGHT >= 4 * 3600
+    while alliance.time < deadline:
+        await alliance.run_next_round()
+    assert await count_queries(alliance, BarrierQuery) == 0
+    while alliance.time < 2 * deadline - MIDNIGHT:
+        assert not (await alliance.run_next_round()).releases_picks
+    assert 2 <= await count_queries(alliance, BarrierQuery) <= 3
+
+
+async def test_empty_queue_is_not_finished_until_experts_have_polled_it():
+    alliance = create_alliance(is_scheduled=True)
+    await alliance.run_next_round()
+    await alliance.finish_queues("ab")
+    await label_queue(alliance.sites["c"])
+    for _ in range(100):
+        await alliance.sites["c"].queue.claim("expert", alliance.time - 60)
+    assert (await alliance.run_next_round()).model_version is None
+    await alliance.finish_queues("c")
+    assert (await alliance.run_next_round()).model_version == 2
+
+
+async def test_delayed_test_is_answered_as_of_its_public_time():
+    alliance = create_alliance(is_scheduled=True)
+    await alliance.run_next_round()
+    await alliance.finish_queues("ab")
+    alliance.cut_off("c", BarrierQuery)
+    blocked_round = await alliance.start_blocked_round()
+    alliance.time += 3600
+    await alliance.finish_queues("c")
+    alliance.intercept = None
+    assert (await blocked_round).model_version is None
+
+
+async def test_delayed_label_step_leaves_out_a_later_import():
+    alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["c"]
+    alliance.cut_off("c", LabelQuery)
+    blocked_round = await alliance.start_blocked_round()
+    await site.queue.import_labels([(Frame(1, "imported", np.ones(4, np.float32)), 1)])
+    imported, _ = await site.queue.list_labels()
+    alliance.intercept = None
+    await blocked_round
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    assert await get_label_versions(site, imported) == {2}
+
+
+async def test_unanswered_claim_leaves_the_barrier_and_its_late_label_is_trained_on():
+    alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    claim = await site.queue.claim("absent")
+    assert claim.assignment_id not in {item.assignment_id for item in await label_queue(site)}
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 2
+    await site.queue.save_label(claim.assignment_id, "absent", 1)
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    assert await get_label_versions(site, [claim]) == {3}
+
+
+async def test_manual_rounds_wait_an_hour_for_a_claim():
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    await alliance.sites["a"].queue.claim("absent")
+    versions = []
+    for _ in range(2):
+        await alliance.finish_queues()
+        versions.append((await alliance.run_next_round()).model_version)
+    assert versions == [None, 2]
+
+
+async def test_cancelled_picks_let_the_batch_close_and_are_never_assigned_again():
+    alliance = create_alliance(is_scheduled=True, frame_count=300)
+    site = alliance.sites["c"]
+    await alliance.run_next_round()
+    queued, _ = await site.queue.list_assignments()
+    assert await cancel_unclaimed_picks(site.store) == len(queued) > 0
+    await alliance.finish_queues("ab")
+    assert (await alliance.run_next_round()).model_version == 2
+    later = {item.assignment_id for item in await label_queue(site)}
+    assert later and later.isdisjoint(item.assignment_id for item in queued)
+
+
+async def test_uploads_enter_the_pool_at_the_next_midnight():
+    alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["a"]
+    await alliance.set_time(MIDNIGHT - 3600)
+    await alliance.run_next_round()
+    upload_frames(site, 10, seed=8)
+    await alliance.run_next_round()
+    assert site.participant.log.state.ledger.pins.get_last_sequence() == 1
+    upload_frames(site, 10, seed=9)
+    alliance.time += 7200
+    await alliance.run_next_round()
+    assert site.participant.log.state.ledger.pins.get_last_sequence() == 2
+
+
+async def test_site_without_experts_changes_no_sum():
+    totals = []
+    for frame_count in 0, 3000:
+        members = (*map(create_member, "abc"), create_member("d", expert_count=0))
+        alliance = create_alliance(members, is_scheduled=True)
+        upload_frames(alliance.sites["d"], frame_count, seed=9)
+        await alliance.run_next_round()
+        await alliance.finish_queues("abc")
+        assert (await alliance.run_next_round()).model_version == 2
+        totals.append([entry.total.tolist() for entry in await list_entries(alliance)])
+    assert totals[0] == totals[1]

@@ -1,0 +1,284 @@
+"""Against a coordinator that deviates, a site refuses before it stores or sends anything."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.core.entries import Abort, Commit, Opening, Step
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import ConfirmationQuery, ReservationQuery
+from fedlabel.core.mechanisms.sums import CountQuery, HistogramQuery, LabelQuery, Tails
+from fedlabel.core.messages import Proposal, Snapshot, StepRequest, SyncRequest
+from fedlabel.core.refusals import RefusalError
+from fedlabel.core.replies import seal_vector
+from fedlabel.core.validation import MAX_LEARNER_QUERY_COUNT, validate_entry
+from fedlabel.learning.settings import get_versions
+from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
+from fedlabel.tools.simulation.seeded_noise import SeededNoise
+from tests.support.protocol import create_alliance, create_member, has_query, read_site_records
+
+
+def change_entry(request, **changes):
+    data = codec.encode(replace(request.proposal.entry, **changes))
+    return replace(request, proposal=Proposal(data, request.proposal.replies))
+
+
+def set_query(request, query):
+    return change_entry(request, action=replace(request.proposal.entry.action, query=query))
+
+
+def change_query(request, **changes):
+    return set_query(request, replace(request.proposal.entry.action.query, **changes))
+
+
+def change_replies(request, **replies):
+    replies = {name: reply for name, reply in (request.proposal.replies | replies).items() if reply}
+    return replace(request, proposal=Proposal(request.proposal.data, replies))
+
+
+def forge_sum(request):
+    """Change a reply and the total consistently."""
+    reply, total = request.proposal.replies["b"], request.proposal.entry.total
+    request = change_replies(request, b=replace(reply, vector=reply.vector - total.view(np.uint64)))
+    return change_entry(request, total=0 * total)
+
+
+def change_federation(request, **changes):
+    federation = replace(create_alliance(frame_count=0).federation, **changes)
+    return replace(request, opening=replace(request.opening, federation=federation))
+
+
+def scale_model(request):
+    changes = request.proposal.entry.learner_changes
+    return change_entry(request, learner_changes={name: 2 * changes[name] for name in changes})
+
+
+def is_prepare(_, request):
+    return isinstance(request, SyncRequest) and request.opening is not None
+
+
+def plans(query_type):
+    return lambda _, request: has_query(request, query_type)
+
+
+def opens(query_type):
+    return lambda state, request: (
+        isinstance(request, StepRequest) and isinstance(state.pending_query, query_type)
+    )
+
+
+def is_late(state, request):
+    return state.batch.is_late and has_query(request, ReservationQuery)
+
+
+DEVIATIONS = {
+    "coordinator has Versions": (
+        is_prepare,
+        lambda r: replace(r, versions=replace(r.versions, protocol=99)),
+    ),
+    "is not new": (is_prepare, lambda r: replace(r, opening=Opening(0, False))),
+    "differs from this site's file": (
+        is_prepare,
+        lambda r: change_federation(r, members=tuple(map(create_member, "axy"))),
+    ),
+    "previous round is still open": (
+        plans(ReservationQuery),
+        lambda r: SyncRequest(r.versions, r.proposal.entry.previous_digest, [], Opening(9, False)),
+    ),
+    "does not extend": (plans(LabelQuery), lambda r: change_entry(r, previous_digest=bytes(32))),
+    "not this site's last entry": (plans(LabelQuery), lambda r: change_entry(r, index=1)),
+    "exactly one round": (plans(BarrierQuery), lambda r: change_entry(r, opening=None)),
+    "the sum must have": (opens(LabelQuery), lambda r: change_entry(r, total=np.zeros(0, int))),
+    "an abort cannot change the time": (
+        opens(LabelQuery),
+        lambda r: change_entry(r, action=Abort(), total=np.zeros(0, int), time=1),
+    ),
+    "only a commit follows": (opens(LabelQuery), lambda r: change_entry(r, action=Commit())),
+    "cannot change the model": (
+        opens(LabelQuery),
+        lambda r: change_entry(r, action=Abort(), total=np.zeros(0, int)),
+    ),
+    "and at no others": (is_late, lambda r: set_query(r, BarrierQuery(0, True))),
+    "tested at its public times": (plans(BarrierQuery), lambda r: change_query(r, is_timed=True)),
+    "while the batch is open": (is_late, lambda r: set_query(r, LabelQuery("x", 0.1, 4))),
+    "must include the saved labels": (
+        plans(LabelQuery),
+        lambda r: set_query(r, ConfirmationQuery()),
+    ),
+    "too little noise": (plans(ReservationQuery), lambda r: change_query(r, noise_level=0)),
+    "noise_level -1 is out": (plans(ReservationQuery), lambda r: change_query(r, noise_level=-1)),
+    "tails must have": (
+        plans(ReservationQuery),
+        lambda r: change_query(r, tails=Tails(np.zeros(2), np.zeros(1))),
+    ),
+    "rho nan": (plans(LabelQuery), lambda r: change_query(r, rho=float("nan"))),
+    "rho -1.0": (plans(LabelQuery), lambda r: set_query(r, CountQuery("x", -1.0))),
+    "vector length": (plans(LabelQuery), lambda r: change_query(r, length=1 << 30)),
+    "edges must be ascending": (
+        plans(LabelQuery),
+        lambda r: set_query(r, HistogramQuery("x", 1e-6, np.array([[1, 0]], np.float32))),
+    ),
+    "lacks a signed reply of": (opens(BarrierQuery), forge_sum),
+    "lacks a signed reply": (opens(LabelQuery), lambda r: change_replies(r, b=None)),
+    "lacks a signed": (
+        opens(LabelQuery),
+        lambda r: change_replies(r, b=r.proposal.replies["a"]),
+    ),
+    "give another sum": (
+        opens(BarrierQuery),
+        lambda r: change_entry(r, total=np.zeros(1, np.int64)),
+    ),
+    "members' clocks": (
+        plans(BarrierQuery),
+        lambda r: change_query(
+            change_entry(r, time=r.proposal.entry.time + 86_400),
+            test_time=r.proposal.entry.time + 86_400,
+        ),
+    ),
+    "does not follow from the opened sum": (opens(LabelQuery), scale_model),
+    "does not follow from the public state": (
+        plans(LabelQuery),
+        lambda r: change_query(r, first_retained_version=10**6),
+    ),
+    "follow from the public state": (
+        plans(ReservationQuery),
+        lambda r: change_query(r, tails=Tails(np.zeros(1, np.float32), np.ones(1))),
+    ),
+}
+"""By a part of the expected message: the request to precede, and its deviating form."""
+
+
+async def test_site_refuses_every_deviation():
+    alliance, remaining = create_alliance(), dict(DEVIATIONS)
+
+    async def intercept(site, request):
+        participant = site.participant
+        for expected, (is_target, deviate) in list(remaining.items()):
+            if is_target(participant.log.state.public, request):
+                record_count = participant.log.record_count
+                reply = await participant.handle(deviate(request))
+                assert expected in (await participant.get_status()).last_refusal
+                assert reply.status not in ("ok", "failed")
+                assert (len(reply.vector), reply.tags) == (0, {})
+                assert participant.log.record_count == record_count
+                del remaining[expected]
+        return await participant.handle(request)
+
+    await alliance.run_next_round()
+    alliance.intercept = intercept
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 2
+    assert not remaining
+
+
+async def test_false_release_is_refused():
+    alliance, statuses = create_alliance(), []
+
+    async def intercept(site, request):
+        if any(isinstance(proposal.entry.action, Commit) for proposal in request.proposals):
+            forged = change_entry(StepRequest(None, request.proposals[0]), total=np.array([1]))
+            reply = await site.participant.handle(replace(request, proposals=forged.proposals))
+            statuses.append(reply.status)
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    await alliance.run_next_round()
+    assert statuses == ["invalid_sum"] * 3
+
+
+async def test_prepare_replies_from_different_times_are_refused(monkeypatch):
+    monkeypatch.setattr("fedlabel.services.coordinator.exchange.MAX_CLOCK_SKEW_SECONDS", 10**9)
+    alliance = create_alliance()
+    alliance.sites["b"].clock_offset_seconds = 3600
+    (await alliance.start_blocked_round()).cancel()
+    assert "invalid_time" in alliance.driver.waiting_reasons.values()
+    assert await read_site_records(alliance.sites["a"]) == []
+
+
+async def test_step_delivered_to_one_site_and_aborted_is_charged_at_all():
+    alliance = create_alliance(tuple(map(create_member, "abcd")))
+    await alliance.run_next_round()
+    labeled = await alliance.finish_queues()
+
+    async def intercept(site, request):
+        if site.name != "a" and has_query(request, LabelQuery):
+            return replace(await alliance.sites["a"].participant.handle(request), status="failed")
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    blocked_round = await alliance.start_blocked_round()
+    await alliance.rounds.request_abort(1)
+    assert (await blocked_round).state == "aborted"
+    for name, site in alliance.sites.items():
+        step = (await read_site_records(site))[-2]
+        assert len(step.contribution.units) == len(labeled[name]) > 0
+        assert (step.message is not None) == (name == "a")
+
+
+async def test_member_installs_no_snapshot_that_omits_it():
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    participant, state = alliance.sites["a"].participant, alliance.driver.log.state
+    federation = replace(state.federation, members=tuple(map(create_member, "bcd")))
+    forged = replace(state, federation=federation, next_index=999, head_digest=b"x")
+    request = SyncRequest(get_versions(federation), b"x", snapshot=Snapshot(forged, {}))
+    assert (await participant.handle(request)).status == "diverged_log"
+    assert participant.log.state.public.digest == state.digest
+
+
+async def test_joining_site_installs_only_a_signed_snapshot():
+    alliance, statuses = create_alliance(), []
+    await alliance.run_next_round()
+    alliance.federation = replace(alliance.federation, members=tuple(map(create_member, "abcd")))
+    alliance.sites["d"] = InProcessSite("d", alliance)
+
+    async def intercept(site, request):
+        if getattr(request, "snapshot", None) and request.snapshot.replies and not statuses:
+            state = request.snapshot.state
+            weak = replace(state.federation, privacy=PrivacySettings(epsilon=100))
+            for changes in {"age_seconds": 7}, {"next_index": -1}, {"federation": weak}:
+                snapshot = replace(request.snapshot, state=replace(state, **changes))
+                reply = await site.participant.handle(replace(request, snapshot=snapshot))
+                statuses.append(reply.status)
+            assert site.participant.log.record_count == 0
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    assert (await alliance.run_next_round()).state == "committed"
+    assert statuses == ["behind", "diverged_log", "unapproved_federation"]
+
+
+async def test_site_quota_is_refused_outside_simulations():
+    alliance = create_alliance(allocation="site-quota")
+    object.__setattr__(alliance.sites["a"].participant._identity, "is_simulation", False)
+    (await alliance.start_blocked_round()).cancel()
+    assert (
+        "no privacy guarantee" in (await alliance.sites["a"].participant.get_status()).last_refusal
+    )
+
+
+async def test_round_has_a_limited_number_of_queries():
+    alliance = create_alliance()
+    alliance.cut_off("a", LabelQuery)
+    (await alliance.start_blocked_round()).cancel()
+    state = alliance.driver.log.state
+    state = replace(state, round=replace(state.round, learner_query_count=MAX_LEARNER_QUERY_COUNT))
+    entry = replace(
+        (await alliance.driver.log.read_record(state.next_index - 1)).entry,
+        index=state.next_index,
+        previous_digest=state.head_digest,
+        opening=None,
+        total=np.zeros(state.pending_query.length, np.int64),
+        action=Step(CountQuery("x", 1e-9)),
+    )
+    with pytest.raises(RefusalError, match="too many queries"):
+        validate_entry(state, entry)
+
+
+def test_vector_of_another_length_is_not_sealed():
+    arguments = create_alliance(frame_count=0).federation, derive_masking_key("a"), SeededNoise(0)
+    with pytest.raises(RefusalError, match="shape"):
+        seal_vector(np.zeros(2, np.int64), CountQuery("x", 0.1), b"", *arguments)

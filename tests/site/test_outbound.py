@@ -1,0 +1,66 @@
+"""The mask guard and the reply delay."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.core.messages import Proposal, Reply, StepRequest
+from fedlabel.core.refusals import RefusalError
+from fedlabel.services.site import participant
+from fedlabel.services.site.outbound_log import OutboundLog
+from fedlabel.services.site.pool_sums import PoolQuery
+from fedlabel.services.site.reply_delay import wait_for_reply_time
+from tests.support.protocol import create_alliance, has_query
+
+REQUEST = StepRequest(None, Proposal(b"entry"))
+REPLY = Reply("ok", next_index=5, time=0, vector=np.array([1], np.uint64))
+
+
+def test_restarted_server_refuses_a_second_vector_for_an_earlier_entry(tmp_path):
+    other = replace(REPLY, vector=np.array([2], np.uint64))
+    OutboundLog(tmp_path).append_reply(REQUEST, REPLY)
+    OutboundLog(tmp_path).append_reply(StepRequest(None, Proposal(b"next entry")), other)
+    OutboundLog(tmp_path).append_reply(REQUEST, REPLY)
+    with pytest.raises(RefusalError, match="another vector"):
+        OutboundLog(tmp_path).append_reply(REQUEST, other)
+
+
+def test_vector_is_not_sent_if_the_guard_cannot_be_written(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(OSError):
+        OutboundLog(tmp_path / "file").append_reply(REQUEST, REPLY)
+
+
+@pytest.mark.parametrize(("elapsed", "expected"), [(0, 10), (9, 10), (11, 20), (25, 40)])
+async def test_reply_time_shows_only_the_doubled_interval(monkeypatch, elapsed, expected):
+    delays = []
+
+    async def record_delay(seconds):
+        delays.append(seconds)
+
+    monkeypatch.setattr(asyncio, "sleep", record_delay)
+    await wait_for_reply_time(asyncio.get_running_loop().time() - elapsed, 10)
+    assert expected - 0.5 < elapsed + delays[0] <= expected + 1
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypatch, is_scheduled):
+    alliance, intervals = create_alliance(is_scheduled=is_scheduled), []
+    alliance.federation = replace(alliance.federation, timing=TimingSettings())
+
+    async def record_interval(_, seconds):
+        intervals.append(seconds)
+
+    async def intercept(site, request):
+        reply = await site.participant.handle(request)
+        await site.create_participant().handle(request)
+        assert intervals[-1] == intervals[-2] >= (0.5 if has_query(request, PoolQuery) else 0.025)
+        return reply
+
+    monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
+    alliance.intercept = intercept
+    await alliance.run_next_round()
+    assert (set(intervals) == {10}) == is_scheduled
