@@ -52,7 +52,9 @@ def change_federation(request, **changes):
 
 def scale_model(request):
     changes = request.proposal.entry.learner_changes
-    return change_entry(request, learner_changes={name: 2 * changes[name] for name in changes})
+    return change_entry(
+        request, learner_changes={name: np.array(2 * changes[name]) for name in changes}
+    )
 
 
 def is_prepare(_, request):

@@ -38,10 +38,10 @@ class Ledger(msgspec.Struct, frozen=True):
     imported_units: np.ndarray = np.zeros(0, np.uint64)
     reserved: Contribution = Contribution()
     """The picks of the open round."""
-    assigned_counts: dict[int, int] = {}
-    """The picks released in the budget period with this index."""
-    wait_slot_counts: dict[int, float] = {}
-    """The barrier's noise in the batch with this first round."""
+    assigned_count: tuple[int, int] = (-1, 0)
+    """The index of a budget period, and the picks released in it."""
+    wait_slot_count: tuple[int, float] = (-1, 0.0)
+    """The first round of a batch, and the barrier's noise in it."""
     max_charges: dict[Purpose, int] = {}
     """For each purpose, an upper bound on what any unit has ever spent."""
 
@@ -69,7 +69,12 @@ class Ledger(msgspec.Struct, frozen=True):
         return np.asarray(np.maximum(0, _get_budget(public, Purpose.TAILS) - spent_charges))
 
     def get_assigned_count(self, public: PublicState) -> int:
-        return self.assigned_counts.get(public.budget.period_index, 0)
+        period_index, count = self.assigned_count
+        return count if period_index == public.budget.period_index else 0
+
+    def get_wait(self, public: PublicState) -> float | None:
+        first_round_index, slot_count = self.wait_slot_count
+        return slot_count if first_round_index == public.batch.first_round_index else None
 
     def create_labels(
         self, public: PublicState, units: np.ndarray, labels: np.ndarray, is_unused: np.ndarray
@@ -103,8 +108,8 @@ class Ledger(msgspec.Struct, frozen=True):
             labels = self.labels.add_labels(paid.new_labels) if paid.new_labels else self.labels
             return self.set_labels(public, labels.add_charges(paid.units, paid.charges))
         if isinstance(query, BarrierQuery) and paid.wait_slot_count is not None:
-            waits = {public.batch.first_round_index: paid.wait_slot_count}
-            return replace(self, wait_slot_counts=waits)
+            wait = public.batch.first_round_index, paid.wait_slot_count
+            return replace(self, wait_slot_count=wait)
         if not isinstance(query, ReservationQuery):
             return self._charge_tails(public, paid)
         charge = public.budget.spent_charge + query.compute_charge(public.get_federation())
@@ -124,7 +129,7 @@ class Ledger(msgspec.Struct, frozen=True):
             return ledger._charge_tails(public, picks)
         count = self.get_assigned_count(public) + len(picks.units)
         units = self.units.add_step(public.round_index, picks.units, 0 * picks.charges, True)
-        ledger = replace(ledger, units=units, assigned_counts={public.budget.period_index: count})
+        ledger = replace(ledger, units=units, assigned_count=(public.budget.period_index, count))
         return ledger.raise_max_charge(Purpose.BARRIER, _get_budget(public, Purpose.BARRIER))
 
     def set_labels(self, public: PublicState, labels: LabelAccounts) -> "Ledger":

@@ -107,7 +107,7 @@ class RecordBuilder:
         if not isinstance(query, BarrierQuery):
             return await self.pool_reader.compute_sum(state, query)
         batch, noise = state.public.batch, self._identity.noise
-        wait = state.ledger.wait_slot_counts.get(batch.first_round_index)
+        wait = state.ledger.get_wait(state.public)
         if wait is None:
             wait = draw_wait(noise, state.public.get_federation().privacy)
         vector = query.compute_vector(await read_progress(self._store, batch, query), wait, noise)

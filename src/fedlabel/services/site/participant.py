@@ -72,7 +72,6 @@ class Participant:
         """Answer `request`. A failure becomes a status code, so that no error text leaves."""
         start_time, federation = asyncio.get_running_loop().time(), self._get_federation()
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
-        interval_seconds = get_reply_interval(federation.timing, self.log.state.public, request)
         async with self._lock:
             try:
                 reply, self._last_refusal = await self._handle_request(request, reply), None
@@ -88,6 +87,7 @@ class Participant:
                     _logger.exception("failed to answer the coordinator")
                 reply, self._last_refusal = replace(reply, status="failed"), repr(error)
             reply = replace(reply, next_index=self.log.state.public.next_index)
+        interval_seconds = get_reply_interval(federation.timing, self.log.state.public, request)
         await wait_for_reply_time(start_time, interval_seconds)
         return reply
 

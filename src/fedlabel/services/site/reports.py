@@ -69,7 +69,7 @@ async def read_status(
     public, batch, is_blocking = state.public, describe_batch(state.public), False
     if batch and batch.is_late:
         test = BarrierQuery(int(time), public.batch.is_timed)
-        wait = state.ledger.wait_slot_counts.get(batch.first_round_index, 0)
+        wait = state.ledger.get_wait(public) or 0
         is_blocking = not test.is_finished(await read_progress(store, public.batch, test), wait)
     return ParticipantStatus(
         log_length=public.next_index,

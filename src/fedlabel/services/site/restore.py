@@ -83,7 +83,8 @@ async def recover_ledger(store: Store, backup: SiteState, current: PublicState) 
         retired_sequence=max(backup.restored_sequence or 0, ledger.pins.get_last_sequence()),
         reserved=Contribution(),
         # The site does not know how many frames it assigned today, so it counts the bound.
-        assigned_counts={
-            current.budget.period_index: current.budget.upper_bound - current.budget.carried_bound
-        },
+        assigned_count=(
+            current.budget.period_index,
+            current.budget.upper_bound - current.budget.carried_bound,
+        ),
     )
