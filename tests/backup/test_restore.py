@@ -1,144 +1,117 @@
-"""Backup and restore through the command line, on a real three-site cluster."""
+"""Backup and restore through the command line. Each test has one site of a shared cluster."""
 
-import shutil
-import time
-from pathlib import Path
+import itertools
+from datetime import UTC, datetime, timedelta
 
-import pyarrow as pa
-import pyarrow.parquet
 import pytest
 
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.errors import ConflictError
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from tests.support.cluster import wait_until
-from tests.support.commands import create_labeled_table, run_command, run_json_command
+from tests.support.sites import ROW_COUNT, OperatedSite, get_group_id
+from tests.support.store import copy_disks
 
-SITE = "site_0"
-ROW_COUNT = 3000
-
-
-class BackupScenario:
-    def __init__(self, cluster: LocalCluster, directory: Path) -> None:
-        self.cluster = cluster
-        self.directory = directory
-        self.arguments = directory / "backup", "--directory", cluster.directory, "--site", SITE
-        self.servers = cluster.find_nodes(Role.SITE_SERVER, SITE)
-        self.client = cluster.create_site_client(SITE)
-
-    def upload_frames(self, seed: int, captured_at: float | None = None) -> dict:
-        table = create_labeled_table(ROW_COUNT, seed).drop_columns("label")
-        if captured_at is not None:
-            times = pa.array([int(captured_at)] * ROW_COUNT, pa.timestamp("s", "UTC"))
-            table = table.append_column("captured_at", times)
-        pyarrow.parquet.write_table(table, self.directory / "frames.parquet")
-        return self.client.upload_frames(self.directory / "frames.parquet")
-
-    def list_assigned(self) -> set[str]:
-        return {item["frame_id"] for item in self.client.list_assignments()}
-
-    def run_until_assigned(self, seed: int) -> set[str]:
-        """Run rounds until they pick a frame of upload `seed`, and return all their picks."""
-        before = self.list_assigned()
-        with self.cluster.create_coordinator_client() as coordinator:
-            for _ in range(20):
-                assert coordinator.run_round()["state"] == "committed"
-                picks = self.list_assigned() - before
-                if any(frame_id.startswith(f"frame-{seed}-") for frame_id in picks):
-                    return picks
-        raise AssertionError(f"20 rounds picked no frame of upload {seed}")
-
-    def erase_nodes(self, role: Role | None) -> None:
-        """Stop the site servers, and restart the nodes of `role` with empty disks."""
-        names = self.cluster.find_nodes(role, SITE)
-        self.cluster.kill(self.servers + names)
-        for name in names:
-            shutil.rmtree(self.cluster.configs[name].data_directory)
-        self.cluster.start(set(names) - set(self.servers))
-
-    def start_next_day(self) -> None:
-        """A restored site cannot know how much of the current day's label budget it has used."""
-        self.cluster.set_clock(ClockSetting(offset_seconds=SECONDS_PER_DAY))
-        self.cluster.start()
-
-    def list_pool_ids(self) -> set[str]:
-        paths = (self.cluster.directory / SITE).glob("nodes/*/data/segments/*.segment")
-        return {path.name.partition("-")[0] for path in paths}
+DAY_OFFSETS = itertools.count(1)
 
 
-@pytest.fixture
-def scenario(stopped_cluster: LocalCluster, tmp_path: Path) -> BackupScenario:
-    stopped_cluster.start()
-    scenario = BackupScenario(stopped_cluster, tmp_path)
-    scenario.upload_frames(0)
-    return scenario
+def start_next_day(cluster):
+    """A restored site cannot know how much of the current day's label budget it has used."""
+    cluster.set_clock(ClockSetting(offset_seconds=next(DAY_OFFSETS) * SECONDS_PER_DAY))
+    cluster.start()
 
 
-def test_site_that_lost_all_disks_reuses_no_unit(scenario: BackupScenario) -> None:
-    scenario.run_until_assigned(0)
-    expert = scenario.cluster.create_site_client(SITE, expert_index=0)
-    labeled = expert.claim_assignment()
-    expert.save_label(labeled["assignment_id"], "hot_spot")
-    assert run_json_command("backup", *scenario.arguments)["frame_count"] == ROW_COUNT
-    scenario.upload_frames(1, captured_at := time.time())
-    scenario.run_until_assigned(1)
-    version = scenario.client.get_model()["version"]
-
-    scenario.erase_nodes(None)
-    assert "was erased" in run_command("backup", *scenario.arguments, expected_status=1).stderr
-    refusal = run_command("restore", *scenario.arguments, "--workers-intact", expected_status=1)
-    assert "are empty" in refusal.stderr
-    assert run_json_command("restore", *scenario.arguments)["frame_count"] == ROW_COUNT
-    scenario.start_next_day()
-
-    assert [item["frame_id"] for item in scenario.client.list_labels()] == [labeled["frame_id"]]
-    assert expert.claim_assignment() is None
-    for result in scenario.upload_frames(1, captured_at), scenario.upload_frames(1):
-        assert result["rejected_count"] == ROW_COUNT
-        assert "when the site was restored" in result["rejections"][0]["reason"]
-    assert scenario.upload_frames(2, time.time() + 1)["accepted_count"] == ROW_COUNT
-    assert all(frame_id.startswith("frame-2-") for frame_id in scenario.run_until_assigned(2))
-    assert scenario.client.get_model()["version"] > version
+def list_group_seeds(groups):
+    return {int(group.partition("-")[0]) for group in groups}
 
 
-def test_units_that_survive_on_workers_are_retired(scenario: BackupScenario) -> None:
-    run_command("backup", *scenario.arguments)
-    scenario.upload_frames(1)
-    scenario.run_until_assigned(1)
-    assert "is running" in run_command("restore", *scenario.arguments, expected_status=1).stderr
+def test_site_that_lost_all_disks_reuses_no_unit(running_cluster, tmp_path):
+    site, backup = OperatedSite(running_cluster, "site_0", tmp_path), tmp_path / "backup"
+    site.client.upload_frames(site.write_frames(0))
+    saved_groups = site.run_until_labeled(0)
+    assert site.run_command("backup", backup)["frame_count"] == ROW_COUNT
+    local_time = (datetime.now(UTC) + timedelta(hours=9)).strftime("%Y-%m-%d %H:%M:%S")
+    lost_frames = site.write_frames(1, captured_at=local_time)
+    lost_labels = site.write_frames(2, row_count=5, label="normal", captured_at=local_time)
+    site.client.upload_frames(lost_frames)
+    site.client.import_labels(lost_labels)
+    site.run_until_labeled(1)
 
-    scenario.erase_nodes(Role.SITE_STORE)
-    result = run_json_command("restore", *scenario.arguments, "--workers-intact")
-    assert result["recovered_frame_count"] == ROW_COUNT
-    scenario.start_next_day()
+    site.erase_nodes()
+    assert "was erased" in site.run_failing_command("backup", backup)
+    assert "are empty" in site.run_failing_command("restore", backup, "--workers-intact")
+    assert site.run_command("restore", backup)["frame_count"] == ROW_COUNT
+    start_next_day(running_cluster)
+    assert {get_group_id(item["frame_id"]) for item in site.client.list_labels()} == saved_groups
+    with pytest.raises(ConflictError, match="resume-uploads"):
+        site.client.upload_frames(lost_frames)
+    with pytest.raises(ConflictError, match="resume-uploads"):
+        site.client.import_labels(lost_labels)
 
-    assert scenario.upload_frames(1)["duplicate_count"] == ROW_COUNT
-    assert scenario.upload_frames(2)["accepted_count"] == ROW_COUNT
-    assert all(frame_id.startswith("frame-2-") for frame_id in scenario.run_until_assigned(2))
-    wait_until(lambda: len(scenario.list_pool_ids()) == 1)
-    wait_until(lambda: scenario.client.get_status()["pool"]["frame_count"] == ROW_COUNT)
+    assert "--no-files" in site.run_failing_command("resume-uploads")
+    site.run_command("resume-uploads", lost_frames, "--labels", lost_labels)
+    assert "not suspended" in site.run_failing_command("resume-uploads", "--no-files")
+    assert site.client.upload_frames(lost_frames)["duplicate_count"] == ROW_COUNT
+    with pytest.raises(ConflictError, match="privacy budget"):
+        site.client.import_labels(lost_labels)
+    site.client.upload_frames(site.write_frames(3, group_seed=1))
+    site.client.upload_frames(site.write_frames(4))
+    assert list_group_seeds(site.run_until_labeled(4)) == {4}
+    new_labels = site.write_frames(5, row_count=5, label="normal")
+    assert site.client.import_labels(new_labels)["imported_count"] == 5
 
-    # Only the hashes of upload 1 are left, and a second restore must keep them.
-    scenario.cluster.stop(scenario.servers)
-    run_command("restore", *scenario.arguments, "--workers-intact")
-    scenario.cluster.start()
-    assert scenario.upload_frames(1)["duplicate_count"] == ROW_COUNT
+
+def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster, tmp_path):
+    site, backup = OperatedSite(running_cluster, "site_1", tmp_path), tmp_path / "backup"
+    members = running_cluster.find_nodes(Role.SITE_STORE, site.name)
+    site.client.upload_frames(site.write_frames(0))
+    first_segments = site.list_segment_names()
+    copy_disks(running_cluster, members, "data", "copy")
+    for seed in (1, 2, 3):
+        site.client.upload_frames(site.write_frames(seed))
+    site.run_until_labeled(1)
+    wait_until(lambda: first_segments.isdisjoint(site.list_segment_names()))  # They are merged.
+    running_cluster.stop(site.servers)
+    copy_disks(running_cluster, members, "copy", "data")
+
+    assert "--skip-lost-shards" in site.run_failing_command("backup", backup)
+    site.run_command("backup", backup, "--skip-lost-shards")
+    result = site.run_command("restore", backup, "--workers-intact")
+    start_next_day(running_cluster)
+    for seed in range(5):
+        site.client.upload_frames(site.write_frames(10 + seed, group_seed=seed))
+    assert list_group_seeds(site.run_until_labeled(4)) == {4}
+    assert result["recovered_frame_count"] == 4 * ROW_COUNT
+    assert "is running" in site.run_failing_command("restore", backup)
+
+    # Only hashes are left of the retired frames, and a second restore must keep them.
+    wait_until(lambda: len({name.partition("-")[0] for name in site.list_segment_names()}) == 1)
+    site.erase_nodes(Role.SITE_STORE)
+    site.run_command("restore", backup, "--workers-intact")
+    start_next_day(running_cluster)
+    assert site.client.upload_frames(site.write_frames(1))["duplicate_count"] == ROW_COUNT
 
 
-def test_restore_after_a_lost_shard_keeps_the_other_candidates(scenario: BackupScenario) -> None:
-    scenario.run_until_assigned(0)
-    run_command("backup", *scenario.arguments)
-    scenario.cluster.stop(scenario.servers)
-    lost_name = next(scenario.directory.glob("backup/segments/*")).name
-    for path in list(scenario.directory.rglob(lost_name)):
+def test_restore_after_a_lost_shard_keeps_the_other_candidates(running_cluster, tmp_path):
+    site, backup = OperatedSite(running_cluster, "site_2", tmp_path), tmp_path / "backup"
+    frames = site.write_frames(0)
+    site.client.upload_frames(frames)
+    labeled_groups = site.run_until_labeled(0)
+    site.run_command("backup", backup)
+    running_cluster.stop(site.servers)
+    lost_path = next(backup.glob("segments/*"))
+    for path in [lost_path, *running_cluster.directory.rglob(lost_path.name)]:
         path.unlink()
         path.write_bytes(b"corrupt")
-    assert "corrupt" in run_command("restore", *scenario.arguments, expected_status=1).stderr
+    assert "corrupt" in site.run_failing_command("restore", backup)
 
-    assert "1 shards" in run_command("backup", *scenario.arguments, expected_status=1).stderr
-    run_command("backup", *scenario.arguments, "--skip-lost-shards")
-    assert 0 < run_json_command("restore", *scenario.arguments)["frame_count"] < ROW_COUNT
-    scenario.cluster.start()
-    assert scenario.upload_frames(1, time.time() + 1)["accepted_count"] == ROW_COUNT
-    assert scenario.run_until_assigned(0)
+    assert "1 shards" in site.run_failing_command("backup", backup)
+    site.run_command("backup", backup, "--skip-lost-shards")
+    result = site.run_command("restore", backup, "--workers-intact")
+    assert 0 < result["frame_count"] < ROW_COUNT
+    assert result["are_uploads_suspended"]
+    running_cluster.start()
+    site.run_command("resume-uploads", frames)
+    assert site.client.upload_frames(frames)["duplicate_count"] == ROW_COUNT
+    assert site.run_until_labeled(0).isdisjoint(labeled_groups)

@@ -8,6 +8,7 @@ from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.frames import create_upload
 from tests.support.cluster import wait_until
 from tests.support.commands import run_command, run_json_command
+from tests.support.sites import OperatedSite
 from tests.support.store import copy_disks
 
 
@@ -76,3 +77,46 @@ def test_sites_refuse_a_rolled_back_alliance_and_its_older_version(stopped_clust
     assert operator.get_model()["version"] == version
     assert operator.list_labels()[0]["first_model_version"] == version
     assert stopped_cluster.create_coordinator_client().run_round()["model_version"] == version + 1
+
+
+def test_restored_site_calls_no_older_version_the_latest(stopped_cluster, tmp_path):
+    cluster, backup = stopped_cluster, tmp_path / "backup"
+    site, labeling_site = (OperatedSite(cluster, name, tmp_path) for name in ("site_0", "site_1"))
+    description = cluster.description.get_site(site.name)
+    client = Client(description.urls, description.operator_token, cluster.ca_file, retry_seconds=0)
+    coordinators = cluster.find_nodes(Role.COORDINATOR)
+
+    def publish_version(seed):
+        labels = labeling_site.write_frames(seed, row_count=5, label="normal")
+        labeling_site.client.import_labels(labels)
+        labeling_site.label_queue()
+        run_delivered_round(cluster)
+
+    def copy_alliance_disks(source_name, target_name):
+        cluster.kill(coordinators)
+        copy_disks(cluster, cluster.find_nodes(Role.ALLIANCE_STORE), source_name, target_name)
+        cluster.start()
+
+    def restore_site():
+        site.erase_nodes(Role.SITE_STORE)
+        site.run_command("restore", backup, "--workers-intact")
+        cluster.start()
+
+    cluster.start()
+    labeling_site.client.upload_frames(labeling_site.write_frames(0))
+    publish_version(1)
+    old_version = site.client.get_model()["version"]
+    site.run_command("backup", backup)
+    copy_alliance_disks("data", "copy")
+    publish_version(2)
+    publish_version(3)
+    restore_site()
+    assert site.client.get_model()["version"] == old_version + 2
+    copy_alliance_disks("copy", "data")
+    with pytest.raises(UnavailableError, match="regressed"):
+        client.get_model()
+    restore_site()  # Now only the other sites know of the later versions.
+    cluster.create_coordinator_client().start_round()
+    wait_until(lambda: "diverged_log" in str(cluster.create_coordinator_client().get_status()))
+    with pytest.raises(UnavailableError, match="not rejoined"):
+        client.get_model()

@@ -7,8 +7,14 @@ import click
 
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_result
-from fedlabel.cli.site_servers import find_coordinator, find_site_servers, site_option
+from fedlabel.cli.site_servers import (
+    find_coordinator,
+    find_site_servers,
+    save_operator_token,
+    site_option,
+)
 from fedlabel.core.state import PublicState
+from fedlabel.operations.backup.accounts import recover_accounts
 from fedlabel.operations.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.archive import read_checked_file, write_checked_file
 from fedlabel.operations.backup.server_check import check_servers_stopped
@@ -52,15 +58,26 @@ def export_checkpoint(output: Path, directory: Path, site: str | None, as_json: 
 @alliance.command("rebuild")
 @click.argument("checkpoint_files", type=INPUT_FILE, nargs=-1, required=True)
 @organization_option
+@click.option(
+    "--coordinators-intact",
+    is_flag=True,
+    help="Confirm that no coordinator's own disk was lost or rolled back. Without it, all tokens "
+    "are revoked.",
+)
 @json_option
-def rebuild_store(checkpoint_files: tuple[Path, ...], directory: Path, as_json: bool) -> None:
+def rebuild_store(
+    checkpoint_files: tuple[Path, ...], directory: Path, coordinators_intact: bool, as_json: bool
+) -> None:
     """At the coordinator: rebuild the store from the checkpoints of all sites."""
     config = find_coordinator(directory)
     checkpoints = [read_checked_file(path, Checkpoint) for path in checkpoint_files]
     check_servers_stopped(config)
 
-    async def write_to_store() -> PublicState:
+    async def write_to_store() -> tuple[PublicState, str | None]:
         async with open_store(config) as store:
-            return await rebuild_alliance_store(store, watch_federation(config)(), checkpoints)
+            state = await rebuild_alliance_store(store, watch_federation(config)(), checkpoints)
+            return state, await recover_accounts(config, store, [], coordinators_intact)
 
-    _print_position(asyncio.run(write_to_store()), "Start the coordinators.", as_json)
+    state, token = asyncio.run(write_to_store())
+    next_steps = [*save_operator_token(directory, token), "Start the coordinators."]
+    _print_position(state, " ".join(next_steps), as_json)

@@ -5,12 +5,16 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import click
+import msgspec
 
-from fedlabel.cli.options import DIRECTORY, organization_option
+from fedlabel.cli.ingest import find_frame_files
+from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.cli.site_servers import find_site_servers, site_option
+from fedlabel.cli.site_servers import find_site_servers, save_operator_token, site_option
+from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.create import create_backup
 from fedlabel.operations.backup.restore import restore_site
+from fedlabel.operations.backup.resume import resume_uploads
 
 
 def _format_time(unix_time: float) -> str:
@@ -51,8 +55,8 @@ def backup(
 @click.option(
     "--workers-intact",
     is_flag=True,
-    help="Confirm that no worker's disk was lost or rolled back. Without it, the site afterwards "
-    "accepts only frames whose captured_at is later than the restore.",
+    help="Confirm that no worker's disk was lost or rolled back. Without it, the site revokes "
+    "all tokens, and refuses uploads until `fedlabel resume-uploads`.",
 )
 @json_option
 def restore(
@@ -69,6 +73,47 @@ def restore(
         f"Restored the backup of {_format_time(result.backup_time)}: {result.frame_count:,} "
         f"frames, of which {result.recovered_frame_count:,} were recovered from the workers."
     ]
-    if result.min_captured_at is not None:
-        lines.append(f"New frames need a captured_at after {_format_time(result.min_captured_at)}.")
-    print_result(result, "\n".join([*lines, "Start the site servers."]), as_json)
+    document = msgspec.structs.asdict(result)
+    lines += save_operator_token(directory, document.pop("operator_token"))
+    document["are_tokens_revoked"] = result.operator_token is not None
+    if result.are_uploads_suspended:
+        lines.append("Uploads and imports are suspended; see `fedlabel resume-uploads --help`.")
+    print_result(document, "\n".join([*lines, "Start the site servers."]), as_json)
+
+
+@click.command("resume-uploads")
+@click.argument("paths", type=click.Path(exists=True, path_type=Path), nargs=-1)
+@click.option(
+    "--labels",
+    type=INPUT_FILE,
+    multiple=True,
+    help="A label file that was imported since the backup. Repeat it for several.",
+)
+@click.option(
+    "--no-files",
+    is_flag=True,
+    help="Confirm that no frame or group that the site lost will ever be sent to it again.",
+)
+@organization_option
+@site_option
+@json_option
+def resume(
+    paths: tuple[Path, ...],
+    labels: tuple[Path, ...],
+    no_files: bool,
+    directory: Path,
+    site: str | None,
+    as_json: bool,
+) -> None:
+    """Accept uploads again after a restore. PATHS hold every frame uploaded since the backup.
+
+    Their groups may have reached an expert or spent privacy, so they are never used again. Older
+    files do no harm, but leave out those that the site has never received.
+    """
+    frame_files = find_frame_files(paths)
+    if no_files == bool(frame_files or labels):
+        raise InvalidInputError("give either the files uploaded since the backup or --no-files")
+    config = find_site_servers(directory, site)[0]
+    row_count = asyncio.run(resume_uploads(config, frame_files, labels))
+    text = f"Retired the groups of {row_count:,} frames. {config.site} accepts uploads again."
+    print_result({"retired_frame_count": row_count}, text, as_json)

@@ -35,7 +35,7 @@ def _is_frame_file(relative_path: Path) -> bool:
     return not is_hidden and relative_path.name.lower().endswith(_SUFFIXES)
 
 
-def _find_files(paths: Sequence[Path]) -> list[Path]:
+def find_frame_files(paths: Sequence[Path]) -> list[Path]:
     files = [path for path in paths if not path.is_dir()]
     for directory in filter(Path.is_dir, paths):
         files += sorted(
@@ -48,7 +48,7 @@ def _find_files(paths: Sequence[Path]) -> list[Path]:
 
 def _read_versions(paths: Sequence[Path]) -> FileVersions:
     versions = {}
-    for path in _find_files(paths):
+    for path in find_frame_files(paths):
         with contextlib.suppress(FileNotFoundError):
             versions[str(path.absolute())] = get_file_version(path)
     return versions
@@ -161,7 +161,7 @@ def ingest(
             uploader.watch_paths(paths, interval_seconds, state_file)
     elif state_file is not None:
         raise click.UsageError("--state-file requires --watch")
-    elif files := _find_files(paths):
+    elif files := find_frame_files(paths):
         for path in files:
             uploader.upload_file(path)
     else:

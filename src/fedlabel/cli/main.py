@@ -33,6 +33,7 @@ COMMANDS = {
     "predict": ("inference:predict", "Classify the frames of a file."),
     "quality": ("quality:quality", "Show how good each model version is at a site."),
     "restore": ("backup:restore", "Replace a site's data with a backup."),
+    "resume-uploads": ("backup:resume", "Accept uploads again after a restore."),
     "rounds": ("rounds:rounds", "Start, list, abort, pause or resume rounds."),
     "scenario": ("scenario:scenario", "Create a scenario for simulations."),
     "serve": ("organization:serve", "Run an organization's nodes on this host."),

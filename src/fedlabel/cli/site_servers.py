@@ -8,6 +8,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import get_description_file
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.operations.deployment.setup import write_client_file
 from fedlabel.storage.node.config import NodeConfig, Role
 
 site_option = click.option(
@@ -31,6 +32,14 @@ def find_site_servers(directory: Path, site: str | None) -> list[NodeConfig]:
     if not configs:
         raise InvalidInputError(f"{directory} holds no server of {site or 'a site'}")
     return configs
+
+
+def save_operator_token(directory: Path, token: str | None) -> list[str]:
+    """Store the token that replaces all of an organization's, if any. Return lines to print."""
+    if token is None:
+        return []
+    path = write_client_file(Organization(directory), token)
+    return [f"All tokens were revoked. {path} has a new operator token; add the accounts again."]
 
 
 def find_coordinator(directory: Path) -> NodeConfig:

@@ -12,7 +12,7 @@ import msgspec
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError, InvalidInputError
-from fedlabel.services.worker.manifest import Manifest
+from fedlabel.services.worker.manifest import Manifest, Shard
 from fedlabel.storage.node.files import PRIVATE_MODE, sync_directory, write_file
 from fedlabel.storage.store.interface import Item
 
@@ -29,6 +29,12 @@ class Snapshot(msgspec.Struct, frozen=True):
     """Every key of the site store, except those of the pool."""
     manifest: Manifest
     """At least as new as `items`."""
+    omitted_hash_counts: dict[int, int] = {}
+    """The number of hashes of each shard that `--skip-lost-shards` left out, by shard index."""
+
+
+def count_hashes(shard: Shard) -> int:
+    return sum(entry.hash_count for entry in shard.segments)
 
 
 def write_checked_file(path: Path, value: object) -> None:

@@ -5,12 +5,11 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.operations.backup.archive import (
     SNAPSHOT_FILE_NAME,
     Snapshot,
+    count_hashes,
     read_snapshot,
     write_snapshot,
 )
@@ -46,12 +45,13 @@ async def create_backup(
     if lost_indexes and not skips_lost_shards:
         raise UnavailableError(
             f"{len(lost_indexes)} shards have no reachable, complete replica; start the site's "
-            "workers, or pass --skip-lost-shards if their disks are lost"
+            "workers, or pass --skip-lost-shards if their disks are lost or the store was "
+            "rolled back"
         )
+    hash_counts = {index: count_hashes(manifest.shards[index]) for index in lost_indexes}
     for index in lost_indexes:
         manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
-        manifest = replace(manifest, min_captured_at=created_at)
-    snapshot = Snapshot(config.site, created_at, items, manifest)
+    snapshot = Snapshot(config.site, created_at, items, manifest, hash_counts)
     write_snapshot(directory, snapshot)
     for name in set(storage.list_names()) - manifest.locate_files().keys():
         storage.delete(name)

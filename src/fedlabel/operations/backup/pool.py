@@ -1,26 +1,23 @@
 """Builds a new pool from a backup and from the files that survive on the workers."""
 
 import asyncio
-import secrets
+import functools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.operations.backup.survivors import (
-    build_hash_segment,
-    create_probes,
-    extract_later_frames,
-)
+from fedlabel.operations.backup.survivors import RunCopier, build_oldest_segment, split_missing_rows
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
-from fedlabel.services.worker.client.reads import ShardRead, ShardReader
+from fedlabel.services.worker.client.reads import ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import Manifest, ManifestStore, place_shards
-from fedlabel.services.worker.messages import ProbeQuery
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
-from fedlabel.storage.pool.lookup import ProbeResult
+from fedlabel.storage.pool.hash_segment import NO_HASHES
+from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
 
@@ -65,17 +62,31 @@ class PoolRebuilder:
     async def recover_files(self, backup: Manifest, holders: Mapping[str, Sequence[str]]) -> int:
         """Add the content of files that `backup` lacks. Return the number of added frames."""
         names = sorted(holders.keys() - backup.locate_files().keys())
-        frame_count = 0
+        copier = RunCopier()
         for name in names:
             segment = Segment(await self._links.get_segment(holders[name], name))
-            sequence = backup.sequence if parse_file_name(name).pool_id == backup.pool_id else 0
-            result = await self._ingestor.ingest([extract_later_frames(segment, sequence)])
-            frame_count += result.accepted_count
+            is_same_pool = parse_file_name(name).pool_id == backup.pool_id
+            omitted, later = split_missing_rows(segment.get_rows(), backup, is_same_pool)
+            if len(omitted.units):
+                hashes = Probe(NO_HASHES, np.unique(omitted.units))
+                build_segment = functools.partial(copier.build_segment, omitted)
+                await self._ingestor.add_segments(hashes, build_segment)
+                copier.mark_copied(omitted)
+            await self._ingestor.ingest([later])
             await self._compact_shards()
         # A frame and its fingerprints can be in different files, so all frames must come first.
         for name in names:
-            await self._add_hashes(Segment(await self._links.get_segment(holders[name], name)))
-        return frame_count
+            segment = Segment(await self._links.get_segment(holders[name], name))
+            units = np.union1d(segment.run_units, segment.expired.units)
+            hashes = Probe(segment.fingerprints, units)
+            await self.add_oldest_hashes(hashes, segment.features.shape[1])
+        return max(0, (await self.manifests.read()).count_frames() - backup.count_frames())
+
+    async def add_oldest_hashes(self, hashes: Probe, feature_count: int) -> None:
+        """Store the unknown ones of `hashes`, as if they belonged to the site's first upload."""
+        build_segment = functools.partial(build_oldest_segment, feature_count)
+        await self._ingestor.add_segments(hashes, build_segment)
+        await self._compact_shards()
 
     async def _compact_shards(self) -> None:
         manifest = await self.manifests.read()
@@ -83,20 +94,3 @@ class PoolRebuilder:
         await asyncio.gather(
             *(compactor.compact_shard(manifest, index) for index in range(manifest.shard_count))
         )
-
-    async def _add_hashes(self, source: Segment) -> None:
-        manifest = await self.manifests.read()
-        probes = create_probes(source, manifest.shard_count)
-        queries = {index: ProbeQuery(probe) for index, probe in probes.items()}
-        read = ShardRead(manifest.shard_count, queries, ProbeResult)
-        await self._reader.read_all_shards(manifest, read)
-        entries = {}
-        for index, result in read.results.items():
-            if segment := build_hash_segment(source, probes[index], result, manifest.sequence + 1):
-                entries[index] = [
-                    (await self._writer.write_segment(manifest, index, segment)).entry
-                ]
-        if entries:
-            await self.manifests.update(
-                lambda _: manifest.add_upload(entries, secrets.randbits(63))
-            )

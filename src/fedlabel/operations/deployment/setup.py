@@ -18,6 +18,13 @@ from fedlabel.storage.node.config import NodeConfig, generate_token
 from fedlabel.storage.node.files import write_private_json, write_toml
 
 
+def write_client_file(organization: Organization, operator_token: str) -> Path:
+    urls = get_server_urls(organization.read_configs())
+    path = organization.directory / CLIENT_FILE_NAME
+    write_private_json(path, Service(urls, operator_token, ca_file=organization.ca_file.name))
+    return path
+
+
 def _create_organization(
     organization: Organization, topology: Topology, image_directory: Path | None = None
 ) -> list[NodeConfig]:
@@ -28,8 +35,7 @@ def _create_organization(
     ]
     organization.create_authority(topology.node_prefix)
     organization.create_nodes(configs)
-    service = Service(get_server_urls(configs), token, ca_file=organization.ca_file.name)
-    write_private_json(organization.directory / CLIENT_FILE_NAME, service)
+    write_client_file(organization, token)
     write_units(organization)
     return configs
 

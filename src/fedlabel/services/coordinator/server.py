@@ -52,6 +52,7 @@ class _Coordinator:
             config, get_federation, rounds, models, self._driver, self._scheduler, self._link
         )
         common_api = CommonApi(config, get_federation, store, self._check_dependencies)
+        self._accounts = common_api.accounts
         self._application = create_application(
             config, "fedlabel coordinator", _PAGE_DIRECTORY, common_api, api, ModelListApi(models)
         )
@@ -64,6 +65,7 @@ class _Coordinator:
             serve_application(self._link.create_application(), link_address, link_tls_context),
             asyncio.TaskGroup() as tasks,
         ):
+            tasks.create_task(self._accounts.synchronize_copies())
             tasks.create_task(self._driver.serve())
             start_due_round = self._scheduler.start_due_round
             await run_periodically("scheduling", start_due_round, _SCHEDULE_POLL_SECONDS)

@@ -15,7 +15,6 @@ from fedlabel.services.site.assignments import (
     CUTOFF_KEY,
     MISSING_MESSAGE,
     QUEUE_PREFIX,
-    RESTORE_TIME_KEY,
     REVIEW_PREFIX,
     WRITE_GUARDS,
     Assignment,
@@ -166,10 +165,7 @@ class LabelingQueue:
         self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction] = ()
     ) -> int:
         """Store all of the changes or none. Return how many units had no assignment yet."""
-        restore, *guards = await self._store.get_many([RESTORE_TIME_KEY, *WRITE_GUARDS])
-        check_guards(*guards)
-        if restore:
-            _check_captured_after(codec.decode(restore.value, float), labeled_frames)
+        check_guards(*await self._store.get_many(list(WRITE_GUARDS)))
         return await self.importer.import_labels(labeled_frames, corrections)
 
     async def get_assignment(self, assignment_id: str) -> Assignment:
@@ -237,15 +233,6 @@ def _require_item(item: Item | None) -> Item:
     if item is None:
         raise NotFoundError(MISSING_MESSAGE)
     return item
-
-
-def _check_captured_after(restore_time: float, labeled_frames: Sequence[tuple[Frame, int]]) -> None:
-    for frame, _ in labeled_frames:
-        if frame.captured_at is None or frame.captured_at <= restore_time:
-            raise ConflictError(
-                f"frame_id {frame.frame_id!r} needs a captured_at after this site's last restore: "
-                "an older frame may have spent its privacy budget after the backup"
-            )
 
 
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:

@@ -1,6 +1,6 @@
 """Detects a rollback of all three store disks from the watermarks of servers and workers.
 
-Unreachable witnesses are skipped, because labeling must continue without workers.
+Unreachable workers are skipped, because labeling must continue without them.
 See journal/site-rollback.md.
 """
 
@@ -22,17 +22,24 @@ from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.services.worker.manifest import REVISION_KEY
-from fedlabel.services.worker.watermarks import WITNESS_PATH, Watermark, Witness
+from fedlabel.services.worker.watermarks import (
+    ACCOUNT_TABLE_PATH,
+    WATERMARK_PATH,
+    Watermark,
+    WatermarkStore,
+)
+from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 from fedlabel.storage.store.log import HEAD_KEY
 
 _MARKER_KEY_COUNT = 256
 """Commits write these keys in turn, so that a write after a rollback cannot hide a lost one."""
-_MAX_WORKER_WITNESS_COUNT = 8
-_WITNESS_WAIT_SECONDS = 0.5
-_WITNESS_TIMEOUT_SECONDS = 3.0
+_MAX_WORKER_COUNT = 8
+_EXCHANGE_WAIT_SECONDS = 0.5
+_EXCHANGE_TIMEOUT_SECONDS = 3.0
 """Also the wait at start-up and after a store outage, when a rollback is most likely."""
+_ACCOUNT_TIMEOUT_SECONDS = 1.5
 
 
 class RollbackError(ConflictError, RefusalError):
@@ -43,11 +50,11 @@ class RollbackError(ConflictError, RefusalError):
 
 
 class GuardedStore:
-    """A `Store` that refuses assignment and log writes once a witness proves a lost write."""
+    """A `Store` that refuses assignment and log writes once a watermark proves a lost write."""
 
     def __init__(self, store: Store, config: NodeConfig, links: WorkerLinks) -> None:
         self._store = store
-        self._own_witness = Witness(config.data_directory)
+        self._own_watermarks = WatermarkStore(config.data_directory)
         self._marker_keys = itertools.cycle(
             f"watermarks/{config.name}/{index}" for index in range(_MARKER_KEY_COUNT)
         )
@@ -89,8 +96,21 @@ class GuardedStore:
         return revision
 
     async def verify_watermarks(self) -> None:
-        """Send the latest write to the witnesses, and raise `RollbackError` if one is lost."""
+        """Send the latest write to the watermark stores. Raise `RollbackError` if one is lost."""
         await self._verification.read()
+
+    async def exchange_accounts(self, table: AccountTable) -> AccountTable:
+        """Send `table` to the reachable workers, and return its merge with their copies."""
+        calls = [
+            self._links.call(
+                worker, ACCOUNT_TABLE_PATH, table, AccountTable, _ACCOUNT_TIMEOUT_SECONDS
+            )
+            for worker in self._links.list_worker_names()[:_MAX_WORKER_COUNT]
+        ]
+        for copy in await asyncio.gather(*calls, return_exceptions=True):
+            if isinstance(copy, AccountTable):
+                table = table.merge_table(copy)
+        return table
 
     async def cancel_exchanges(self) -> None:
         for task in self._exchanges.values():
@@ -107,25 +127,25 @@ class GuardedStore:
         self._is_verified = True
 
     async def _exchange_watermarks(self) -> None:
-        """Do not wait again for a witness that has not answered its last request."""
+        """Do not wait again for a worker that has not answered its last request."""
         started = {
-            worker: asyncio.create_task(self._call_witness(worker))
-            for worker in [None, *self._links.list_worker_names()[:_MAX_WORKER_WITNESS_COUNT]]
+            worker: asyncio.create_task(self._exchange_watermark(worker))
+            for worker in [None, *self._links.list_worker_names()[:_MAX_WORKER_COUNT]]
             if worker not in self._exchanges or self._exchanges[worker].done()
         }
         self._exchanges |= started
         if started:
-            seconds = _WITNESS_WAIT_SECONDS if self._is_verified else _WITNESS_TIMEOUT_SECONDS
+            seconds = _EXCHANGE_WAIT_SECONDS if self._is_verified else _EXCHANGE_TIMEOUT_SECONDS
             await asyncio.wait(started.values(), timeout=seconds)
 
-    async def _call_witness(self, worker: str | None) -> None:
+    async def _exchange_watermark(self, worker: str | None) -> None:
         """A `worker` of `None` is this server's own disk."""
         if worker is None:
-            self._unverified.add(await self._own_witness.exchange_watermark(self._latest))
+            self._unverified.add(await self._own_watermarks.exchange_watermark(self._latest))
             return
         with contextlib.suppress(UnavailableError):
             previous = await self._links.call(
-                worker, WITNESS_PATH, self._latest, Watermark, _WITNESS_TIMEOUT_SECONDS
+                worker, WATERMARK_PATH, self._latest, Watermark, _EXCHANGE_TIMEOUT_SECONDS
             )
             self._unverified.add(previous)
 

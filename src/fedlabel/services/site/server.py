@@ -95,7 +95,9 @@ async def run_site_server(config: NodeConfig) -> None:
 async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(check_site_readiness, etcd_store, services)
-    common_api = CommonApi(config, services.get_federation, store, check_dependencies)
+    common_api = CommonApi(
+        config, services.get_federation, store, check_dependencies, [store.exchange_accounts]
+    )
     apis: list[object] = [
         *(api_class(services) for api_class in _API_CLASSES),
         ModelListApi(services.models),
@@ -109,6 +111,7 @@ async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
         serve_application(application, config.listen_address, tls_context),
         asyncio.TaskGroup() as tasks,
     ):
+        tasks.create_task(common_api.accounts.synchronize_copies())
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())

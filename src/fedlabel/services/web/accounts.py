@@ -2,14 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
-
-import msgspec
+from collections.abc import Awaitable, Callable, Sequence
 
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, NotFoundError
-from fedlabel.services.web.concurrency import CoalescedRead, TokenBucket
+from fedlabel.services.web.concurrency import CoalescedRead, TokenBucket, run_periodically
 from fedlabel.services.web.problems import UnauthorizedError
+from fedlabel.storage.node.accounts import ACCOUNTS_KEY, AccountTable
 from fedlabel.storage.node.config import InitialToken, TokenRole, generate_token, hash_token
 from fedlabel.storage.store.interface import ABSENT, Store
 
@@ -18,22 +17,29 @@ REQUESTS_PER_SECOND = 1000
 """The sustained rate of each account at each replica. Bursts may be twice as large."""
 FAILED_SIGN_INS_PER_SECOND = 100
 CACHE_SECONDS = 1.0
-_TABLE_KEY = "accounts"
+_SYNCHRONIZATION_SECONDS = 5.0
+_MAX_REVOKED_COUNT = 5000
 
 Account = InitialToken
-
-
-class _AccountTable(msgspec.Struct, frozen=True):
-    """The changes relative to the initial tokens in the node configuration."""
-
-    added: tuple[Account, ...] = ()
-    revoked_initial_hashes: frozenset[str] = frozenset()
+TableExchange = Callable[[AccountTable], Awaitable[AccountTable]]
+"""Merges a table into a copy outside the store, and returns the result."""
 
 
 class AccountRegistry:
-    """Authenticates tokens from a cache of the stored table, at most `CACHE_SECONDS` old."""
+    """Authenticates tokens from a cache of the stored table, at most `CACHE_SECONDS` old.
 
-    def __init__(self, store: Store, initial_accounts: Sequence[Account]) -> None:
+    The table is merged with `copies`, so that a lost or rolled-back store revives no token.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        initial_accounts: Sequence[Account],
+        copies: Sequence[TableExchange] = (),
+    ) -> None:
+        self._copies = copies
+        self._known_table = AccountTable()
+        self._first_exchange: asyncio.Task[None] | None = None
         self._store = store
         self._initial_accounts = tuple(initial_accounts)
         self._accounts_by_hash: dict[str, Account] = {}
@@ -64,7 +70,7 @@ class AccountRegistry:
 
     async def list_accounts(self) -> list[Account]:
         table, _ = await self._read_table()
-        return self._get_active_accounts(table)
+        return table.list_accounts(self._initial_accounts)
 
     async def add_account(
         self, name: str, role: TokenRole, replace: bool, token: str | None = None
@@ -93,26 +99,38 @@ class AccountRegistry:
             lambda accounts: [account for account in accounts if account.name != name]
         )
 
+    async def synchronize_copies(self) -> None:
+        """Deliver the changes that a copy has missed, until cancelled."""
+
+        async def update_copies() -> None:
+            await self._read_table()
+            await self._exchange_copies()
+
+        await run_periodically("copying the accounts", update_copies, _SYNCHRONIZATION_SECONDS)
+
+    async def _exchange_copies(self) -> None:
+        for exchange_table in self._copies:
+            copy = await exchange_table(self._known_table)
+            self._known_table = self._known_table.merge_table(copy)
+
     async def _update_accounts(self, update: Callable[[list[Account]], list[Account]]) -> None:
         """Store the result of `update`, and wait until no replica's cache holds a revoked token."""
         has_revoked = False
         while True:
             table, revision = await self._read_table()
-            previous = self._get_active_accounts(table)
+            previous = table.list_accounts(self._initial_accounts)
             accounts = update(previous)
-            if any(account.token_hash in table.revoked_initial_hashes for account in accounts):
+            if any(account.token_hash in table.revoked_hashes for account in accounts):
                 raise ConflictError("token has been revoked; generate a new one")
             if not any(account.role == "operator" for account in accounts):
                 raise ConflictError("the last operator cannot be removed; add another one first")
             has_revoked |= not set(previous) <= set(accounts)
-            initial = self._initial_accounts
-            table = _AccountTable(
-                tuple(account for account in accounts if account not in initial),
-                table.revoked_initial_hashes
-                | {account.token_hash for account in initial if account not in accounts},
-            )
-            if await self._store.commit({_TABLE_KEY: revision}, {_TABLE_KEY: codec.encode(table)}):
+            table = _record_changes(table, previous, accounts)
+            writes = {ACCOUNTS_KEY: codec.encode(table)}
+            if await self._store.commit({ACCOUNTS_KEY: revision}, writes):
                 break
+        self._known_table = table.merge_table(self._known_table)
+        await self._exchange_copies()
         if has_revoked:
             await asyncio.sleep(CACHE_SECONDS)
 
@@ -122,12 +140,20 @@ class AccountRegistry:
         self._accounts_by_hash = {account.token_hash: account for account in accounts}
         self._cache_expiry_time = start_time + CACHE_SECONDS
 
-    async def _read_table(self) -> tuple[_AccountTable, int]:
-        item = await self._store.get(_TABLE_KEY)
-        if item is None:
-            return _AccountTable(), ABSENT
-        return codec.decode(item.value, _AccountTable), item.revision
+    async def _read_table(self) -> tuple[AccountTable, int]:
+        self._first_exchange = self._first_exchange or asyncio.create_task(self._exchange_copies())
+        await asyncio.shield(self._first_exchange)
+        item = await self._store.get(ACCOUNTS_KEY)
+        stored = codec.decode(item.value, AccountTable) if item else AccountTable()
+        self._known_table = stored.merge_table(self._known_table)
+        return self._known_table, item.revision if item else ABSENT
 
-    def _get_active_accounts(self, table: _AccountTable) -> list[Account]:
-        accounts = [*self._initial_accounts, *table.added]
-        return [item for item in accounts if item.token_hash not in table.revoked_initial_hashes]
+
+def _record_changes(
+    table: AccountTable, previous: list[Account], accounts: list[Account]
+) -> AccountTable:
+    """Return `table` with `accounts` active. A new generation bounds the number of revocations."""
+    if len(table.revoked_hashes) >= _MAX_REVOKED_COUNT:
+        return AccountTable(tuple(accounts), generation=table.generation + 1)
+    revoked_hashes = frozenset(item.token_hash for item in set(previous) - set(accounts))
+    return table.merge_table(AccountTable(tuple(set(accounts) - set(previous)), revoked_hashes))

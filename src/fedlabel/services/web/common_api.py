@@ -1,15 +1,16 @@
 """The endpoints that site servers and coordinators both have."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Annotated
 
 import msgspec
 
 from fedlabel.core.federation import Federation
-from fedlabel.services.web.accounts import Account, AccountRegistry
+from fedlabel.services.web.accounts import Account, AccountRegistry, TableExchange
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, PUBLIC, Page, endpoint
 from fedlabel.services.web.node_health import NodeHealth, list_node_warnings, probe_nodes
+from fedlabel.storage.node.accounts import AccountFile
 from fedlabel.storage.node.config import NodeConfig, TokenRole
 from fedlabel.storage.store.interface import Store
 
@@ -61,8 +62,10 @@ class CommonApi:
         get_federation: Callable[[], Federation],
         store: Store,
         check_dependencies: Callable[[], Awaitable[None]],
+        account_copies: Sequence[TableExchange] = (),
     ) -> None:
-        self.accounts = AccountRegistry(store, config.initial_tokens)
+        copies = [AccountFile(config).exchange_table, *account_copies]
+        self.accounts = AccountRegistry(store, config.initial_tokens, copies)
         self._config = config
         self._get_federation = get_federation
         self._store = store

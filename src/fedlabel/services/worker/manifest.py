@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import UnavailableError
+from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_BYTES, Store
 
@@ -63,8 +63,15 @@ class Manifest(msgspec.Struct, frozen=True):
     """A site server that lost a race for a sequence. Others let it commit the next upload."""
     obsolete_pool_ids: tuple[str, ...] = ()
     """Pools that a restore has replaced. Their files are garbage."""
-    min_captured_at: float | None = None
-    """After a restore that may have lost hashes, only frames captured since then are accepted."""
+    suspended_at: float | None = msgspec.field(default=None, name="min_captured_at")
+    """The Unix time of a restore that may have lost hashes. While it is set, no unit is added."""
+
+    def check_not_suspended(self) -> None:
+        if self.suspended_at is not None:
+            raise ConflictError(
+                "uploads and imports are suspended, because this site was restored and cannot "
+                "recognize the frames that it lost; the operator must run `fedlabel resume-uploads`"
+            )
 
     @property
     def shard_count(self) -> int:

@@ -11,7 +11,8 @@ from fedlabel.core import codec
 from fedlabel.errors import FormatError
 from fedlabel.storage.node.files import PRIVATE_MODE
 
-WITNESS_PATH = "/v1/witness"
+WATERMARK_PATH = "/v1/watermark"
+ACCOUNT_TABLE_PATH = "/v1/account-table"
 _FILE_BYTES = 512
 
 
@@ -24,7 +25,7 @@ class Watermark(msgspec.Struct, frozen=True, order=True):
     key: str = ""
 
 
-class Witness:
+class WatermarkStore:
     """Holds the highest watermark that a site server or a worker has received."""
 
     def __init__(self, data_directory: Path) -> None:

@@ -23,7 +23,8 @@ RESERVED_PREFIX = b"\xff"
 """No UTF-8 text contains this byte, so it sorts after every key of the application."""
 SEQUENCER_LEASE_SECONDS = 6 * 3600
 _LATEST_REVISION = 0
-_SNAPSHOT_PAGE_SIZE = 128
+_KEY_PAGE_SIZE = 10_000
+_SNAPSHOT_PAGE_SIZE = 2 * MAX_TRANSACTION_OPERATIONS
 
 T = TypeVar("T")
 
@@ -169,16 +170,32 @@ class EtcdStore:
         return items
 
     async def read_snapshot(self) -> list[Item]:
-        """Return all items as they were at one revision."""
+        """Return all items as they were at one revision.
+
+        Old revisions are compacted after a minute, so the values are first copied without a fixed
+        revision, and only those that have changed since are read at one.
+        """
+        keys = list((await self._list_revisions())[0])
+        copies: list[Item | None] = []
+        for start in range(0, len(keys), _SNAPSHOT_PAGE_SIZE):
+            page = keys[start : start + _SNAPSHOT_PAGE_SIZE]
+            copies += await self._read_parts(page, _LATEST_REVISION)
+        revisions, revision = await self._list_revisions()
+        items = [item for item in copies if item and revisions.get(item.key) == item.revision]
+        changed_keys = list(revisions.keys() - {item.key for item in items})
+        return sorted([*items, *filter(None, await self._read_parts(changed_keys, revision))])
+
+    async def _list_revisions(self) -> tuple[dict[str, int], int]:
+        """Return the revision of every key, and the store's revision at that time."""
         revision = (await self._call("txn", {}, _TransactionResponse)).header.revision
-        items: list[Item] = []
+        revisions: dict[str, int] = {}
         while True:
-            request = _build_range("", items[-1].key if items else "")
-            request |= {"limit": _SNAPSHOT_PAGE_SIZE, "revision": revision}
+            request = _build_range("", next(reversed(revisions), ""))
+            request |= {"limit": _KEY_PAGE_SIZE, "revision": revision, "keys_only": True}
             pairs = (await self._call("range", request, _RangeResponse)).kvs
-            items.extend(pair.to_item() for pair in pairs)
-            if len(pairs) < _SNAPSHOT_PAGE_SIZE:
-                return items
+            revisions.update((pair.key.decode(), pair.mod_revision) for pair in pairs)
+            if len(pairs) < _KEY_PAGE_SIZE:
+                return revisions, revision
 
     async def count_keys(self, prefix: str) -> int:
         request = _build_range(prefix, "") | {"count_only": True}

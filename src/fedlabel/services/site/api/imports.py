@@ -17,6 +17,7 @@ from fedlabel.services.site.assignments import (
 )
 from fedlabel.services.site.corrections import Correction, find_by_frame_ids
 from fedlabel.services.site.import_guard import check_against_model
+from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
@@ -83,6 +84,7 @@ class ImportApi:
         if not confirm:
             rows = new_rows + [(item.frame, label) for item, label in changed]
             await check_against_model(services.models, services.queue, classes, rows)
+        await register_import(services, [frame for frame, _ in new_rows])
         now = services.clock()
         corrections = [
             Correction(item.assignment_id, label, account.name, now) for item, label in changed

@@ -10,6 +10,7 @@ from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import Approval
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.latest_version import confirm_latest_version
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import ModelVersion, convert_time, describe_model
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, endpoint
@@ -51,7 +52,7 @@ class ModelApi:
         self._models = services.models
         self._clock = services.clock
         self._get_federation = services.get_federation
-        self._uplink = services.uplink
+        self._services = services
         self._get_feature_order = services.get_feature_order
 
     @endpoint("GET", "/v1/models/latest", OPERATOR + EXPERT)
@@ -60,7 +61,7 @@ class ModelApi:
 
         Gives 404 before the first version, and 503 while the site is cut off from the alliance.
         """
-        version = await self._confirm_version()
+        version = await confirm_latest_version(self._services)
         if version is None:
             raise NotFoundError("no round has published a model version yet")
         for _ in range(_DELIVERY_POLL_COUNT):
@@ -103,16 +104,3 @@ class ModelApi:
             approved_by=approval.approved_by,
             approved_at=convert_time(approval.approved_at),
         )
-
-    async def _confirm_version(self) -> int | None:
-        """Return the alliance's latest version, unless its store lacks one that this site has."""
-        version = await self._uplink.confirm_latest_version()
-        next_version = (version or 0) + 1
-        with contextlib.suppress(NotFoundError):
-            await self._models.get_lineage(next_version)
-            version = await self._uplink.confirm_latest_version()
-            if (version or 0) < next_version:
-                raise UnavailableError(
-                    f"the alliance store has regressed: it lacks model version {next_version}"
-                )
-        return version

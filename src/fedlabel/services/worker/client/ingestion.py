@@ -6,14 +6,12 @@ prepared on the assumption that they commit, and is prepared again if one does n
 """
 
 import asyncio
-import dataclasses
 import itertools
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
 from typing import Any
 
 import numpy as np
@@ -25,14 +23,14 @@ from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
 from fedlabel.services.worker.messages import ProbeQuery
-from fedlabel.storage.pool.lookup import ProbeResult
+from fedlabel.storage.pool.hashing import get_shards
+from fedlabel.storage.pool.lookup import Probe, ProbeResult
 from fedlabel.storage.pool.probe import extend_result
+from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.pool.upload import AcceptedRows, Upload, concatenate_results
 from fedlabel.storage.tables.frames import (
-    MAX_REPORTED_REJECTIONS,
     FrameBatch,
     IngestResult,
-    RejectedRow,
     concatenate_batches,
 )
 from fedlabel.storage.tables.prefetch import prefetch_items
@@ -100,25 +98,12 @@ def _count_parts(manifest: Manifest) -> int:
     return manifest.shard_count * (2 if manifest.is_splitting else 1)
 
 
-def _reject_earlier_frames(batch: FrameBatch, min_captured_at: float) -> FrameBatch:
-    """Reject the frames that the site may have seen in the period that a restore has lost."""
-    times = np.full(len(batch), np.nan) if batch.captured_at is None else batch.captured_at
-    is_new = times >= min_captured_at
-    if is_new.all():
-        return batch
-    rejected = np.flatnonzero(~is_new)
-    row_numbers = np.arange(1, len(batch) + 1) if batch.row_numbers is None else batch.row_numbers
-    restore_time = datetime.fromtimestamp(min_captured_at, UTC).isoformat(timespec="seconds")
-    reason = f"captured_at is missing or before {restore_time}, when the site was restored"
-    rejections = tuple(
-        RejectedRow(int(row_numbers[index]), batch.frame_ids[index].as_py(), reason)
-        for index in rejected[:MAX_REPORTED_REJECTIONS].tolist()
+def _split_probe(probe: Probe, part_count: int) -> list[Probe]:
+    fingerprints, units = (
+        np.split(hashes, np.searchsorted(get_shards(hashes, part_count), range(1, part_count)))
+        for hashes in (probe.fingerprints, probe.units)
     )
-    return dataclasses.replace(
-        batch.take_rows(np.flatnonzero(is_new)),
-        rejected_count=batch.rejected_count + len(rejected),
-        rejections=batch.rejections + rejections,
-    )
+    return list(map(Probe, fingerprints, units))
 
 
 def _read_first_batches(batches: Iterator[FrameBatch]) -> list[FrameBatch]:
@@ -177,6 +162,28 @@ class Ingestor:
         finally:
             _cancel_tasks(commits)
 
+    async def add_segments(
+        self, hashes: Probe, build_segment: Callable[[Probe, ProbeResult, int], Segment | None]
+    ) -> ProbeResult:
+        """Commit prepared content as one upload, and return what was stored of `hashes` before.
+
+        `build_segment` receives the hashes of one shard, their lookup and the upload's sequence.
+        """
+        for _ in range(MAX_ATTEMPT_COUNT):
+            manifest = await self._wait_for_priority()
+            probes = _split_probe(hashes, _count_parts(manifest))
+            read = ShardRead(len(probes), dict(enumerate(map(ProbeQuery, probes))), ProbeResult)
+            results = await self._reader.read_all_shards(manifest, read)
+            writes = []
+            for part, (probe, result) in enumerate(zip(probes, results, strict=True)):
+                if segment := build_segment(probe, result, manifest.sequence + 1):
+                    index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
+                    writes.append(self._writer.write_segment(manifest, index, segment, half))
+            written = await asyncio.gather(*writes)
+            if not written or await self._commit_segments(manifest, manifest.sequence + 1, written):
+                return concatenate_results(results)
+        raise UnavailableError(f"the write conflicted with {MAX_ATTEMPT_COUNT} uploads; retry it")
+
     async def _commit_batches(self, batches: list[FrameBatch]) -> list[IngestResult]:
         """Commit `batches` as one sequence."""
         for _ in range(MAX_ATTEMPT_COUNT):
@@ -213,8 +220,7 @@ class Ingestor:
     ) -> list[IngestResult] | None:
         """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
-        if manifest.min_captured_at is not None:
-            batches = [_reject_earlier_frames(batch, manifest.min_captured_at) for batch in batches]
+        manifest.check_not_suspended()
         upload, results = await self._probe_batch(manifest, concatenate_batches(batches))
         predecessors = await _find_predecessors(earlier, manifest)
         accepted = await asyncio.to_thread(

@@ -1,6 +1,7 @@
 """The `Pool` of a site server, backed by the site's workers."""
 
 import contextlib
+import functools
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
@@ -23,7 +24,9 @@ from fedlabel.services.worker.transport import BulkSender, create_session
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_internal_client_context
 from fedlabel.storage.node.worker_list import watch_workers
+from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
 from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
+from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 
@@ -52,6 +55,13 @@ class WorkerPool:
     async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
         """Return once every new frame is durable on two nodes. `batches` may block."""
         return await self._ingestor.ingest(batches)
+
+    async def register_units(self, units: np.ndarray) -> np.ndarray:
+        """Store the sorted, distinct `units` as hashes. Return their sequences, or 0 if new."""
+        (await self._manifests.read()).check_not_suspended()
+        build_segment = functools.partial(build_hash_segment, self._feature_count)
+        result = await self._ingestor.add_segments(Probe(NO_HASHES, units), build_segment)
+        return result.unit_sequences
 
     async def get_sequence(self) -> int:
         return (await self._manifests.read()).sequence

@@ -15,7 +15,13 @@ from fedlabel.services.worker.server.background_encoding import BackgroundEncode
 from fedlabel.services.worker.server.queries import QueryRunner
 from fedlabel.services.worker.server.replica import Replica
 from fedlabel.services.worker.storage import FileName, SegmentStorage, parse_file_name
-from fedlabel.services.worker.watermarks import WITNESS_PATH, Watermark, Witness
+from fedlabel.services.worker.watermarks import (
+    ACCOUNT_TABLE_PATH,
+    WATERMARK_PATH,
+    Watermark,
+    WatermarkStore,
+)
+from fedlabel.storage.node.accounts import AccountFile, AccountTable
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer
 from fedlabel.storage.node.tls import create_internal_client_context, create_internal_server_context
@@ -49,13 +55,14 @@ class _WorkerApi:
         encoder: BackgroundEncoder,
         queries: QueryRunner,
         replica: Replica,
-        witness: Witness,
+        config: NodeConfig,
     ) -> None:
         self._storage = storage
         self._encoder = encoder
         self._queries = queries
         self._replica = replica
-        self._witness = witness
+        self._watermarks = WatermarkStore(config.data_directory)
+        self._accounts = AccountFile(config)
         # Every thread that merges would retain a large malloc arena.
         self._merger = ThreadPoolExecutor(1, "merge")
         self._writers = ThreadPoolExecutor(WRITER_THREAD_COUNT, "write")
@@ -72,7 +79,8 @@ class _WorkerApi:
                 web.post(messages.READ_PATH, self._read_shards),
                 web.post(messages.MERGE_PATH, self._merge_segments),
                 web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
-                web.post(WITNESS_PATH, self._exchange_watermark),
+                web.post(WATERMARK_PATH, self._exchange_watermark),
+                web.post(ACCOUNT_TABLE_PATH, self._exchange_accounts),
                 web.get(messages.SCORER_PATH, self._get_scorer),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
                 web.get(segment_path, self._get_segment),
@@ -99,7 +107,11 @@ class _WorkerApi:
 
     async def _exchange_watermark(self, request: web.Request) -> web.Response:
         watermark = codec.decode(await request.read(), Watermark)
-        return _create_response(await self._witness.exchange_watermark(watermark))
+        return _create_response(await self._watermarks.exchange_watermark(watermark))
+
+    async def _exchange_accounts(self, request: web.Request) -> web.Response:
+        table = codec.decode(await request.read(), AccountTable)
+        return _create_response(await self._accounts.exchange_table(table))
 
     async def _list_segments(self, _: web.Request) -> web.Response:
         return _create_response(await asyncio.to_thread(self._storage.list_names))
@@ -146,7 +158,7 @@ async def run_worker(config: NodeConfig) -> None:
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
         replica = Replica(storage, cache, encoder, session)
-        api = _WorkerApi(storage, encoder, queries, replica, Witness(config.data_directory))
+        api = _WorkerApi(storage, encoder, queries, replica, config)
         runner = web.AppRunner(
             api.create_application(),
             access_log=None,

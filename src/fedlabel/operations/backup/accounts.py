@@ -1,0 +1,31 @@
+"""The accounts after a restore or a rebuild. No revoked token may become valid again."""
+
+import time
+from collections.abc import Iterable
+
+from fedlabel.core import codec
+from fedlabel.storage.node.accounts import ACCOUNTS_KEY, AccountFile, AccountTable
+from fedlabel.storage.node.config import InitialToken, NodeConfig, generate_token, hash_token
+from fedlabel.storage.store.interface import Store
+
+
+async def read_account_table(store: Store) -> AccountTable:
+    item = await store.get(ACCOUNTS_KEY)
+    return codec.decode(item.value, AccountTable) if item else AccountTable()
+
+
+async def recover_accounts(
+    config: NodeConfig, store: Store, copies: Iterable[AccountTable], are_copies_current: bool
+) -> str | None:
+    """Merge `copies` into `store`. If they may be old, revoke all tokens and return a new one."""
+    table = await read_account_table(store)
+    for copy in [*copies, AccountFile(config).table]:
+        table = table.merge_table(copy)
+    token = None
+    if not (are_copies_current or config.is_local_cluster):
+        token = generate_token()
+        operator = InitialToken("operator", "operator", hash_token(token))
+        # The system time also supersedes the generation of a copy that was not read.
+        table = AccountTable((operator,), generation=max(table.generation + 1, time.time_ns()))
+    await store.commit({}, {ACCOUNTS_KEY: codec.encode(table)})
+    return token

@@ -1,0 +1,25 @@
+"""Keeps a label import from giving a unit a second privacy budget after a restore."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedlabel.errors import ConflictError
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.storage.pool.interface import Frame
+
+
+async def register_import(services: SiteServices, frames: Sequence[Frame]) -> None:
+    """Record the units of `frames` on the workers, and refuse those whose spend is unknown."""
+    frame_ids = {frame.unit: frame.frame_id for frame in frames}
+    units = np.array(sorted(frame_ids), np.uint64)
+    await services.store.verify_watermarks()
+    sequences = await services.pool.register_units(units)
+    state = await services.participant.log.refresh()
+    retired_sequence = max(state.ledger.retired_sequence, state.restored_sequence or 0)
+    if retired_units := units[(sequences > 0) & (sequences <= retired_sequence)].tolist():
+        raise ConflictError(
+            f"nothing was imported, because {len(retired_units):,} rows, such as frame_id "
+            f"{frame_ids[retired_units[0]]!r}, belong to groups that this site held before its "
+            "last restore, and that may have spent their privacy budget"
+        )

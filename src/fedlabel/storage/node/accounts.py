@@ -1,0 +1,64 @@
+"""The account table, and the copies of it that outlive a loss or rollback of the store."""
+
+import asyncio
+import contextlib
+import logging
+
+import msgspec
+
+from fedlabel.core import codec
+from fedlabel.errors import FormatError
+from fedlabel.storage.node.config import InitialToken, NodeConfig
+from fedlabel.storage.node.files import PRIVATE_MODE, write_file
+
+ACCOUNTS_KEY = "accounts"
+
+_logger = logging.getLogger(__name__)
+
+
+class AccountTable(msgspec.Struct, frozen=True):
+    """The changes to the initial tokens. Copies merge in any order, and a revocation wins."""
+
+    added: tuple[InitialToken, ...] = ()
+    revoked_hashes: frozenset[str] = msgspec.field(
+        default=frozenset(), name="revoked_initial_hashes"
+    )
+    generation: int = 0
+    """A table supersedes those of lower generations. Only generation 0 has the initial tokens."""
+
+    def merge_table(self, other: "AccountTable") -> "AccountTable":
+        if self.generation != other.generation:
+            return self if self.generation > other.generation else other
+        revoked = self.revoked_hashes | other.revoked_hashes
+        added = [item for item in self.added + other.added if item.token_hash not in revoked]
+        return AccountTable(tuple(dict.fromkeys(added)), revoked, self.generation)
+
+    def list_accounts(self, initial_tokens: tuple[InitialToken, ...]) -> list[InitialToken]:
+        accounts = self.added if self.generation else initial_tokens + self.added
+        return [item for item in accounts if item.token_hash not in self.revoked_hashes]
+
+
+class AccountFile:
+    """One node's copy. A local cluster keeps it outside the simulated disk, like its tokens."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        directory = config.config_file.parent if config.is_local_cluster else config.data_directory
+        self._path = directory / "accounts.bin"
+        self._lock = asyncio.Lock()
+        self._stored = AccountTable()
+        with contextlib.suppress(FileNotFoundError, FormatError):
+            self._stored = codec.decode(self._path.read_bytes(), AccountTable)
+        self.table = self._stored
+
+    async def exchange_table(self, table: AccountTable) -> AccountTable:
+        """Store and return the merge of `table` and this copy."""
+        async with self._lock:
+            self.table = table.merge_table(self.table)
+            if self.table != self._stored:
+                try:
+                    data = codec.encode(self.table)
+                    await asyncio.to_thread(write_file, self._path, data, PRIVATE_MODE)
+                    self._stored = self.table
+                except OSError as error:  # A full disk must not prevent a revocation.
+                    _logger.warning("cannot write %s: %s", self._path, error)
+            return self.table
