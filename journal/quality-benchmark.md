@@ -6,7 +6,39 @@ Labels needed for a given quality is the headline figure, and it is easy to infl
 baseline, a generator that suits the learner, or tuning on the reported data. docs/quality.md has
 the current tables.
 
-## Decisions
+The first suite, described at the end, reported a saving of 4x. Five workloads written outside the
+project gave 1.1x. Ten of the suite's 14 scenarios had nearly equal teams working around the clock,
+so that every round trained. All synthetic data came from the generator that the learner was tuned
+on, and the largest pool had 400,000 units.
+
+## The measures, fixed before any result
+
+Each scenario has one data set. Three seeds vary the noise, the experts' errors and random picks.
+
+| Measure | Definition |
+|---|---|
+| Quality | AP on the test set, averaged over the defect classes and then over seeds. The worst class is the lowest of the classes' means over seeds. |
+| A version's labels | Those with `first_model_version` up to that version. By P1, that is every label acknowledged when it was published. |
+| AP at N labels | That of the last version with at most N labels. No interpolation; without a version, that of a constant model. |
+| AP after day D | That of the last version published by round 48 D. |
+| Labels to reach an AP | Those of a run's first version with at least that AP, as the median over seeds. Never reaching it counts as infinity. Its day is taken from the same version. |
+| A baseline's AP | That of the candidate, linear or kernel, with the best mean over seeds on the test set, for each scenario and label count. |
+| A median | Over scenarios. A comparison is made in each scenario first, as a ratio or a difference. |
+| Full supervision | The best candidate fitted to the true labels of the whole pool. |
+| A site alone | Margin sampling on its own pool for 14 days, with its experts' share of the budget and the best candidate for that site. It is compared on the whole test set, and on its own test rows and classes. The alliance must be better on both. |
+| Against site quotas | In the scenarios with concentrated defects: labels to reach 90% of the AP that quotas have at 6,000 labels, global divided by quotas. |
+| Late defect | Its best AP up to the second version with new labels after the arrival of its 300th unit, as the median over seeds. |
+| Camera change | The site's highest share of a day's assignments in the three days from the change. It has captured the budget above twice its share of the two days before. |
+| No decay | Of the 10-day means of the daily AP, none is more than 0.02 below an earlier one. |
+| Cluster engine | Its AP after day 3 is within 0.05 of the range of the in-process seeds. |
+
+The targets are in `benchmarks/quality/targets.py`. A generator's difficulty may be adjusted only
+from the baselines' results, and only if full supervision is below 0.5 or random sampling at 6,000
+labels already has 90% of it. The generators were written without reading the learner.
+
+## The first suite
+
+### Decisions
 
 - **Run the product.** The in-process engine runs the cluster's protocol, ledger, masks and scan,
   and quality is computed from the exported ONNX files. A run of 152 rounds takes 15 to 35 CPU
@@ -21,7 +53,7 @@ the current tables.
 - **Hold out two scenarios,** one of them from a domain that no tuning scenario resembles.
 - **Compute recall independently,** from the scenario's files and in floating point.
 
-## What the independent recall found
+### What the independent recall found
 
 | Finding | Evidence | Change | After |
 |---|---|---|---|
@@ -30,7 +62,7 @@ the current tables.
 
 Reusing the pool's scan as the reference would have hidden the first, and a one-day test the second.
 
-## History of the medians
+### History of the medians
 
 | Version | Scenarios | Labels to match random at 6,000 | Share of non-private margin's AP |
 |---|---|--:|--:|
@@ -45,7 +77,7 @@ Reusing the pool's scan as the reference would have hidden the first, and a one-
 The median of 14 is the midpoint of two scenarios, so it is coarse. The 1,150 lay between 800 and
 1,500, and only 56% of bootstrap samples of the seeds kept it at 1,200 or less.
 
-## Targets that were missed
+### Targets that were missed
 
 - **Five times fewer labels (1,200).** Six scenarios meet it. Three train daily and miss it because
   their first day has no feedback. `fashion` needs 1,500. `letter` has nothing rare to find. In the
@@ -59,7 +91,7 @@ The median of 14 is the midpoint of two scenarios, so it is coarse. The 1,150 la
 - **Wrong guess: that global allocation saves labels by itself.** The median ratio against the same
   strategy with quotas was 1.09 with quotas of 6 to 24 experts, 0.96 with 12 to 15, and is now 1.00.
 
-## What the evenly sampled first day costs
+### What the evenly sampled first day costs
 
 With a small team in every scenario, median AP at 1,200 labels is 0.41, against 0.04 with no model on
 the first day. But the sample is spread over more ordinary frames and trained in smaller epochs. So at

@@ -1,120 +1,155 @@
-"""Baselines without privacy: scikit-learn on the pooled frames of all sites.
+"""Baselines without privacy.
 
-They get the same arrivals and expert errors as fedlabel and label one frame of a group. They ignore
-shifts and site capacity, and they know the mean and variance of the whole pool.
+They get the same arrivals and rate of wrong labels as fedlabel. They ignore shifts, get each label
+at once, and know the mean and variance of the whole pool.
 """
 
-import warnings
-from pathlib import Path
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
 
 import numpy as np
-import pyarrow as pa
-from sklearn.exceptions import ConvergenceWarning
-from sklearn.kernel_approximation import Nystroem
-from sklearn.linear_model import LogisticRegression
-from sklearn.preprocessing import StandardScaler
 
-from benchmarks.quality.measurement import LABEL_COUNTS, Measurement
-from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.learning.model.metrics import compute_class_average_precision
-from fedlabel.storage.tables.frames import read_frame_batches
-from fedlabel.tools.simulation.experts import LabelOracle
-from fedlabel.tools.simulation.scenario import Truth, load_scenario, load_test_set
+from benchmarks.quality.dataset import Dataset, split_rows
+from benchmarks.quality.measurement import (
+    LABEL_COUNTS,
+    RANDOM_LABEL_COUNTS,
+    Measurement,
+    Point,
+    SiteQuality,
+)
+from benchmarks.quality.reference_models import Candidate, ReferenceModel
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY
 
-_BATCH_SIZE = 50
-_KERNEL_COMPONENT_COUNT = 256
-_C_VALUES = (0.01, 0.1, 1.0, 10.0, 1000.0)
-_LINEAR_RANDOM_C_VALUES = (0.001, *_C_VALUES, 100_000.0)
+_MARGIN_CANDIDATES = (
+    *(Candidate(value) for value in (0.01, 0.1, 1, 100)),
+    *(Candidate(value, 0.5) for value in (0.1, 1)),
+    Candidate(1, 2),
+)
+_RANDOM_CANDIDATES = (
+    *_MARGIN_CANDIDATES,
+    Candidate(0.001),
+    Candidate(0.01, 0.5),
+    Candidate(10, 0.5),
+    Candidate(0.1, 2),
+)
+_FULL_CANDIDATES = (
+    *(Candidate(value) for value in (0.01, 1)),
+    *(Candidate(value, gamma, 1024) for value in (0.1, 3) for gamma in (0.5, 2)),
+)
+_MARGIN_LABEL_COUNTS = (*range(50, 1000, 50), *range(1000, 3000, 100), *range(3000, 6001, 200))
+_SITE_BATCHES_PER_DAY = 2
+_FULL_NORMAL_SAMPLE_SIZE = 10_000
+_FULL_DEFECT_SAMPLE_SIZE = 1000
+_FULL_HARD_SAMPLE_SIZE = 20_000
+_FULL_FIT_COUNT = 3
 
 
-class CentralMethod(NamedTuple):
-    uses_margin: bool
-    uses_kernel: bool
-    """Logistic regression on an approximate RBF kernel, instead of on the features."""
+class Baselines:
+    def __init__(self, dataset: Dataset, seed: int) -> None:
+        self._dataset, self._seed = dataset, seed
+        self._pool = dataset.load_standardized_features("pool")
+        self._test_features = dataset.load_standardized_features("test")
+        self._labels_per_round = dataset.scenario["daily_label_budget"] / ROUNDS_PER_DAY
+        rng, unit_count = np.random.default_rng([seed, 1]), len(dataset.labels)
+        is_wrong = rng.random(unit_count) < dataset.scenario["label_error_rate"]
+        errors = is_wrong * rng.integers(1, dataset.class_count, unit_count)
+        self._expert_labels = (dataset.labels + errors) % dataset.class_count
 
-    def measure_quality(self, directory: Path, seed: int) -> Measurement:
-        learner = _CentralLearner(directory, seed, self)
-        c_values = _C_VALUES if self.uses_margin or self.uses_kernel else _LINEAR_RANDOM_C_VALUES
-        with warnings.catch_warnings(action="ignore", category=ConvergenceWarning):
-            return Measurement({f"C={c:g}": learner.compute_curve(c) for c in c_values})
+    def measure_random(self) -> Measurement:
+        """Label random units of all sites. A pool that is too small is labeled completely."""
+        rng, rows = np.random.default_rng(self._seed), np.zeros(0, int)
+        curves = {str(candidate): [] for candidate in _RANDOM_CANDIDATES}
+        for label_count in range(200, RANDOM_LABEL_COUNTS[-1] + 1, 200):
+            round_index = (label_count - 200) / self._labels_per_round
+            free_rows = np.delete(np.arange(self._dataset.count_arrived_units(round_index)), rows)
+            batch_size = min(label_count - len(rows), len(free_rows))
+            rows = np.append(rows, rng.choice(free_rows, batch_size, replace=False))
+            for candidate in _RANDOM_CANDIDATES if label_count in RANDOM_LABEL_COUNTS else ():
+                model = ReferenceModel(candidate, self._pool[rows], self._expert_labels[rows])
+                curves[str(candidate)].append(self._evaluate_model(model, label_count))
+        return Measurement(self._dataset.compute_digest(), curves)
 
-
-class _CentralLearner:
-    def __init__(self, directory: Path, seed: int, method: CentralMethod) -> None:
-        self._scenario = scenario = load_scenario(directory)
-        self._seed = seed
-        self._method = method
-        self._oracle = LabelOracle(scenario, Truth(directory, len(scenario.classes)), seed)
-        batches, round_indices = [], []
-        for arrival in sorted(scenario.arrival_schedule, key=lambda arrival: arrival.round_index):
-            for batch in read_frame_batches(directory / arrival.path, scenario.feature_count):
-                batches.append(batch)
-                round_indices.append(np.full(len(batch), arrival.round_index))
-        self._round_indices = np.concatenate(round_indices)
-        self._frame_ids = pa.concat_arrays([batch.frame_ids for batch in batches])
-        group_ids = pa.concat_arrays([batch.group_ids for batch in batches])
-        self._groups = np.asarray(group_ids.dictionary_encode().indices)
-        test_features, self._test_labels = load_test_set(directory, scenario)
-        scaler = StandardScaler()
-        self._features = scaler.fit_transform(np.concatenate([batch.features for batch in batches]))
-        self._test_features = scaler.transform(test_features)
-        if method.uses_kernel:
-            kernel = Nystroem(n_components=_KERNEL_COMPONENT_COUNT, random_state=seed)
-            kernel.set_params(gamma=0.5 / scenario.feature_count).fit(self._features)
-            self._features = _append_kernel_features(kernel, self._features)
-            self._test_features = _append_kernel_features(kernel, self._test_features)
-
-    def compute_curve(self, inverse_regularization: float) -> list[list[float]]:
-        scenario = self._scenario
-        labels_per_round = scenario.daily_label_budget * scenario.round_seconds / SECONDS_PER_DAY
-        model = LogisticRegression(C=inverse_regularization, max_iter=300, warm_start=True)
-        random_keys = np.random.default_rng(self._seed).random(len(self._groups))
-        rows, labels, curve = [], [], []
-        for label_count in range(_BATCH_SIZE, LABEL_COUNTS[-1] + 1, _BATCH_SIZE):
-            arrived_count = np.searchsorted(
-                self._round_indices, len(rows) / labels_per_round, "right"
+    def measure_margin(self) -> Measurement:
+        """Label the units of all sites with the smallest margin. Each candidate picks its own."""
+        rows, curves = np.arange(len(self._pool)), {}
+        for candidate in _MARGIN_CANDIDATES:
+            models = self._sample_margins(
+                candidate, rows, _MARGIN_LABEL_COUNTS, self._labels_per_round
             )
-            keys = random_keys[:arrived_count].copy()
-            if self._method.uses_margin and hasattr(model, "coef_"):
-                keys = _compute_margins(model, self._features[:arrived_count])
-            new_rows = self._select_rows(keys, rows)
-            rows += new_rows
-            labels += [self._oracle.get_label(self._frame_ids[row].as_py()) for row in new_rows]
-            if len(set(labels)) > 1 and (self._method.uses_margin or label_count in LABEL_COUNTS):
-                model.fit(self._features[rows], labels)
-                # A warm start needs the same classes as the previous fit.
-                model.warm_start = len(model.classes_) == len(scenario.classes)
-            if label_count in LABEL_COUNTS:
-                curve.append(self._evaluate_model(model))
-        return curve
+            curves[str(candidate)] = [
+                self._evaluate_model(model, label_count)
+                for label_count, model in zip(_MARGIN_LABEL_COUNTS, models, strict=True)
+                if label_count in LABEL_COUNTS
+            ]
+        return Measurement(self._dataset.compute_digest(), curves)
 
-    def _select_rows(self, keys: np.ndarray, labeled_rows: list[int]) -> list[int]:
-        """Return the rows with the lowest `keys`, one for each group that has no label yet."""
-        keys[np.isin(self._groups[: len(keys)], self._groups[labeled_rows])] = np.inf
-        candidate_count = min(50 * _BATCH_SIZE, len(keys) - 1)
-        rows = np.argpartition(keys, candidate_count)[:candidate_count]
-        rows = rows[np.argsort(keys[rows])]
-        first_indices = np.unique(self._groups[rows], return_index=True)[1]
-        return rows[np.sort(first_indices)[:_BATCH_SIZE]].tolist()
+    def measure_sites_alone(self) -> Measurement:
+        """Run margin sampling at each site for 14 days, with its experts' share of the budget."""
+        dataset, sites = self._dataset, {str(candidate): [] for candidate in _MARGIN_CANDIDATES}
+        team_sizes = np.array([site["expert_count"] for site in dataset.scenario["sites"]])
+        rounds = np.linspace(0, DAY_COUNT * ROUNDS_PER_DAY, DAY_COUNT * _SITE_BATCHES_PER_DAY + 1)
+        for site, rate in enumerate(self._labels_per_round * team_sizes / team_sizes.sum()):
+            rows, label_counts = np.flatnonzero(dataset.sites == site), np.int64(rate * rounds[1:])
+            for candidate in _MARGIN_CANDIDATES:
+                *_, model = self._sample_margins(candidate, rows, label_counts, rate)
+                probabilities = model.predict_probabilities(
+                    self._test_features, dataset.class_count
+                )
+                precision = float(np.mean(dataset.compute_precisions(probabilities)))
+                local_precision = dataset.compute_local_precision(probabilities, site)
+                sites[str(candidate)].append(SiteQuality(precision, local_precision))
+        return Measurement(dataset.compute_digest(), sites=sites)
 
-    def _evaluate_model(self, model: LogisticRegression) -> list[float]:
-        probabilities = np.zeros((len(self._test_labels), len(self._scenario.classes)))
-        if hasattr(model, "coef_"):
-            probabilities[:, model.classes_] = model.predict_proba(self._test_features)
-        return compute_class_average_precision(self._test_labels, probabilities)[1:].tolist()
+    def measure_full_supervision(self) -> Measurement:
+        """Fit the true labels of the whole pool."""
+        curves = {
+            str(candidate): [self._evaluate_model(self._fit_pool(candidate), len(self._pool))]
+            for candidate in _FULL_CANDIDATES
+        }
+        return Measurement(self._dataset.compute_digest(), curves)
 
+    def _sample_margins(
+        self,
+        candidate: Candidate,
+        pool_rows: np.ndarray,
+        label_counts: Iterable[int],
+        labels_per_round: float,
+    ) -> Iterator[ReferenceModel]:
+        """Yield the model at each of `label_counts`. Picks are random until it has two classes."""
+        rng, is_labeled = np.random.default_rng(self._seed), np.zeros(len(pool_rows), bool)
+        model, round_index = None, 0.0
+        for label_count in label_counts:
+            end = np.searchsorted(pool_rows, self._dataset.count_arrived_units(round_index))
+            indices = np.flatnonzero(~is_labeled[:end])
+            if batch_size := min(label_count - np.count_nonzero(is_labeled), len(indices)):
+                if model is None or len(model.classes) < 2:
+                    keys = rng.random(len(indices))
+                else:
+                    chunks = (self._pool.take(rows, 0) for rows in split_rows(pool_rows[indices]))
+                    keys = np.concatenate([*map(model.compute_margins, chunks)])
+                is_labeled[indices[np.argpartition(keys, batch_size - 1)[:batch_size]]] = True
+                rows = pool_rows[is_labeled]
+                model = ReferenceModel(candidate, self._pool[rows], self._expert_labels[rows])
+            round_index = label_count / labels_per_round
+            yield model
 
-def _append_kernel_features(kernel: Nystroem, features: np.ndarray) -> np.ndarray:
-    """Kernel features have unit norm, so they are scaled to the mean norm of `features`."""
-    row_count, feature_count = features.shape
-    result = np.pad(features, ((0, 0), (0, kernel.n_components)))
-    for start in range(0, row_count, 8192):
-        rows = slice(start, start + 8192)
-        result[rows, feature_count:] = kernel.transform(features[rows]) * feature_count**0.5
-    return result
+    def _fit_pool(self, candidate: Candidate) -> ReferenceModel:
+        """Minimize an importance-sampled estimate of the pool's loss.
 
+        Each fit samples every class, and also the units on which an earlier fit was in error.
+        """
+        labels, rng = self._dataset.labels, np.random.default_rng(self._seed)
+        sizes = np.where(labels == 0, _FULL_NORMAL_SAMPLE_SIZE, _FULL_DEFECT_SAMPLE_SIZE)
+        rates, model = np.minimum(sizes / np.bincount(labels)[labels], 1), None
+        for _ in range(_FULL_FIT_COUNT):
+            if model:
+                probabilities = model.predict_probabilities(self._pool, self._dataset.class_count)
+                errors = np.sqrt(1 - probabilities[np.arange(len(labels)), labels])
+                rates = np.clip(errors * _FULL_HARD_SAMPLE_SIZE / max(errors.sum(), 1), rates, 1)
+            rows = np.flatnonzero(rng.random(len(labels)) < rates)
+            model = ReferenceModel(candidate, self._pool[rows], labels[rows], 1 / rates[rows])
+        return model
 
-def _compute_margins(model: LogisticRegression, features: np.ndarray) -> np.ndarray:
-    probabilities = np.sort(model.predict_proba(features), axis=1)
-    return probabilities[:, -1] - probabilities[:, -2]
+    def _evaluate_model(self, model: ReferenceModel, label_count: int) -> Point:
+        probabilities = model.predict_probabilities(self._test_features, self._dataset.class_count)
+        round_index = round(label_count / self._labels_per_round)
+        return Point(label_count, round_index, self._dataset.compute_precisions(probabilities))

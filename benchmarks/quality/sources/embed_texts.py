@@ -52,12 +52,13 @@ def main(source_name: str, input_path: str, output_path: str) -> None:
     rows = parse_rows(Path(input_path).read_text("utf-8"))
     texts, labels = zip(*sorted(rows, key=lambda row: len(row[0])), strict=True)
     tokenizer = AutoTokenizer.from_pretrained(MODEL_NAME)
-    model = AutoModel.from_pretrained(MODEL_NAME).requires_grad_(False)
+    model = AutoModel.from_pretrained(MODEL_NAME).requires_grad_(False).bfloat16()
     embeddings = []
     for start in range(0, len(texts), 128):
         batch = list(texts[start : start + 128])
         tokens = tokenizer(batch, padding=True, truncation=True, max_length=24, return_tensors="pt")
-        sums = (model(**tokens).last_hidden_state * tokens["attention_mask"][..., None]).sum(dim=1)
+        states = model(**tokens).last_hidden_state.float()
+        sums = (states * tokens["attention_mask"][..., None]).sum(dim=1)
         embeddings.append(torch.nn.functional.normalize(sums)[:, :FEATURE_COUNT])
     features = pa.FixedSizeListArray.from_arrays(
         torch.cat(embeddings).numpy().ravel(), FEATURE_COUNT

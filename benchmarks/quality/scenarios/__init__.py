@@ -1,0 +1,1 @@
+"""The scenarios of the quality benchmark, and the code that writes them."""

@@ -1,0 +1,126 @@
+"""Writes a large scenario: which site gets which units in which round. A unit is one frame."""
+
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from benchmarks.quality.scenarios.base import BenchmarkScenario, Tier
+from benchmarks.quality.scenarios.embeddings import EmbeddingGenerator, load_base
+from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
+from benchmarks.quality.scenarios.units import SITE_COUNT, FeatureGenerator, Units
+
+MIN_TEST_DEFECT_COUNT = 40
+_SITE_WEIGHTS = np.geomspace(10, 1, SITE_COUNT)
+_ARRIVAL_INTERVAL = 12
+
+
+class Embeddings(NamedTuple):
+    file_name: str
+
+
+@dataclass(frozen=True, kw_only=True)
+class LargeScenario(BenchmarkScenario):
+    tier: Tier = "large"
+    data: Embeddings | Callable[[np.random.Generator], FeatureGenerator]
+    unit_count: int
+    test_unit_count: int = 200_000
+    defect_rates: Mapping[str, float]
+    initial_fraction: float = 0.5
+    """The fraction of the units that is present before the first round."""
+    gain_drift: float = 0.0
+    """By the end, the sites' gains have moved linearly by -`gain_drift` to +`gain_drift`."""
+
+    def _write_data(self, source_directory: Path, directory: Path) -> dict[str, Any]:
+        rng, classes = np.random.default_rng(self.seed), ["normal", *self.defect_rates]
+        if isinstance(self.data, Embeddings):
+            base = load_base(source_directory / self.data.file_name)
+            generator = EmbeddingGenerator(base, classes, rng)
+        else:
+            generator = self.data(rng)
+        shares = self._draw_shares(rng)
+        arrivals, truth, frame_count = [], [], 0
+        for round_index, site, table in self._draw_tables(generator, shares, is_test=False):
+            path = f"site_{site}/batch_{round_index:04}.parquet"
+            (directory / path).parent.mkdir(parents=True, exist_ok=True)
+            table = table.append_column("frame_id", [frame_count + np.arange(len(table))])
+            frames = table.select(["frame_id", "features"])
+            pq.write_table(frames, directory / path, use_dictionary=False)
+            arrivals.append({"round_index": round_index, "site": site, "path": path})
+            truth.append(table.select(["frame_id", "label"]))
+            frame_count += len(table)
+        pq.write_table(pa.concat_tables(truth), directory / "truth.parquet")
+        parts = self._draw_tables(generator, shares, is_test=True)
+        test = pa.concat_tables(table for _, _, table in parts)
+        pq.write_table(test.select(["features", "label"]), directory / "test.parquet")
+        pq.write_table(test.select(["site"]), directory / "test_sites.parquet")
+        return {
+            "classes": classes,
+            "feature_count": test["features"].type.list_size,
+            "daily_label_budget": 2000,
+            "max_labels_per_expert_per_day": 40,
+            "label_error_rate": 0.02,
+            "sites": [None] * SITE_COUNT,
+            "arrival_schedule": arrivals,
+        }
+
+    def _list_arrival_rounds(self) -> np.ndarray:
+        return np.arange(0, self.day_count * ROUNDS_PER_DAY, _ARRIVAL_INTERVAL)
+
+    def _draw_shares(self, rng: np.random.Generator) -> np.ndarray:
+        """Return the share of all units for each class, arrival and site."""
+        rounds, rates = self._list_arrival_rounds(), np.array(list(self.defect_rates.values()))
+        later_share = (1 - self.initial_fraction) / (len(rounds) - 1)
+        round_shares = np.where(rounds == 0, self.initial_fraction, later_share)
+        site_shares = _SITE_WEIGHTS * rng.gamma(2, size=(len(rates), SITE_COUNT))
+        if self.is_concentrated:
+            holders = rng.choice(SITE_COUNT, 3, replace=False)
+            for row in site_shares:
+                row *= np.isin(range(SITE_COUNT), rng.choice(holders, 2, replace=False))
+        class_round_shares = np.outer(rates, round_shares)
+        if late := self.late_defect:
+            site_shares[late.label - 1] = np.arange(SITE_COUNT) == late.site
+            class_round_shares[late.label - 1] *= rounds >= late.round_index
+        site_shares /= site_shares.sum(axis=1, keepdims=True)
+        defects = class_round_shares[:, :, None] * site_shares[:, None]
+        totals = np.outer(round_shares, _SITE_WEIGHTS / _SITE_WEIGHTS.sum())
+        return np.concatenate([[totals - defects.sum(axis=0)], defects])
+
+    def _draw_tables(
+        self, generator: FeatureGenerator, shares: np.ndarray, is_test: bool
+    ) -> Iterator[tuple[int, int, pa.Table]]:
+        """Yield the round index, the site and the units of each arrival."""
+        counts = self._draw_counts(shares, is_test)
+        for arrival_index, round_index in enumerate(self._list_arrival_rounds().tolist()):
+            for site in np.flatnonzero(counts[:, arrival_index].sum(axis=0)).tolist():
+                rng = np.random.default_rng([self.seed, 3 + is_test, round_index, site])
+                labels = np.repeat(np.arange(len(counts)), counts[:, arrival_index, site])
+                units = Units(rng.permutation(labels), site, is_test)
+                features = generator.draw_features(units, rng).astype(np.float32, copy=False)
+                features *= self._compute_gain(site, round_index)
+                column = pa.FixedSizeListArray.from_arrays(features.ravel(), features.shape[1])
+                sites = np.full(len(labels), site)
+                columns = {"features": column, "label": units.labels, "site": sites}
+                yield round_index, site, pa.table(columns)
+
+    def _draw_counts(self, shares: np.ndarray, is_test: bool) -> np.ndarray:
+        rng = np.random.default_rng([self.seed, 1 + is_test])
+        unit_count = self.test_unit_count if is_test else self.unit_count
+        min_count = MIN_TEST_DEFECT_COUNT if is_test else 1
+        counts = [
+            rng.multinomial(max(min_count, round(unit_count * row.sum())), row / row.sum())
+            for row in shares.reshape(len(shares), -1)
+        ]
+        return np.reshape(counts, shares.shape)
+
+    def _compute_gain(self, site: int, round_index: int) -> float:
+        progress = round_index / (self.day_count * ROUNDS_PER_DAY)
+        gain = 1 + progress * self.gain_drift * (2 * site / (SITE_COUNT - 1) - 1)
+        change = self.gain_change
+        if change and site == change.site and round_index >= change.round_index:
+            return gain * change.factor
+        return gain
