@@ -1,0 +1,94 @@
+"""The quality benchmark's scenarios have the properties that docs/quality.md states."""
+
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+from scipy.stats import spearmanr
+
+from benchmarks.quality.dataset import Dataset, compute_average_precision, read_features
+from benchmarks.quality.reference_models import Candidate, ReferenceModel
+from benchmarks.quality.scenarios.catalog import SCENARIOS
+from benchmarks.quality.scenarios.embeddings import EmbeddingBase, EmbeddingGenerator
+from benchmarks.quality.scenarios.units import Units
+from benchmarks.quality.simulated import measure_simulation
+
+
+def write_dataset(directory, name, **changes):
+    scenario = replace(SCENARIOS[name], unit_count=20_000, test_unit_count=2000, **changes)
+    scenario.write_directory(directory, directory)
+    return Dataset(directory)
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS.values(), ids=SCENARIOS)
+def test_teams_are_unequal_and_do_not_follow_the_pools(scenario):
+    site_count = scenario.alliance.site_count if scenario.tier == "small" else 9
+    sites = scenario.staffing.create_sites(site_count, scenario.seed)
+    sizes = [site["expert_count"] for site in sites]
+    assert sizes == [sum(shift["expert_count"] for shift in site["shifts"]) for site in sites]
+    assert sum(sizes) == 120
+    assert max(sizes) > max(2 * min(sizes), sizes[0])
+    assert abs(spearmanr(sizes, range(site_count)).statistic) < 0.35
+
+
+@pytest.mark.parametrize("tier", ["small", "large"])
+def test_a_third_of_a_tier_is_unseen_and_a_third_has_time_zones(tier):
+    scenarios = [scenario for scenario in SCENARIOS.values() if scenario.tier == tier]
+    assert 3 * sum(item.is_unseen for item in scenarios) >= len(scenarios)
+    assert 3 * sum(item.staffing.schedule == "time_zones" for item in scenarios) >= len(scenarios)
+
+
+@pytest.mark.parametrize("is_test", [False, True])
+def test_augmentation_keeps_the_variance_and_uses_no_source_of_the_other_split(is_test):
+    rng, indices = np.random.default_rng(0), np.arange(8000)
+    views = rng.standard_normal((8000, 2, 3), np.float32)
+    base = EmbeddingBase(["normal", "defect"], views, indices % 2, indices % 3, indices < 4000)
+    generator = EmbeddingGenerator(base, base.classes, rng)
+    views[base.is_test != is_test] = np.nan
+    features = generator.draw_features(Units(indices % 2, 0, is_test), rng)
+    assert features.std(axis=0) == pytest.approx(1, abs=0.04)
+
+
+def test_concentrated_and_late_defects_arrive_where_and_when_declared(tmp_path):
+    rates = dict.fromkeys(SCENARIOS["manifold"].defect_rates, 0.004)
+    dataset = write_dataset(
+        tmp_path, "manifold", defect_rates=rates, is_concentrated=True, day_count=5
+    )
+    holders = [set(dataset.sites[dataset.labels == label]) for label in range(1, 7)]
+    assert [len(sites) for sites in holders] == [2, 2, 2, 2, 2, 1]
+    assert len(set.union(*holders[:5])) == 3
+    assert dataset.round_indices[dataset.labels == 6].min() >= 144
+
+
+def test_a_gain_change_scales_only_the_later_frames_of_its_site(tmp_path):
+    changed = write_dataset(tmp_path / "changed", "heating", day_count=6)
+    unchanged = write_dataset(tmp_path / "unchanged", "heating", day_count=6, gain_change=None)
+    for arrival in changed.scenario["arrival_schedule"]:
+        factor = 1.5 if arrival["site"] == 2 and arrival["round_index"] >= 240 else 1
+        expected = factor * read_features(unchanged.directory / arrival["path"])
+        assert np.array_equal(read_features(changed.directory / arrival["path"]), expected)
+
+
+def test_only_the_kernel_reference_learns_a_curved_class():
+    features = np.random.default_rng(0).standard_normal((1200, 2), np.float32)
+    labels = np.int64(np.linalg.norm(features, axis=1) < 0.5)
+
+    def compute_precision(candidate):
+        model = ReferenceModel(candidate, features[:600], labels[:600])
+        scores = model.predict_probabilities(features[600:], 2)[:, 1]
+        return compute_average_precision(labels[600:] == 1, scores)
+
+    assert compute_precision(Candidate(1)) < 0.3
+    assert compute_precision(Candidate(1, 2, landmark_count=32)) > 0.9
+
+
+def test_a_simulation_is_measured_from_the_outputs_of_the_command(tmp_path):
+    dataset = write_dataset(tmp_path, "manifold", day_count=1, late_defect=None)
+    executable = Path(sys.executable).with_name("fedlabel")
+    measurement = measure_simulation(dataset, executable, ["--engine", "in-process"])
+    constant, *_, last = measurement.curves[""]
+    assert 0 < last.label_count <= np.sum(measurement.operations.assignment_counts) <= 2000
+    assert 0 < last.round_index < 48
+    assert last.precisions != constant.precisions
