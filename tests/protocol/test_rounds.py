@@ -145,7 +145,7 @@ async def test_round_names_a_site_with_a_wrong_clock_and_waits_for_it():
 
 @pytest.mark.parametrize("is_scheduled", [False, True])
 async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_scheduled):
-    alliance = create_alliance(is_scheduled=is_scheduled, daily_label_budget=400)
+    alliance = create_alliance(is_scheduled=is_scheduled, daily_label_budget=900)
 
     async def run_rounds(count):
         summaries = []
@@ -159,12 +159,12 @@ async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_s
     await run_rounds(1)
     assert (await alliance.driver.get_status()).batch.clock_jump_seconds > 29 * DAY
     alliance.time -= 30 * DAY
-    summaries = await run_rounds(20)
+    summaries = await run_rounds(30)
     assert {summary.budget_day for summary in summaries} == {MIDNIGHT // DAY}
     assert any(summary.releases_picks for summary in summaries)
     assert any(summary.model_version for summary in summaries)
     first_day_count = len(await list_assignments(alliance))
-    assert first_day_count <= 400
+    assert first_day_count <= 900
     alliance.time = MIDNIGHT + DAY
     await run_rounds(5)
     assert len(await list_assignments(alliance)) > first_day_count

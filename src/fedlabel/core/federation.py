@@ -164,7 +164,7 @@ class Federation(_Settings, frozen=True):
     feature_names: tuple[str, ...] = ()
     """The model's inputs, for files with named columns. They can be set later, but not changed."""
     daily_label_budget: int = 2000
-    max_exclusive_share: float = 0.025
+    max_exclusive_share: float = 0.02
     """Every site has time for its usual share of a batch, plus this share of it."""
     strategy: str = "default"
     learner: str = "default"

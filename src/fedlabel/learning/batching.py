@@ -24,7 +24,7 @@ _DELAY_COST = 1.65
 
 It grows with the square root of the duration. With it, 8 experts finish 3 batches a day.
 """
-_ROUND_DURATION_SHARE = 0.2
+_ROUND_DURATION_SHARE = 0.125
 """With its reply delays, a scheduled round releases its picks this far into its period."""
 _MIN_ADDITION_SHARE = 0.1
 """Each addition to a batch costs a private count, so smaller ones are skipped."""

@@ -29,10 +29,14 @@ _MAX_CONSECUTIVE_REFUSALS = 4
 """A refused pick pays for its count, so this many refusals end the day's selection."""
 _MARGIN_STDS = 1.5
 """Between the expected total and the budget. A refusal costs one round."""
-_SAFE_MARGIN_STDS = 4.0
+_SAFE_MARGIN_STDS = 2.5
 """The same where larger noise, which costs less privacy, leaves room for it."""
-_DAY_COUNT_EQUIVALENTS = 5
-"""All counts of a day cost about this many of the most precise one."""
+_OVERSHOOT_SHARE = 0.15
+"""Such noise also leaves room for a plan that is this much larger than expected."""
+_MAX_DAY_COUNTS = 300
+"""The day's charge pays for this many of the least precise count."""
+_DAY_COUNT_EQUIVALENTS = 3
+"""The same for the most precise count. See journal/budget-pads.md."""
 _NOISE_LEVELS = range(MAX_NOISE_LEVEL + 1)
 
 
@@ -40,7 +44,7 @@ def validate_daily_budget(federation: Federation) -> None:
     """Raise `InvalidInputError` if the noise would leave no room for picks on many days."""
     level = _find_level(federation, _get_day_charge(federation) // _DAY_COUNT_EQUIVALENTS)
     variance = _compute_pick_variance(_MIN_LAST_PICK_COUNT)
-    headroom = _compute_headroom(min(level, MAX_NOISE_LEVEL), federation, variance, std_count=2)
+    headroom = _compute_headroom(min(level, MAX_NOISE_LEVEL), federation, variance, std_count=_MARGIN_STDS)
     if federation.daily_label_budget < (min_budget := math.ceil(headroom) + _MIN_LAST_PICK_COUNT):
         raise InvalidInputError(
             f"daily_label_budget must be at least {min_budget} with {len(federation.members)} "
@@ -92,10 +96,11 @@ def plan_noise_level(budget: Budget, federation: Federation, pick_count: float) 
     mean, variance = estimate_assigned_count(budget, federation)
     variance += _compute_pick_variance(pick_count)
     min_level = _find_min_level(budget, federation)
-    # A quarter of the slack stays free, because a plan can be further off than its variance says.
+    # Larger noise would save little, and loosen the bound that a change of roster carries over.
+    max_level = _find_level(federation, _get_day_charge(federation) // _MAX_DAY_COUNTS)
     level = bisect.bisect_right(
-        _NOISE_LEVELS,
-        0.75 * (federation.daily_label_budget - mean - pick_count),
+        _NOISE_LEVELS[: max_level + 1],
+        federation.daily_label_budget - mean - (1 + _OVERSHOOT_SHARE) * pick_count,
         key=lambda level: _compute_headroom(level, federation, variance, _SAFE_MARGIN_STDS),
     )
     # At a high epsilon, delta sets the charge, and larger noise can then cost more.

@@ -41,7 +41,7 @@ class _RetryingAlliance(StaffedAlliance):
     """Its coordinator can crash after a site has answered, and then sends the step again."""
 
     def __init__(self, seed: int, runner: asyncio.Runner) -> None:
-        super().__init__(create_scenario([20, 40, 60]), seed, runner)
+        super().__init__(create_scenario([40, 60, 80]), seed, runner)
         self.replies_before_crash = self.retried_round_count = 0
         self.violations: list[str] = []
         self._last_messages: dict[str, tuple[int, bytes]] = {}

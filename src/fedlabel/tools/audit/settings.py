@@ -44,11 +44,12 @@ class Setting:
     """Of all ordinary frames. They move with the defect."""
 
 
-def _change_first_site(scenario: Scenario, **changes: Any) -> Scenario:
-    return replace(scenario, sites=(replace(scenario.sites[0], **changes), *scenario.sites[1:]))
+def change_site(scenario: Scenario, index: int, **changes: Any) -> Scenario:
+    sites = [replace(site, **changes) if site.site == index else site for site in scenario.sites]
+    return replace(scenario, sites=tuple(sites))
 
 
-def _add_shifts(scenario: Scenario, start_hours: Sequence[int], **changes: Any) -> Scenario:
+def add_shifts(scenario: Scenario, start_hours: Sequence[int], **changes: Any) -> Scenario:
     sites = [
         replace(site, shifts=(ScenarioShift(hour, 8, site.expert_count),), **changes)
         for site, hour in zip(scenario.sites, start_hours, strict=True)
@@ -57,7 +58,7 @@ def _add_shifts(scenario: Scenario, start_hours: Sequence[int], **changes: Any) 
 
 
 _EQUAL, _SLOW = create_scenario([30] * 4), create_scenario([8, 52, 30, 30])
-_TIME_ZONES = _add_shifts(_SLOW, [0, 8, 16, 16])
+_TIME_ZONES = add_shifts(_SLOW, [0, 8, 16, 16])
 SETTINGS = {
     "equal": Setting(_EQUAL),
     "unequal": Setting(create_scenario([3, 57, 30, 30])),
@@ -65,12 +66,12 @@ SETTINGS = {
     "borderline": Setting(create_scenario([17, 43, 30, 30])),
     "similar": Setting(create_scenario([12, 15, 45, 48])),
     "time-zones": Setting(_TIME_ZONES),
-    "undeclared": Setting(_add_shifts(_SLOW, [6, 14, 6, 14], declares_calendar=False)),
-    "weekend": Setting(_change_first_site(_EQUAL, closed_weekdays=("sat", "sun"))),
-    "closure": Setting(_change_first_site(_EQUAL, absences=(Absence(48, 48, 30),))),
-    "sick": Setting(_change_first_site(_EQUAL, absences=(Absence(48, 96, 15),))),
-    "sick-small": Setting(_change_first_site(_SLOW, absences=(Absence(48, 96, 4),))),
-    "bursts": Setting(replace(_add_shifts(_SLOW, [6] * 4), work_probability=0.5)),
+    "undeclared": Setting(add_shifts(_SLOW, [6, 14, 6, 14], declares_calendar=False)),
+    "weekend": Setting(change_site(_EQUAL, 0, closed_weekdays=("sat", "sun"))),
+    "closure": Setting(change_site(_EQUAL, 0, absences=(Absence(48, 48, 30),))),
+    "sick": Setting(change_site(_EQUAL, 0, absences=(Absence(48, 96, 15),))),
+    "sick-small": Setting(change_site(_SLOW, 0, absences=(Absence(48, 96, 4),))),
+    "bursts": Setting(replace(add_shifts(_SLOW, [6] * 4), work_probability=0.5)),
     "arrivals": Setting(_TIME_ZONES, has_arrivals=True),
     "import": Setting(_SLOW, has_import=True),
     "fifth": Setting(_SLOW, exclusive_share=0.2),
