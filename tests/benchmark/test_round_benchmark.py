@@ -24,12 +24,27 @@ def test_sites_are_uneven_and_defects_are_rare():
     assert 200 < sum(label != "normal" for label in labels) < 500
 
 
-def test_command_times_and_verifies_rounds_with_a_killed_worker(tmp_path):
-    options = "--frames 200000 --sites 3 --rounds 2 --warmup-rounds 1 --kill worker --json"
-    command = [sys.executable, "-m", "fedlabel", "benchmark", "round", *options.split()]
-    output = subprocess.check_output([*command, "--no-reply-delays", "--directory", tmp_path])
-    result = json.loads(output)
-    assert len(result["round_seconds"]) == 2
+def run_benchmark(options, directory):
+    common = "benchmark round --frames 300000 --feature-count 8 --sites 3 --warmup-rounds 1"
+    arguments = f"{common} --no-reply-delays --json {options}".split()
+    command = [sys.executable, "-m", "fedlabel", *arguments, "--directory", directory]
+    result = json.loads(subprocess.check_output(command))
     assert result["frames_per_core_second"] > 0
-    assert result["top_k_recall"] >= 0.9
-    assert not list(tmp_path.iterdir())
+    assert result["min_top_k_recall"] == 1
+    assert result["float_recall"] > 0.7
+    assert 0 < result["max_score_error"] < 0.015
+    assert not list(directory.iterdir())
+    return result
+
+
+def test_picks_are_exact_with_arrivals_an_encoder_change_and_a_killed_worker(tmp_path):
+    options = "--rounds 6 --arrivals --encoder-change --kill worker --kill-interval 6"
+    result = run_benchmark(options, tmp_path)
+    assert len(result["round_seconds"]) == 6
+    assert set(result["round_kinds"]) == {"encoder_fit", "encoder_change", "training"}
+    assert all(result["pick_counts"])
+
+
+def test_scheduled_batches_close_and_train(tmp_path):
+    result = run_benchmark("--rounds 12 --scheduled", tmp_path)
+    assert {"idle", "training"} <= set(result["round_kinds"])

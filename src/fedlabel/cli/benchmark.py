@@ -10,6 +10,7 @@ from fedlabel.cli.options import FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.core.federation import MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
 from fedlabel.storage.node.config import Role
+from fedlabel.tools.benchmark.results import format_result
 from fedlabel.tools.benchmark.rounds import run_benchmark
 from fedlabel.tools.benchmark.setup import BenchmarkSettings
 from fedlabel.tools.benchmark.workload import Workload
@@ -51,6 +52,12 @@ def benchmark() -> None:
 )
 @click.option("--seed", type=click.IntRange(0), default=Workload.seed, help="Seed of the frames.")
 @click.option(
+    "--size-exponent",
+    type=FiniteFloatRange(0, 10),
+    default=Workload.size_exponent,
+    help="The i-th site has frames in proportion to i to the minus this power.",
+)
+@click.option(
     "--rounds",
     "round_count",
     type=click.IntRange(1),
@@ -69,6 +76,9 @@ def benchmark() -> None:
     type=click.Choice([role.value for role in Role]),
     multiple=True,
     help="Kill one node of this role during every timed round. Several roles take turns.",
+)
+@click.option(
+    "--kill-interval", type=click.IntRange(1), default=1, help="Kill in one of this many rounds."
 )
 @click.option(
     "--kill-fraction",
@@ -91,8 +101,21 @@ def benchmark() -> None:
     "--arrivals",
     "has_arrivals",
     is_flag=True,
-    help="Upload new frames once in each simulated day, and let old ones expire.",
+    help="Upload 1/1440 of the frames before each round, and let old ones expire.",
 )
+@click.option(
+    "--scheduled",
+    "is_scheduled",
+    is_flag=True,
+    help="Close batches at their deadlines, as in a deployment. By default every round trains.",
+)
+@click.option(
+    "--encoder-change",
+    "changes_encoder",
+    is_flag=True,
+    help="Warm up on a small pool, so that the timed rounds include a new encoder.",
+)
+@click.option("--step-times", "records_steps", is_flag=True, help="Time each kind of private sum.")
 @click.option(
     "--round-trip-ms",
     type=FiniteFloatRange(0, 2000),
@@ -105,16 +128,9 @@ def benchmark() -> None:
 def time_rounds(kill: tuple[str, ...], as_json: bool, **values: Any) -> None:
     """Time real rounds over synthetic frames, and check each round's picks.
 
-    With 64 features, a frame and its replica need about 340 bytes of disk space.
+    With 64 features, a frame and its replica need about 240 bytes of disk space.
     """
     workload = Workload(*(values.pop(field.name) for field in dataclasses.fields(Workload)))
     settings = BenchmarkSettings(kill_roles=tuple(map(Role, kill)), **values)
     result = run_benchmark(workload, settings, print_progress)
-    text = (
-        f"{len(result.round_seconds)} rounds over {result.frame_count:,} frames "
-        f"on {result.node_count} nodes and {result.core_count} cores\n"
-        f"Round time: p50 {result.p50_seconds:.3f} s, p99 {result.p99_seconds:.3f} s\n"
-        f"Scoring: {result.frames_per_core_second / 1e6:.1f}M frames per core-second\n"
-        f"Top-k recall: mean {result.top_k_recall:.3f}, minimum {result.min_top_k_recall:.3f}"
-    )
-    print_result(result, text, as_json)
+    print_result(result, format_result(result), as_json)

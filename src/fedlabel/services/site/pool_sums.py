@@ -22,6 +22,7 @@ from fedlabel.core.mechanisms.sums import (
     Tails,
 )
 from fedlabel.learning.interface import UnitBatch
+from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import quota
 from fedlabel.services.site.state import SiteState
@@ -30,6 +31,7 @@ from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, S
 
 _CHUNK_ROW_COUNT = 2048
 """Bounds the memory of the learner's per-unit vectors."""
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 
 T = TypeVar("T")
 PoolQuery = CohortQuery | TailHistogramQuery | TailQuery | ReservationQuery
@@ -62,6 +64,36 @@ def _create_batch(state: SiteState, candidates: Candidates) -> UnitBatch:
     return UnitBatch(candidates.features, candidates.strata, candidates.scores, remaining_rho)
 
 
+def derive_salt(secret: bytes, purpose: str, index: int) -> int:
+    """Return a secret uint64, so that a unit's id says nothing about whether it is sampled."""
+    digest = hmac.digest(secret, codec.encode((purpose, index)), "sha256")
+    return int.from_bytes(digest[:8], "little")
+
+
+def draw_picks(state: SiteState, secret: bytes, found: Candidates) -> tuple[np.ndarray, np.ndarray]:
+    """Return a secret uniform value for each unit, and the probability below which it is picked."""
+    public = state.public
+    learner, salt = (
+        get_learner(public.get_federation()),
+        derive_salt(secret, "pick", public.round_index),
+    )
+    probabilities = learner.compute_pick_probabilities(public.learner, _create_batch(state, found))
+    return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, probabilities
+
+
+def _create_scorer(state: SiteState) -> Scorer:
+    return get_learner(state.public.get_federation()).create_scorer(state.public.learner)
+
+
+def create_scan_request(state: SiteState, site_name: str, query: Query) -> ScanRequest:
+    return ScanRequest(
+        PoolView(*state.ledger.get_sequence_range(state.public, site_name, query)),
+        _create_scorer(state),
+        state.ledger.list_excluded_units(state.public),
+        state.public.get_federation().timing.scoring_deadline_seconds,
+    )
+
+
 def _sum_units(
     state: SiteState, query: SampleQuery | TailQuery, batch: UnitBatch, max_charges: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
@@ -89,6 +121,7 @@ class PoolReader:
         self._pool = pool
         self._get_secret = get_secret
         self._run_blocking = run_blocking
+        self._announced_round_index = -1
         self._scans: dict[tuple[int, PoolView, bytes], Scan] = {}
         self._candidates: dict[bytes, Candidates] = {}
         """Of the last tails that were read from the scan in `_scans`."""
@@ -122,9 +155,19 @@ class PoolReader:
         return ExactSum(vector, paid, scan.coverage)
 
     def compute_salt(self, state: SiteState, purpose: str, index: int) -> int:
-        """Return a secret uint64, so that a unit's id says nothing about whether it is sampled."""
-        digest = hmac.digest(self._get_secret(state), codec.encode((purpose, index)), "sha256")
-        return int.from_bytes(digest[:8], "little")
+        return derive_salt(self._get_secret(state), purpose, index)
+
+    async def announce_next_encoder(self, state: SiteState) -> None:
+        """Scan an empty view between rounds, since none may scan before the encoder changes."""
+        public = state.public
+        if public.round or public.round_index == self._announced_round_index or not public.learner:
+            return
+        self._announced_round_index = public.round_index
+        if (scorer := _create_scorer(state)).next_encoder:
+            no_units = np.empty(0, np.uint64)
+            await self._pool.scan(
+                ScanRequest(PoolView(1, 0), scorer, no_units, _ANNOUNCEMENT_TIMEOUT_SECONDS)
+            )
 
     def _get_view(self, state: SiteState, query: Query) -> PoolView:
         return PoolView(*state.ledger.get_sequence_range(state.public, self._site_name, query))
@@ -146,12 +189,8 @@ class PoolReader:
         if has_quota := federation.allocation == "site-quota":
             tails = await quota.find_local_tails(federation, name, scan, query)
         found = await self._list_candidates(state, scan, tails, has_features=True)
-        learner, batch = get_learner(federation), _create_batch(state, found)
-        probabilities = await self._run_blocking(
-            lambda: learner.compute_pick_probabilities(public.learner, batch)
-        )
-        salt = self.compute_salt(state, "pick", public.round_index)
-        uniforms = mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64
+        draw = functools.partial(draw_picks, state, self._get_secret(state), found)
+        uniforms, probabilities = await self._run_blocking(draw)
         units = found.units[uniforms < probabilities]
         if has_quota:
             units = found.units[quota.select_rows(public, name, query, uniforms, probabilities)]
@@ -176,13 +215,9 @@ class PoolReader:
         return found
 
     async def _get_scan(self, state: SiteState, query: Query) -> Scan:
-        public, view = state.public, self._get_view(state, query)
-        federation = public.get_federation()
-        scorer = get_learner(federation).create_scorer(public.learner)
-        key = public.round_index, view, codec.encode(scorer)
+        scorer = codec.encode(_create_scorer(state))
+        key = state.public.round_index, self._get_view(state, query), scorer
         if key not in self._scans:
-            excluded_units = state.ledger.list_excluded_units(public)
-            timeout_seconds = federation.timing.scoring_deadline_seconds
-            scan = await self._pool.scan(ScanRequest(view, scorer, excluded_units, timeout_seconds))
+            scan = await self._pool.scan(create_scan_request(state, self._site_name, query))
             self._scans, self._candidates = {key: scan}, {}
         return self._scans[key]

@@ -66,7 +66,9 @@ class EncodedCache:
     from disk. They need not be durable: a file that fails its checksum is computed again.
     """
 
-    def __init__(self, directory: Path | None) -> None:
+    def __init__(self, directory: Path | None, *, is_read_only: bool = False) -> None:
+        """If `is_read_only`, `directory` belongs to another process."""
+        self._is_read_only = is_read_only
         self._directory = directory
         self._lock = threading.Lock()
         self._entries: dict[tuple[str, str], _Entry] = collections.defaultdict(_Entry)
@@ -82,6 +84,9 @@ class EncodedCache:
             scores = scores or score_runs(prepared.compiled, frames, segment.run_offsets)
             entry.scores[prepared.identifier] = scores
             return scores
+
+    def get_frames(self, segment: Segment, scorer: Scorer) -> QuantizedFrames:
+        return self._load_entry(segment, *self._prepare_scorer(scorer).encoders[0], sync=False)[1]
 
     def encode_segment(self, segment: Segment, scorer: Scorer) -> None:
         """Apply both encoders of `scorer`, and leave no dirty pages to be written in a burst."""
@@ -105,7 +110,9 @@ class EncodedCache:
         with self._lock:
             for key in [key for key in self._entries if is_obsolete(*key)]:
                 del self._entries[key]
-        for path in self._directory.glob(f"*.*{_SUFFIX}") if self._directory else ():
+        if self._directory is None or self._is_read_only:
+            return
+        for path in self._directory.glob(f"*.*{_SUFFIX}"):
             if is_obsolete(*path.name.split(".")[:2]):
                 path.unlink(missing_ok=True)
 
@@ -131,21 +138,25 @@ class EncodedCache:
             entry = self._entries[segment.digest, identifier]
         with entry.lock:
             if entry.frames is None:
-                if self._directory is None or segment.row_count < MIN_FILE_ROWS:
-                    buffer = _compute_entry(segment, encoder)
-                else:
-                    path = self._directory / f"{segment.digest}.{identifier}{_SUFFIX}"
-                    buffer = _load_file(path, segment, encoder, sync)
+                buffer = self._load_buffer(segment, identifier, encoder, sync)
                 entry.frames = QuantizedFrames(**unpack_arrays(buffer))
             return entry, entry.frames
 
+    def _load_buffer(
+        self, segment: Segment, identifier: str, encoder: Encoder, sync: bool
+    ) -> memoryview:
+        if self._directory is None or segment.row_count < MIN_FILE_ROWS:
+            return _compute_entry(segment, encoder)
+        path = self._directory / f"{segment.digest}.{identifier}{_SUFFIX}"
+        with contextlib.suppress(OSError, FormatError):
+            buffer = map_file(path)
+            verify_checksum(buffer)
+            return buffer
+        buffer = _compute_entry(segment, encoder)
+        return buffer if self._is_read_only else _store_entry(path, buffer, sync)
 
-def _load_file(path: Path, segment: Segment, encoder: Encoder, sync: bool) -> memoryview:
-    with contextlib.suppress(OSError, FormatError):
-        buffer = map_file(path)
-        verify_checksum(buffer)
-        return buffer
-    buffer = _compute_entry(segment, encoder)
+
+def _store_entry(path: Path, buffer: memoryview, sync: bool) -> memoryview:
     # Truncating a file that a concurrent scan still maps would raise SIGBUS.
     path.unlink(missing_ok=True)
     try:

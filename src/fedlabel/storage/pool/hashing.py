@@ -125,7 +125,9 @@ def probability_to_threshold(probabilities: np.ndarray | float) -> np.ndarray:
     return np.asarray(np.asarray(probabilities, np.float64).clip(0, 1) * 2.0**63).astype(np.uint64)
 
 
-def sample_units(units: np.ndarray, domain: Domain, salt: int, probability: float) -> np.ndarray:
+def sample_units(
+    units: np.ndarray, domain: Domain, salt: int, probability: np.ndarray | float
+) -> np.ndarray:
     """Return a mask that holds each unit with `probability`, independently of the other units."""
     hashes = hash_with_salt(units, domain, salt)
     return np.asarray(hashes >> np.uint64(1) < probability_to_threshold(probability))

@@ -37,6 +37,8 @@ class CompiledScorer(NamedTuple):
     """`[output, _FACTOR_COUNT]`."""
     score_gains: np.ndarray
     score_offsets: np.ndarray
+    reads_codes: bool
+    """False if only the last column has weights. All frames then use the first block's codes."""
 
 
 class RunScores(NamedTuple):
@@ -53,7 +55,7 @@ class RunScores(NamedTuple):
 
 _FLOATS = float32[::1]
 _SCORER_TYPE = types.NamedTuple(
-    [int32[:, :, ::1], float32[:, ::1], _FLOATS, _FLOATS], CompiledScorer
+    [int32[:, :, ::1], float32[:, ::1], _FLOATS, _FLOATS, types.boolean], CompiledScorer
 )
 _INPUT_TYPES = _SCORER_TYPE, declare_input(int32, 3), declare_input(float32, 3)
 
@@ -82,7 +84,7 @@ def compile_scorer(scorer: Scorer) -> CompiledScorer:
     factors = np.tile(np.array([0, 0, -np.inf], np.float32), (len(codes) * TILE_OUTPUTS, 1))
     factors[: len(scales)] = np.column_stack([scales, scorer.weights[-1], scorer.biases])
     gains, offsets = np.array([scorer.score_gains, scorer.score_offsets], np.float32)
-    return CompiledScorer(codes, factors, gains, offsets)
+    return CompiledScorer(codes, factors, gains, offsets, bool(scorer.weights[:-1].any()))
 
 
 @inline_function
@@ -110,13 +112,14 @@ def _score_blocks(
     scores: np.ndarray,
 ) -> None:
     """Fill `strata` and `scores` from `first_row` on. All three are whole blocks."""
-    quad_count, tile_count = codes.shape[1], len(scorer.codes)
-    lines_per_tile = -(-LANE_COUNT * quad_count // (_CACHE_LINE_ELEMENTS * tile_count))
+    row_size, tile_count = codes.shape[1] * scorer.reads_codes, len(scorer.codes)
+    quad_count = max(1, row_size)
+    lines_per_tile = -(-LANE_COUNT * row_size // (_CACHE_LINE_ELEMENTS * tile_count))
     for index in range(0, len(scores), LANE_COUNT):
         lane = index & (BLOCK_ROWS - 1)
         block_row = first_row + index - lane
-        code_index, factor_index = block_row * quad_count + lane, 2 * block_row + lane
-        ahead = (first_row + index + _PREFETCH_ROWS) * quad_count
+        code_index, factor_index = block_row * row_size + lane, 2 * block_row + lane
+        ahead = (first_row + index + _PREFETCH_ROWS) * row_size
         maxima, best = broadcast_scalar(np.float32(-np.inf)), broadcast_scalar(np.int32(0))
         for tile in range(tile_count):
             # Each tile prefetches a share of a later block, so that memory and arithmetic overlap.

@@ -66,8 +66,7 @@ class Segment:
 
     def release_pages(self) -> None:
         """Remove a mapped file from the resident set after a full pass. Scans read little of it."""
-        if isinstance(self.buffer.obj, mmap.mmap):
-            self.buffer.obj.madvise(mmap.MADV_DONTNEED)
+        self._advise_kernel(mmap.MADV_DONTNEED)
 
     def intersects_view(self, view: PoolView) -> bool:
         """Return false if the sequence bounds show that no row is in `view`."""
@@ -90,8 +89,13 @@ class Segment:
         return is_live & (self.run_sequences[runs] <= view.max_sequence)
 
     def read_features(self, rows: np.ndarray) -> np.ndarray:
-        """Return the float32 features of `rows`."""
-        return self.features.take(rows, axis=0).astype(np.float32, copy=False)
+        """Return the float32 features of scattered `rows`, without the kernel's read-ahead."""
+        if not len(rows):
+            return np.empty((0, self.features.shape[1]), np.float32)
+        self._advise_kernel(mmap.MADV_RANDOM)
+        features = self.features.take(rows, axis=0)
+        self._advise_kernel(mmap.MADV_NORMAL)
+        return features.astype(np.float32, copy=False)
 
     def get_frame(self, row: int) -> Frame:
         run = int(np.searchsorted(self.run_offsets, np.uint32(row), side="right")) - 1
@@ -117,6 +121,10 @@ class Segment:
             group_ids=self._get_text_column("group_id").take_rows(runs),
             image_uris=self._get_text_column("image_uri"),
         )
+
+    def _advise_kernel(self, option: int) -> None:
+        if isinstance(self.buffer.obj, mmap.mmap):
+            self.buffer.obj.madvise(option)
 
     def _get_text_column(self, name: str) -> TextColumn:
         return TextColumn(self._arrays[f"{name}_offsets"], self._arrays[f"{name}_data"])

@@ -1,21 +1,25 @@
 """Fills a cluster's pools in parallel.
 
 The initial load uses the product's code without HTTP. Its result is what uploads and compaction
-would leave: merged segments on both replicas of each shard, listed in the site's manifest.
+would leave: merged segments on both replicas of each shard, listed in the site's manifest. The two
+replicas are hard links to one file, so that a machine holds twice as many frames.
 """
 
 import asyncio
 import io
 import math
 import multiprocessing
+import os
 import tempfile
 from collections.abc import Callable, Mapping
-from concurrent.futures import Executor, ProcessPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fedlabel.client import Client
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.worker.manifest import (
     Manifest,
@@ -29,12 +33,15 @@ from fedlabel.storage.pool.container import write_synced
 from fedlabel.storage.pool.merge import MAX_MERGED_BYTES, merge_segments
 from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.segment import open_segment
+from fedlabel.storage.pool.text import compute_offsets
 from fedlabel.storage.pool.upload import Upload
 from fedlabel.storage.store.interface import Store
+from fedlabel.tools.benchmark.setup import BenchmarkSettings
 from fedlabel.tools.benchmark.workload import Workload, generate_batch
 
 _BATCH_VALUES = 2**24
 _MAX_BATCH_ROWS = 2**18
+_MAX_ARRIVAL_ROWS = 10**9
 _FUTURE_EPOCHS = 1000
 """Workers do not delete an unlisted file of a future epoch, however long loading takes."""
 
@@ -48,6 +55,7 @@ async def load_frames(
     cluster: LocalCluster,
     stores: Mapping[str, Store],
     workload: Workload,
+    settings: BenchmarkSettings,
     report_progress: Callable[[str], None],
 ) -> None:
     first_frame = 0
@@ -57,26 +65,36 @@ async def load_frames(
             report_progress(f"Loading {frame_count:,} frames into {site_name}")
             frames = range(first_frame, first_frame + frame_count)
             manifests = open_manifests(cluster, site_name, store)
-            await _load_site(executor, cluster, manifests, workload, frames)
+            await _load_site(executor, cluster, manifests, workload, frames, settings)
             first_frame = frames.stop
 
 
-def upload_arrivals(cluster: LocalCluster, workload: Workload, day: int) -> None:
-    """Upload the new frames of `day` > 0 over HTTP. In a unit's lifetime, they replace the pool."""
-    first_frame = day * workload.frame_count
-    frame_counts = workload.list_site_frame_counts()
-    for site_name, frame_count in zip(cluster.federation.site_names, frame_counts, strict=True):
-        row_count = math.ceil(frame_count / cluster.federation.privacy.unit_lifetime_days)
-        batch = generate_batch(workload, first_frame, row_count)
-        features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), workload.feature_count)
-        columns = {"frame_id": batch.frame_ids, "features": features}
-        if batch.group_ids is not None:
-            columns["group_id"] = batch.group_ids
-        file = io.BytesIO()
-        pq.write_table(pa.table(columns), file)
-        with cluster.create_site_client(site_name) as client:
-            client.upload_frames(file.getvalue())
-        first_frame += row_count
+def upload_frames(operator: Client, workload: Workload, first_frame: int, row_count: int) -> None:
+    batch = generate_batch(workload, first_frame, row_count)
+    features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), workload.feature_count)
+    columns = {"frame_id": batch.frame_ids, "features": features}
+    if batch.group_ids is not None:
+        columns["group_id"] = batch.group_ids
+    file = io.BytesIO()
+    pq.write_table(pa.table(columns), file, compression="none", use_dictionary=False)
+    operator.upload_frames(file.getvalue())
+
+
+def upload_arrivals(
+    cluster: LocalCluster, workload: Workload, arrival_index: int, frame_count: float
+) -> None:
+    """Upload `frame_count` new frames over HTTP, in proportion to the sizes of the sites."""
+    shares = np.array(workload.list_site_frame_counts()) / workload.frame_count
+    offsets = compute_offsets(np.ceil(shares * frame_count).astype(np.int64)).tolist()
+    first_frame = workload.frame_count + arrival_index * _MAX_ARRIVAL_ROWS
+
+    def upload_share(site_name: str, start: int, end: int) -> None:
+        with cluster.create_site_client(site_name) as operator:
+            if end > start:
+                upload_frames(operator, workload, first_frame + start, end - start)
+
+    with ThreadPoolExecutor(len(shares)) as executor:
+        list(executor.map(upload_share, cluster.federation.site_names, offsets, offsets[1:]))
 
 
 async def _load_site(
@@ -85,9 +103,11 @@ async def _load_site(
     manifests: ManifestStore,
     workload: Workload,
     frames: range,
+    settings: BenchmarkSettings,
 ) -> None:
     submit = asyncio.get_running_loop().run_in_executor
     manifest = await manifests.read()
+    sequence = manifest.sequence + 1
     batch_rows = min(_MAX_BATCH_ROWS, _BATCH_VALUES // workload.feature_count)
     batches = [frames[start : start + batch_rows] for start in range(0, len(frames), batch_rows)]
 
@@ -98,7 +118,9 @@ async def _load_site(
         count = math.ceil(sum(path.stat().st_size for path in paths) / (0.6 * MAX_MERGED_BYTES))
         return await asyncio.gather(
             *(
-                submit(executor, _install_segment, paths[start::count], manifest, directories)
+                submit(
+                    executor, _install_segment, paths[start::count], manifest, directories, settings
+                )
                 for start in range(count)
             )
         )
@@ -107,7 +129,7 @@ async def _load_site(
         staging, shards = Path(staging_name), range(manifest.shard_count)
         await asyncio.gather(
             *(
-                submit(executor, _stage_batch, workload, batch, len(shards), staging)
+                submit(executor, _stage_batch, workload, batch, manifest, staging)
                 for batch in batches
             )
         )
@@ -116,28 +138,38 @@ async def _load_site(
         )
     await manifests.update(
         lambda current: (
-            current if current.sequence else current.add_upload(dict(enumerate(entries)), 0)
+            current
+            if current.sequence >= sequence
+            else current.add_upload(dict(enumerate(entries)), 0)
         )
     )
 
 
-def _stage_batch(workload: Workload, frames: range, shard_count: int, directory: Path) -> None:
+def _stage_batch(workload: Workload, frames: range, manifest: Manifest, directory: Path) -> None:
+    shard_count = manifest.shard_count
     upload = Upload(generate_batch(workload, frames.start, len(frames)), shard_count)
     results = [probe_segments([], upload.get_probe(index)) for index in range(shard_count)]
-    for index, segment in upload.build_segments(results, sequence=1).items():
+    for index, segment in upload.build_segments(results, manifest.sequence + 1).items():
         (directory / f"{index}-{frames.start}").write_bytes(segment.buffer)
 
 
 def _install_segment(
-    staged_paths: list[Path], manifest: Manifest, data_directories: list[Path]
+    staged_paths: list[Path],
+    manifest: Manifest,
+    data_directories: list[Path],
+    settings: BenchmarkSettings,
 ) -> SegmentEntry:
     segment = merge_segments([open_segment(path) for path in staged_paths], min_sequence=0)
     for path in staged_paths:
         path.unlink()
     entry = describe_segment(segment, manifest.epoch + _FUTURE_EPOCHS)
-    for directory in data_directories:
-        path = get_segment_path(directory, manifest.get_file_name(entry))
+    paths = [get_segment_path(item, manifest.get_file_name(entry)) for item in data_directories]
+    for path in paths:
         path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("wb") as file:
-            write_synced(file, [segment.buffer])
+    with paths[0].open("wb") as file:
+        write_synced(file, [segment.buffer])
+        if settings.isolates_page_cache:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for path in paths[1:]:
+        path.hardlink_to(paths[0])
     return entry

@@ -3,18 +3,21 @@
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 import psutil
 
+from fedlabel.client import Client
+from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.storage.store.interface import Store, iterate_items
 
-_IDLE_WINDOW_SECONDS = 1.5
-_IDLE_CORES_PER_WORKER = 0.02
-_IDLE_TIMEOUT_SECONDS = 120.0
+_STATUS_DELAY_SECONDS = 2.5
+"""A site server announces an encoder within a second, and a later heartbeat reports the backlog."""
+_POLL_SECONDS = 0.5
+_IDLE_TIMEOUT_SECONDS = 1800.0
 
 
 class RoleUsage(msgspec.Struct):
@@ -84,18 +87,34 @@ def format_usage(usage: dict[Role, RoleUsage]) -> str:
     )
 
 
-def _measure_worker_cpu_seconds(cluster: LocalCluster) -> float:
-    workers = (process for role, process in _iterate_processes(cluster) if role == Role.WORKER)
-    return float(sum(sum(process.cpu_times()[:2]) for process in workers))
+def start_cpu_timer(cluster: LocalCluster) -> Callable[[], float]:
+    """Return a function that gives the CPU seconds since now, of the processes that still run."""
+    processes = [process for _, process in _iterate_processes(cluster)]
+
+    def read_times() -> dict[int, float]:
+        times = {}
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                times[process.pid] = sum(process.cpu_times()[:2])
+        return times
+
+    start_times = read_times()
+    return lambda: sum(seconds - start_times[pid] for pid, seconds in read_times().items())
+
+
+def is_pool_idle(operator: Client) -> bool:
+    """Return whether every replica of a site's pool is complete, verified and encoded."""
+    pool = operator.get_status()["pool"]
+    backlog = sum(worker["unencoded_segment_count"] for worker in pool["workers"])
+    return not (backlog or pool["under_replicated_shard_count"])
 
 
 def wait_for_idle_workers(cluster: LocalCluster) -> None:
-    """Wait for the background work that follows a load: verifying and encoding second replicas."""
-    worker_count = len(cluster.find_nodes(Role.WORKER))
-    idle_cpu_seconds = _IDLE_WINDOW_SECONDS * _IDLE_CORES_PER_WORKER * worker_count
     deadline = time.monotonic() + _IDLE_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        start_seconds = _measure_worker_cpu_seconds(cluster)
-        time.sleep(_IDLE_WINDOW_SECONDS)
-        if _measure_worker_cpu_seconds(cluster) - start_seconds < idle_cpu_seconds:
-            return
+    time.sleep(_STATUS_DELAY_SECONDS)
+    for name in cluster.federation.site_names:
+        with cluster.create_site_client(name) as operator:
+            while not is_pool_idle(operator):
+                if time.monotonic() > deadline:
+                    raise FedlabelError(f"{name} is still busy after {_IDLE_TIMEOUT_SECONDS:g} s")
+                time.sleep(_POLL_SECONDS)

@@ -6,9 +6,10 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.federation import SECONDS_PER_DAY, PrivacySettings, TimingSettings
+from fedlabel.core.federation import SECONDS_PER_DAY, Member, PrivacySettings, Shift, TimingSettings
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
@@ -19,9 +20,11 @@ from fedlabel.tools.benchmark.workload import CLASSES, Workload
 from fedlabel.tools.faults.network import Network, move_listeners
 from fedlabel.tools.faults.proxy import Rule
 
-START_TIME = 20_000 * SECONDS_PER_DAY
+_FIRST_TIMED_ROUND_TIME = 20_000 * SECONDS_PER_DAY
 _FRAMES_PER_WORKER = 11_000_000
-EXPERTS_PER_SITE = 3
+_EXPERT_COUNT_RANGE = 8, 26
+_SHIFT_START_HOUR = 22
+"""The first rounds, just before midnight, fall into the shift."""
 
 
 @dataclass(frozen=True)
@@ -30,30 +33,54 @@ class BenchmarkSettings:
     warmup_round_count: int = 4
     """The first rounds learn the encoder and encode the pool. They are reported separately."""
     kill_roles: tuple[Role, ...] = ()
-    """Each timed round loses a node of the next of these roles."""
+    kill_interval: int = 1
+    """One in this many timed rounds loses a node of the next of `kill_roles`."""
     kill_fraction: float | None = None
     """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
     workers_per_site: int | None = None
     has_reply_delays: bool = True
     has_arrivals: bool = False
-    """Each day a thirtieth of the frame count is uploaded, and frames expire after 30 days."""
+    """Frames are uploaded before each round, at the rate that replaces the pool in its lifetime."""
+    is_scheduled: bool = False
+    """Batches close at their deadlines. By default every round admits, trains, scans and picks."""
+    changes_encoder: bool = False
+    """The warm-up rounds see a small pool, so the first timed rounds fit and use a new encoder."""
+    records_steps: bool = False
+    """Times each kind of sum. It is off because the coordinator then writes a slow transcript."""
+    isolates_page_cache: bool = False
+    """Leaves no segment in the page cache on behalf of this process, for nodes with a memory limit.
+
+    Picks are then checked after the last round. See journal/small-server.md.
+    """
     round_trip_ms: float = 0.0
     """Added between the sites and the coordinators."""
     directory: Path | None = None
     cache_directory: Path | None = None
 
+    @property
+    def lifetime_round_count(self) -> float:
+        lifetime_seconds = PrivacySettings().unit_lifetime_days * SECONDS_PER_DAY
+        return lifetime_seconds / TimingSettings().round_seconds
+
+    def get_round_time(self, index: int) -> int:
+        """The first timed round is at midnight, so it admits uploads."""
+        offset_seconds = (index - self.warmup_round_count) * TimingSettings().round_seconds
+        return _FIRST_TIMED_ROUND_TIME + offset_seconds
+
+
+def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) -> SiteSpec:
+    frame_counts = workload.list_site_frame_counts()
+    frame_count = frame_counts[index]
+    frames_per_worker = _FRAMES_PER_WORKER * 64 / max(64, workload.feature_count)
+    worker_count = settings.workers_per_site or max(2, round(frame_count / frames_per_worker))
+    expert_count = round(float(np.interp(frame_count, (0, frame_counts[0]), _EXPERT_COUNT_RANGE)))
+    shift = Shift(_SHIFT_START_HOUR, expert_count=expert_count)
+    calendar = Member("", "", shifts=(shift,), monthly_frame_count=frame_count)
+    return SiteSpec(f"site_{index}", worker_count, expert_count, calendar)
+
 
 def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
-    frames_per_worker = _FRAMES_PER_WORKER * 64 / max(64, workload.feature_count)
-    sites = [
-        SiteSpec(
-            f"site_{index}",
-            worker_count=settings.workers_per_site
-            or max(2, round(frame_count / frames_per_worker)),
-            expert_count=EXPERTS_PER_SITE,
-        )
-        for index, frame_count in enumerate(workload.list_site_frame_counts())
-    ]
+    sites = [_create_site(workload, settings, index) for index in range(workload.site_count)]
     # A generous deadline makes a slow scan show as time, not as partial coverage.
     timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=500)
     if not settings.has_reply_delays:
@@ -69,7 +96,7 @@ def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec
         workload.feature_count,
         sites,
         {"timing": timing, "privacy": privacy},
-        record_transcript=not (settings.kill_roles or settings.has_arrivals),
+        record_transcript=settings.records_steps,
     )
 
 
@@ -100,7 +127,7 @@ def open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[Lo
             link.symlink_to(create_directory(settings.cache_directory))
         if settings.round_trip_ms:
             stack.enter_context(_delay_site_links(cluster, settings.round_trip_ms / 2000))
-        cluster.set_clock(ClockSetting(fixed_time=START_TIME))
+        cluster.set_clock(ClockSetting(fixed_time=settings.get_round_time(0)))
         yield stack.enter_context(cluster)
 
 

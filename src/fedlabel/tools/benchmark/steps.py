@@ -17,8 +17,7 @@ def _iterate_replies(path: Path) -> Iterator[tuple[str, int, float]]:
         for event in map(msgspec.json.decode, file):
             if event["kind"] == "entry":
                 action = event["action"].get("query", event["action"])
-                is_scan = action["type"] == "histogram" and kind not in ("scan", "histogram")
-                kind, index = "scan" if is_scan else action["type"], event["index"]
+                kind, index = action.get("name", action["type"]), event["index"]
             elif event["request"] == "step":
                 yield kind, index, event["reply_seconds"]
 

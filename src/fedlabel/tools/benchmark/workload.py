@@ -31,10 +31,11 @@ class Workload:
     has_float_features: bool = False
     """By default the features are 8-bit sensor values, which need a quarter of the disk space."""
     seed: int = 0
+    size_exponent: float = 1.0
+    """Site sizes follow Zipf's law. With 1, the largest of nine has 35% of the frames."""
 
     def list_site_frame_counts(self) -> list[int]:
-        """Site sizes follow Zipf's law: the largest of nine has 35% of the frames."""
-        cumulative = np.cumsum(1 / np.arange(1, self.site_count + 1))
+        cumulative = np.cumsum(np.arange(1.0, self.site_count + 1) ** -self.size_exponent)
         bounds = np.rint(cumulative / cumulative[-1] * self.frame_count)
         return [int(count) for count in np.diff(bounds, prepend=0)]
 

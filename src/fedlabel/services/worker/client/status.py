@@ -18,6 +18,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     corrupt_segment_count: int = 0
     """Since the worker started."""
     free_bytes: int = 0
+    unencoded_segment_count: int = 0
+    """The backlog of background encoding."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True):
@@ -46,6 +48,7 @@ def _describe_worker(name: str, shard_count: int, report: WorkerReport | None) -
         missing_segment_count=len(report.missing_file_names),
         corrupt_segment_count=report.corrupt_segment_count,
         free_bytes=report.free_bytes,
+        unencoded_segment_count=report.unencoded_segment_count,
     )
 
 
