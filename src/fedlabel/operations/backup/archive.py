@@ -29,8 +29,8 @@ class Snapshot(msgspec.Struct, frozen=True):
     """Every key of the site store, except those of the pool."""
     manifest: Manifest
     """At least as new as `items`."""
-    omitted_hash_counts: dict[int, int] = {}
-    """The number of hashes of each shard that `--skip-lost-shards` left out, by shard index."""
+    omitted_hash_counts: tuple[tuple[int, int], ...] = ()
+    """The index and the number of hashes of each shard that `--skip-lost-shards` left out."""
 
 
 def count_hashes(shard: Shard) -> int:

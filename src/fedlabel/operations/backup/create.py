@@ -51,7 +51,7 @@ async def create_backup(
     hash_counts = {index: count_hashes(manifest.shards[index]) for index in lost_indexes}
     for index in lost_indexes:
         manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
-    snapshot = Snapshot(config.site, created_at, items, manifest, hash_counts)
+    snapshot = Snapshot(config.site, created_at, items, manifest, tuple(hash_counts.items()))
     write_snapshot(directory, snapshot)
     for name in set(storage.list_names()) - manifest.locate_files().keys():
         storage.delete(name)

@@ -130,8 +130,7 @@ async def _rebuild_pool(
     recovered_count = await rebuilder.recover_files(backup, holders)
     shards = (await rebuilder.manifests.read()).shards
     is_complete = snapshot.manifest.suspended_at is None and all(
-        count_hashes(shards[index]) >= count
-        for index, count in snapshot.omitted_hash_counts.items()
+        count_hashes(shards[index]) >= count for index, count in snapshot.omitted_hash_counts
     )
     if not (are_workers_intact and is_complete):
         now = create_clock(config.clock_file)()

@@ -156,4 +156,5 @@ def _record_changes(
     if len(table.revoked_hashes) >= _MAX_REVOKED_COUNT:
         return AccountTable(tuple(accounts), generation=table.generation + 1)
     revoked_hashes = frozenset(item.token_hash for item in set(previous) - set(accounts))
-    return table.merge_table(AccountTable(tuple(set(accounts) - set(previous)), revoked_hashes))
+    added = tuple(set(accounts) - set(previous))
+    return table.merge_table(AccountTable(added, revoked_hashes, table.generation))
