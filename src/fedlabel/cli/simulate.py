@@ -14,11 +14,12 @@ from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.core.federation import Allocation, PrivacySettings
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.settings import validate_settings
+from fedlabel.tools.simulation.baseline import compute_random_curve
 from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
 from fedlabel.tools.simulation.driver import Simulation
 from fedlabel.tools.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
 from fedlabel.tools.simulation.in_process_engine import create_federation, open_in_process_engine
-from fedlabel.tools.simulation.report import Summary, write_report
+from fedlabel.tools.simulation.report import Summary, describe_baseline, write_report
 from fedlabel.tools.simulation.scenario import Scenario, load_test_set
 
 _EngineOpener = Callable[[Scenario, SimulationOptions, Path], AbstractContextManager[Engine]]
@@ -53,6 +54,11 @@ _LOGGED_ROUND_INTERVAL = 4
     help="One threshold for all sites, or a quota for each site by its expert count.",
 )
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Privacy cap of each unit.")
+@click.option(
+    "--baseline/--no-baseline",
+    default=True,
+    help="Repeat the run with random sampling for the report, if the scenario has a test set.",
+)
 @json_option
 def simulate(
     scenario: Path,
@@ -63,16 +69,20 @@ def simulate(
     strategy: str,
     allocation: Allocation,
     epsilon: float,
+    baseline: bool,
     as_json: bool,
 ) -> None:
     """Run the scenario in the directory SCENARIO with simulated experts on a simulated clock."""
     privacy = PrivacySettings(epsilon=epsilon)
     options = SimulationOptions(engine, rounds, seed, strategy, allocation, privacy)
-    print_summary(run_simulation(scenario, output, options), as_json)
+    print_summary(run_simulation(scenario, output, options, baseline), as_json)
 
 
 def run_simulation(
-    scenario_directory: Path, output_directory: Path, options: SimulationOptions
+    scenario_directory: Path,
+    output_directory: Path,
+    options: SimulationOptions,
+    has_baseline: bool = True,
 ) -> Summary:
     """Validate all inputs before the engine starts, and then run it with progress output."""
     simulation = Simulation(scenario_directory, options)
@@ -97,8 +107,12 @@ def run_simulation(
 
             simulation.run_rounds(engine, report_round)
         result = simulation.save_result(engine, output_directory)
+    random_curve = []
+    if has_baseline and test_set and options.strategy != "random":
+        print_progress("Repeating the run with random sampling, as the report's baseline")
+        random_curve = compute_random_curve(scenario_directory, options, test_set)
     print_progress("Writing the report")
-    return write_report(result, test_set)
+    return write_report(result, test_set, random_curve)
 
 
 def print_summary(summary: Summary, as_json: bool) -> None:
@@ -110,6 +124,9 @@ def print_summary(summary: Summary, as_json: bool) -> None:
     if summary.macro_average_precision is not None:
         lines.append(
             f"Average precision: {summary.macro_average_precision:.3f} macro, "
-            f"{summary.worst_average_precision:.3f} for the worst class"
+            f"{summary.worst_average_precision:.3f} for the worst class, "
+            f"with {summary.trained_label_count:,} labels in the model"
         )
+    if comparison := describe_baseline(summary):
+        lines.append(comparison)
     print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]), as_json)

@@ -20,9 +20,10 @@ function showNoteForm(isVisible) {
 }
 
 function createAnswerButton(key, type, answer, onclick = () => resolveAction({ type, answer })) {
-  const properties = { name: type, answer, onclick, ariaKeyShortcuts: key, disabled: true };
+  const properties = { name: type, answer, onclick, ariaLabel: describeAnswer(answer), ariaKeyShortcuts: key, disabled: true };
   const keyCap = createElement("kbd", {}, key.replace(/[A-Z]/, "⇧$&"));
-  return createElement("button", properties, keyCap, describeAnswer(answer));
+  const words = describeAnswer(answer).split(/(?<=_)/).flatMap((word) => [word, createElement("wbr")]);
+  return createElement("button", properties, keyCap, createElement("span", {}, ...words));
 }
 
 export function showClasses(classes) {

@@ -1,8 +1,11 @@
 // The site dashboard: a rendering of GET /v1/status.
 
-import { createFigure, createMeter, createPagedPanel, createPanel, createTable } from "./components.js";
+import { createFigure, createMeter, createPagedPanel, createPanel, createTable, showResult } from "./components.js";
 import { createLinkBadge, describeSchedule, runDashboard, startDashboardSession } from "./dashboard.js";
-import { createNote, formatCount, formatTime } from "./dom.js";
+import { createButton, createElement, createNote, formatCount, formatTime, getElement } from "./dom.js";
+import { renderQuality } from "./quality.js";
+
+const SCAN_TIMEOUT_MS = 60_000;
 
 function formatBytes(byteCount) {
   const exponent = Math.min(Math.floor(Math.log10(byteCount || 1) / 3), 4);
@@ -39,11 +42,12 @@ function renderPool({ pool, uploads }) {
   ]));
 }
 
-function renderRounds({ labeling, protocol, schedule, coordinator_links: links }) {
+function renderRounds({ labeling, protocol, quality, schedule, coordinator_links: links }) {
   return createPanel("Rounds", createTable([
     [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
     ["Next round", describeSchedule(schedule)],
-    ["Model version", protocol.model_version],
+    ["Latest model version", protocol.model_version],
+    ["Approved for production", quality.approved_version ?? "none"],
     ["Frames that could not be labeled", formatCount(labeling.discarded_count)],
     ...Object.entries(links).map(([url, isUp]) => [`Link to ${url}`, createLinkBadge(isUp)]),
   ]));
@@ -71,13 +75,29 @@ function renderClaims(claims) {
   return createTable(rows, ["Expert", "Frame", "Since"]);
 }
 
+async function loadDefects() {
+  const result = await callApi("GET", "/v1/defects?top=100", { timeoutMs: SCAN_TIMEOUT_MS });
+  const rows = result.items.map((item) => [item.group_id, item.frame_id, item.prediction, formatPercent(item.probability)]);
+  const source = `Version ${result.model_version} at ${formatTime(new Date())}, over ${formatPercent(result.coverage)} of the shards.`;
+  const table = createTable(rows, ["Pack", "Frame", "Prediction", "Probability"]);
+  return createElement("div", {}, createNote(source), table);
+}
+
+function createDefectPanel() {
+  const body = createElement("div", {}, createNote("The packs in this site's pool that the model suspects most."));
+  const button = createButton("Scan the pool", () => showResult(body, "Scanning…", loadDefects()));
+  return { element: createPanel("Suspected packs", button, body) };
+}
+
 const renderStatus = (status) => [
   ...renderFigures(status),
   renderRounds(status),
+  renderQuality(status.quality),
   renderPool(status),
   renderPrivacy(status.privacy),
 ];
 
 const { role } = await startDashboardSession();
-const operatorPanels = [createPagedPanel("Open frames", "/v1/claims", renderClaims)];
+getElement("review-link").hidden = role !== "operator";
+const operatorPanels = [createDefectPanel(), createPagedPanel("Open frames", "/v1/claims", renderClaims)];
 await runDashboard(renderStatus, role === "operator" ? operatorPanels : []);

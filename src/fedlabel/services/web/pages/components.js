@@ -1,7 +1,7 @@
 // The cards, tables and paged lists of the operators' pages.
 
 import { callApi } from "./api.js";
-import { createButton, createElement, createNote } from "./dom.js";
+import { createButton, createElement, createNote, createNotice } from "./dom.js";
 
 const PAGE_SIZE = 8;
 
@@ -30,6 +30,13 @@ export function createMeter(fraction) {
   return createElement("div", { className: "meter" }, bar);
 }
 
+/** Show `progressText` in `container`, and then the element or the error of `request`. */
+export async function showResult(container, progressText, request) {
+  const progress = createNotice("neutral", progressText);
+  container.replaceChildren(progress);
+  progress.replaceWith(await request.catch((error) => createNotice("bad", `Failed: ${error.message}.`)));
+}
+
 /** Like `replaceChildren`, but an unchanged child keeps its focus, scroll offset and selection. */
 export function updateChildren(parent, children) {
   const unused = new Set(parent.children);
@@ -45,7 +52,7 @@ export function updateChildren(parent, children) {
 
 /** Return the `element` of a panel that pages through the list at `path`, and its `refresh`. */
 export function createPagedPanel(title, path, renderItems) {
-  const body = createElement("div");
+  const body = createElement("div", {}, createNote("Waiting for a server…"));
   const cursors = [null];
   let nextCursor = null;
   const changePage = (updateCursors) => {
