@@ -120,6 +120,20 @@ class Client:
     def list_reviews(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/reviews"))
 
+    def get_queue(self) -> JsonObject:
+        """Return the queue's length or the reason why it is empty, and the schedule."""
+        return self._call("GET", "/v1/queue")
+
+    def preview_cancellation(self) -> JsonObject:
+        """Return the open batch, its number of unclaimed picks, and what cancelling exposes."""
+        return self._call("GET", "/v1/queue/cancellation")
+
+    def cancel_picks(self, first_round_index: int) -> JsonObject:
+        """Permanently cancel the unclaimed picks of the batch that `first_round_index` opened."""
+        return self._call(
+            "POST", "/v1/queue/cancellation", {"first_round_index": first_round_index}
+        )
+
     def list_assignments(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/assignments"))
 

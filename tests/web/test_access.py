@@ -57,6 +57,8 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/assignments/{assignment_id}/preview": OPERATOR | EXPERT,
     "GET /v1/claims": OPERATOR,
     "GET /v1/queue": READERS | EXPERT,
+    "GET /v1/queue/cancellation": OPERATOR,
+    "POST /v1/queue/cancellation": OPERATOR,
     "GET /v1/privacy": READERS,
     "GET /v1/models/latest": OPERATOR | EXPERT,
     "GET /v1/models/{version}": OPERATOR | EXPERT,

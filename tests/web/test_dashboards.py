@@ -1,38 +1,33 @@
 """The dashboards in Chromium, against a real cluster."""
 
+import pyarrow.parquet
 import pytest
 from playwright.sync_api import expect
 
 from benchmarks.support.browser import open_page
 from benchmarks.support.queues import queue_frames
 from fedlabel.storage.node.config import Role
-from tests.support.api import upload_sample_frames
+from tests.support.api import finish_queue, send_request, upload_sample_frames
 from tests.support.cluster import FEATURE_COUNT
-from tests.support.layout import check_layout
+from tests.support.commands import create_labeled_table, run_command
+from tests.support.pages import (
+    check_layout,
+    get_value,
+    open_alliance_dashboard,
+    open_site_dashboard,
+)
 
 VERSION_COUNT = 9
 
 
 @pytest.fixture(scope="module")
 def cluster(running_cluster, tmp_path_factory):
+    coordinator = running_cluster.create_coordinator_client()
+    for _ in range(VERSION_COUNT - 1):  # Without frames, every round closes its batch.
+        coordinator.run_round()
     upload_sample_frames(running_cluster, tmp_path_factory.mktemp("frames"), row_count=5000)
-    for _ in range(VERSION_COUNT):
-        running_cluster.create_coordinator_client().run_round()
+    coordinator.run_round()
     return running_cluster
-
-
-def open_site_dashboard(page, cluster, site_name):
-    site = cluster.description.get_site(site_name)
-    open_page(page, f"{site.urls[0]}/dashboard", site.operator_token)
-
-
-def open_alliance_dashboard(page, cluster):
-    alliance = cluster.description.coordinator
-    open_page(page, alliance.urls[1], alliance.operator_token)
-
-
-def get_value(page, row_name):
-    return page.get_by_role("row", name=row_name).get_by_role("cell").last
 
 
 def test_site_dashboard_shows_uploads_open_frames_and_a_failed_worker(page, cluster):
@@ -54,6 +49,8 @@ def test_site_dashboard_shows_uploads_open_frames_and_a_failed_worker(page, clus
     expect(get_value(page, worker_name)).to_have_text("down")
     expect(page.locator(".notice", has_text=worker_name)).to_contain_text("Labeling continues")
     check_layout(page, "site-dashboard")
+    options = ("--directory", cluster.directory, "--site", "site_1")
+    assert f"expert_2  {claim['frame_id']}  20" in run_command("queue", "claims", *options).stdout
     expert.save_label(claim["assignment_id"], "normal")
 
 
@@ -71,6 +68,32 @@ def test_an_observer_pages_through_all_versions(page, cluster):
     assert page.locator(".notice.bad").all_text_contents() == []
 
 
+def test_quality_and_approval_reach_the_dashboard_the_status_and_the_metrics(
+    page, cluster, tmp_path
+):
+    site, options = (
+        cluster.description.get_site("site_0"),
+        ("--directory", cluster.directory, "--site", "site_0"),
+    )
+    pyarrow.parquet.write_table(create_labeled_table(500, seed=99), tmp_path / "test.parquet")
+    client = cluster.create_site_client("site_0")
+    precision = client.set_test_file(tmp_path / "test.parquet")["versions"][-1][
+        "test_average_precision"
+    ]
+    client.approve_model(3)
+    open_site_dashboard(page, cluster, "site_0")
+    expect(get_value(page, "Shared model, on the test file")).to_contain_text(
+        f"{precision:.2f} at v"
+    )
+    expect(page.get_by_role("img", name="Quality by version")).to_be_visible()
+    expect(get_value(page, "Approved for production")).to_have_text("3")
+    check_layout(page, "quality")
+    assert f"AP {precision:.2f} for version" in run_command("status", *options).stdout
+    metrics = send_request(cluster, "GET", f"{site.urls[0]}/metrics", site.operator_token).data
+    assert f'average_precision{{series="shared_on_test_file"}} {precision}'.encode() in metrics
+    assert b"fedlabel_approved_version 3.0" in metrics
+
+
 def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibly(page, cluster):
     open_site_dashboard(page, cluster, "site_2")
     expect(page.locator(".figure").first).to_be_visible()
@@ -83,9 +106,7 @@ def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibl
     open_alliance_dashboard(alliance_page, cluster)
     open_site_dashboard(site_page, cluster, "site_0")
     open_site_dashboard(sign_in_page, cluster, "site_2")
-    expert = cluster.create_site_client("site_0", 0)
-    while claim := expert.claim_assignment():
-        expert.save_label(claim["assignment_id"], "normal")
+    finish_queue(cluster, "site_0")
     site = cluster.description.get_site("site_0")
     open_page(expert_page, site.urls[0], site.expert_tokens[0])
 

@@ -79,6 +79,13 @@ async def test_requests_stay_with_one_server_until_it_fails(site):
         await site.link.call("site_1", REQUEST)
 
 
+async def test_an_internal_error_is_reported_only_if_no_server_succeeds(site):
+    statuses = []
+    for site.statuses in (["failed", "ok"], ["failed", "failed"], ["unavailable", "failed"]):
+        statuses.append((await site.link.call("site_0", REQUEST)).status)
+    assert statuses == ["ok", "failed", "failed"]
+
+
 async def test_a_read_that_started_before_the_query_does_not_confirm_it(site):
     for version in range(1, 7):
         # The offsets cover the heartbeat period, so some commits overlap a read in flight.

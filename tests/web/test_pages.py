@@ -16,7 +16,9 @@ from benchmarks.support.queues import queue_frames
 from benchmarks.support.thermal_images import HOT_SPOT_POSITION, render_pack
 from fedlabel.storage.node.config import Role
 from tests.support.cluster import create_test_cluster
-from tests.support.layout import check_layout
+from tests.support.pages import (
+    check_layout,
+)
 
 MARKUP = '<img src=x onerror="document.title=1"><b>&amp;'
 CLASSES = (
@@ -240,6 +242,34 @@ def test_a_loading_image_blocks_only_the_classes(page, cluster):
     page.keyboard.press("1")
     page.keyboard.press("0")
     expect(page.locator("#save-state")).to_have_text("Saved loading as “Cannot label”")
+
+
+def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluster):
+    queue_frames(cluster, "site_0", ["unlisted"], image_uri="thermal.png", group_id="pack 7")
+    open_labeling_page(page, cluster)
+    page.get_by_role("button", name="Other defect").dblclick()
+    page.keyboard.type("1 <b>ring")
+    check_layout(page, "note", "#picture > *, #note-form > *")
+    page.keyboard.press("Enter")
+    expect(page.locator("#save-state")).to_have_text("Saved unlisted as “Other defect”")
+
+    site = cluster.description.get_site("site_0")
+    open_page(page, f"{site.urls[0]}/review", site.operator_token)
+    reviews = page.get_by_role("region", name="Other defects to review")
+    reviews.get_by_role("row", name="unlisted 1 <b>ring expert_0").get_by_role("button").click()
+    expect(page.locator("canvas")).to_be_visible()
+    for label in ("weld_defect", "cold_cell"):
+        page.get_by_label("Class", exact=True).select_option(label)
+        page.get_by_role("button", name="Save the correction").click()
+        expect(page.locator("#save-result")).to_contain_text(f"Saved unlisted as “{label}”")
+    expect(reviews).to_contain_text("None.")
+    page.get_by_label("Field").select_option("group_id")
+    page.get_by_label("Id", exact=True).fill("pack 7")
+    page.keyboard.press("Enter")
+    expect(page.locator("#search-result")).to_contain_text("cold_cell")
+    history = page.locator("#history td:first-child")
+    expect(history).to_have_text(["Other defect", "weld_defect", "cold_cell"])
+    check_layout(page, "review")
 
 
 def test_caps_lock_does_not_change_a_key(page, cluster):

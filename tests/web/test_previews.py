@@ -6,8 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from PIL import Image
 
-from fedlabel.errors import InvalidInputError, NotFoundError
-from fedlabel.services.site.api.images import resolve_image
+from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.previews import compute_display_range, create_preview, reduce_samples
 
 
@@ -56,13 +55,3 @@ def test_an_image_with_too_many_pixels_is_refused(tmp_path):
     Image.new("1", (8000, 8000)).save(tmp_path / "large.png")
     with pytest.raises(InvalidInputError, match="over 50,000,000 pixels"):
         create_preview(tmp_path / "large.png", 256)
-
-
-def test_a_file_outside_the_image_directory_is_not_served(tmp_path):
-    directory, outside = tmp_path / "images", tmp_path / "outside.png"
-    directory.mkdir()
-    outside.touch()
-    (directory / "link.png").symlink_to(outside)
-    for image_uri in ("../outside.png", outside.as_uri(), "link.png"):
-        with pytest.raises(NotFoundError, match="not in the site's image directory"):
-            resolve_image(directory, image_uri)

@@ -32,6 +32,7 @@ COMMANDS = {
     "operator": ("accounts:operator", "Add, remove or list operators."),
     "predict": ("inference:predict", "Classify the frames of a file."),
     "quality": ("quality:quality", "Show how good each model version is at a site."),
+    "queue": ("queue:queue", "List a site's open frames, or cancel its unclaimed picks."),
     "restore": ("backup:restore", "Replace a site's data with a backup."),
     "resume-uploads": ("backup:resume", "Accept uploads again after a restore."),
     "rounds": ("rounds:rounds", "Start, list, abort, pause or resume rounds."),

@@ -12,19 +12,61 @@ def _format_state(is_up: bool) -> str:
     return "up" if is_up else "DOWN"
 
 
+def _format_versions(versions: JsonObject | None) -> str | None:
+    return (
+        "{software}, protocol {protocol}, learner {learner}".format(**versions)
+        if versions
+        else None
+    )
+
+
+def _list_batch_rows(batch: JsonObject | None) -> list[tuple[str, object]]:
+    if batch is None:
+        return []
+    state = "waiting for a site's queue" if batch["is_late"] else "open"
+    assigned = "about {:,} ({:,} to {:,})".format(
+        batch["assigned_estimate"], *batch["assigned_range"]
+    )
+    return [
+        ("Batch", f"{state}; opened {batch['opened_at']}"),
+        ("Deadline", batch["deadline"]),
+        ("Next test", batch["next_test_at"] or "the next manual round"),
+        ("Budget day", batch["budget_day"] + (", spent" if batch["is_budget_spent"] else "")),
+        ("Assigned", f"{assigned} at all sites"),
+    ]
+
+
+def _describe_quality(quality: JsonObject) -> str | None:
+    for score in reversed(quality["versions"]):
+        for field, data_name in (
+            ("test_average_precision", "the test file"),
+            ("average_precision", "unseen labels"),
+        ):
+            if score[field] is not None:
+                return f"AP {score[field]:.2f} for version {score['version']} on {data_name}"
+    return None
+
+
 def _format_site(status: JsonObject) -> list[str]:
     pool, protocol, privacy = status["pool"], status["protocol"], status["privacy"]
-    counts = status["labeling"]
+    counts, uploads, quality = status["labeling"], status["uploads"], status["quality"]
     summary = [
         ("Site", status["site"]),
         ("Queue", f"{counts['queued_count']:,} queued, {counts['claimed_count']:,} with experts"),
         ("Labels", f"{counts['labeled_count']:,}, {counts['unpublished_count']:,} not in a model"),
+        ("Uploads", "{file_count:,} files, {rejected_count:,} rejected rows".format(**uploads)),
+        ("Last upload", uploads["last_upload_at"]),
+        ("Next admission", status["schedule"]["next_admission_at"] or "the next manual round"),
         ("Pool", f"{pool['frame_count']:,} frames, {pool['byte_count'] / 1e6:,.1f} MB a replica"),
         ("Shards", "{shard_count}, {under_replicated_shard_count} under-replicated".format(**pool)),
         ("Coverage", f"{protocol['coverage']:.0%} of the shards in the last scan"),
         ("Round", protocol["round_index"]),
         ("Next round", describe_schedule(status["schedule"])),
         ("Model version", protocol["model_version"]),
+        ("Approved version", quality["approved_version"]),
+        ("Quality", _describe_quality(quality)),
+        *_list_batch_rows(protocol["batch"]),
+        ("Software", _format_versions(protocol["versions"])),
         ("Epsilon", "{epsilon_spent:.2f} of {epsilon_cap:g} at delta {delta:g}".format(**privacy)),
         ("Exhausted units", f"{privacy['exhausted_unit_count']:,}"),
     ]
@@ -50,11 +92,18 @@ def _format_alliance(status: JsonObject) -> list[str]:
     budget = status["budget"]
     summary = [
         ("Next round", describe_schedule(status["schedule"])),
-        ("Budget day", budget["day"]),
-        ("Assigned", "at most {upper_bound:,} of {daily_label_budget:,}".format(**budget)),
+        *_list_batch_rows(status["batch"]),
+        ("Daily budget", f"{budget['daily_label_budget']:,}"),
+        ("Software", _format_versions(status["versions"])),
+        *(("Last round", item["note"]) for item in status["rounds"][:1] if item["note"]),
     ]
     sites = [
-        (site["name"], _format_state(site["is_connected"]), site["waiting_reason"])
+        (
+            site["name"],
+            _format_state(site["is_connected"]),
+            site["waiting_reason"],
+            _format_versions(site["versions"]),
+        )
         for site in status["sites"]
     ]
     models = [
@@ -64,7 +113,7 @@ def _format_alliance(status: JsonObject) -> list[str]:
     return [
         format_table(summary),
         format_rounds(status["rounds"]),
-        format_table([("SITE", "LINK", "AWAITED REPLY"), *sites]),
+        format_table([("SITE", "LINK", "AWAITED REPLY", "SOFTWARE"), *sites]),
         format_table([("VERSION", "ROUNDS", "SITES"), *models]),
     ]
 

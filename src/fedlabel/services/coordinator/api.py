@@ -15,6 +15,8 @@ from fedlabel.services.coordinator.documents import (
     Round,
     create_gauges,
     describe_round,
+    list_round_warnings,
+    list_version_warnings,
     list_warnings,
 )
 from fedlabel.services.coordinator.driver import RoundDriver
@@ -22,6 +24,7 @@ from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.coordinator.scheduler import Scheduler
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.web.batches import list_clock_warnings
 from fedlabel.services.web.documents import ModelVersion, Schedule, convert_day, describe_model
 from fedlabel.services.web.endpoints import (
     MAX_PAGE_SIZE,
@@ -123,12 +126,23 @@ class CoordinatorApi:
         reasons = self.link.refine_reasons(status.waiting_reasons)
         day = convert_day(status.budget_day)
         sites = [
-            MemberStatus(name, self.link.is_site_connected(name), reasons.get(name))
+            MemberStatus(
+                name,
+                self.link.is_site_connected(name),
+                reasons.get(name),
+                status.site_versions.get(name),
+            )
             for name in dict.fromkeys([*federation.site_names, *reasons])
         ]
-        warnings = list_warnings(sites, status.is_federation_pending)
+        warnings = [
+            *list_warnings(sites, status.is_federation_pending),
+            *list_version_warnings(status.versions, sites),
+            *list_round_warnings(rounds.items),
+            *list_clock_warnings(status.batch),
+            *list_health_warnings(self.config, nodes),
+        ]
         return CoordinatorStatus(
-            warnings=[*warnings, *list_health_warnings(self.config, nodes)],
+            warnings=warnings,
             schedule=schedule,
             budget=Budget(day, status.budget_upper_bound, federation.daily_label_budget),
             is_federation_pending=status.is_federation_pending,
@@ -136,6 +150,8 @@ class CoordinatorApi:
             rounds=rounds.items,
             models=[summarize_model(lineage) for lineage in lineages],
             nodes=nodes,
+            batch=status.batch,
+            versions=status.versions,
         )
 
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)

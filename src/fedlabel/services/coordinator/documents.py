@@ -1,5 +1,6 @@
 """The coordinator's JSON documents and metrics. They hold public values only."""
 
+import re
 from collections.abc import Iterator
 from datetime import date, datetime
 from typing import Literal
@@ -7,7 +8,10 @@ from typing import Literal
 import msgspec
 from prometheus_client.core import Metric
 
+from fedlabel.core.messages import Versions
 from fedlabel.services.coordinator.rounds import RoundSummary
+from fedlabel.services.protocol.batch_status import BatchStatus
+from fedlabel.services.web.batches import create_batch_gauges, create_version_metric
 from fedlabel.services.web.documents import Schedule, convert_day, convert_time
 from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
 from fedlabel.services.web.model_list import ModelSummary
@@ -54,6 +58,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     name: str
     is_connected: bool
     waiting_reason: str | None
+    versions: Versions | None
 
 
 class CoordinatorStatus(msgspec.Struct, frozen=True):
@@ -67,6 +72,8 @@ class CoordinatorStatus(msgspec.Struct, frozen=True):
     rounds: list[Round]
     models: list[ModelSummary]
     nodes: list[NodeHealth]
+    batch: BatchStatus | None
+    versions: Versions
 
 
 def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Iterator[str]:
@@ -84,11 +91,37 @@ def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Ite
         )
 
 
+def _get_sort_key(versions: Versions) -> tuple[int, ...]:
+    return versions.protocol, versions.learner, *map(int, re.findall(r"\d{1,9}", versions.software))
+
+
+def list_version_warnings(versions: Versions, sites: list[MemberStatus]) -> Iterator[str]:
+    known = {"the coordinator": versions} | {
+        site.name: site.versions for site in sites if site.versions
+    }
+    newest = max(known.values(), key=_get_sort_key)
+    if names := [name for name in known if known[name] != newest]:
+        yield (
+            f"Behind version {newest.software} (protocol {newest.protocol}, learner "
+            f"{newest.learner}): {', '.join(names)}. Rounds wait until these are upgraded. "
+            "Labeling and uploads continue."
+        )
+
+
+def list_round_warnings(rounds: list[Round]) -> Iterator[str]:
+    if rounds and rounds[0].state != "committed" and rounds[0].note:
+        yield (
+            f"{rounds[0].note}. Labeling continues. Check the coordinator's log, and the plugins "
+            "and settings in the federation file."
+        )
+
+
 def create_gauges(status: CoordinatorStatus) -> list[Metric]:
     budget = status.budget
     round_index = status.rounds[0].round_index if status.rounds else None
     is_running = any(item.state == "running" for item in status.rounds)
     version = status.models[0].version if status.models else None
+    site_versions = {site.name: site.versions for site in status.sites}
     connected = {site.name: site.is_connected for site in status.sites}
     waiting = {site.name: site.waiting_reason is not None for site in status.sites}
     return [
@@ -100,4 +133,7 @@ def create_gauges(status: CoordinatorStatus) -> list[Metric]:
         create_gauge("daily_label_budget", "Limit of daily picks.", budget.daily_label_budget),
         create_labeled_gauge("site_connected", "1 if the site's link is up.", "site", connected),
         create_labeled_gauge("round_waiting", "1 if the site has yet to reply.", "site", waiting),
+        create_gauge("warnings", "Warnings in the status.", len(status.warnings)),
+        create_version_metric({"coordinator": status.versions} | site_versions),
+        *create_batch_gauges(status.batch),
     ]

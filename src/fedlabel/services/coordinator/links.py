@@ -29,7 +29,7 @@ from fedlabel.services.web.link_messages import (
     MAX_MESSAGE_BYTES,
     iterate_messages,
 )
-from fedlabel.services.web.stalls import select_stalls
+from fedlabel.services.web.stalls import OVERDUE_SECONDS, select_stalls
 from fedlabel.storage.node.tls import identify_site
 
 MAX_CONNECTIONS_PER_SITE = 32
@@ -43,6 +43,7 @@ class _Connection:
     def __init__(self, site_name: str, server_name: str, socket: web.WebSocketResponse) -> None:
         self.site_name = site_name
         self.server_name = server_name
+        self._request_time = 0.0
         self.is_unavailable = False
         """Whether the server's last reply had the status "unavailable"."""
         self._socket = socket
@@ -55,11 +56,16 @@ class _Connection:
     def is_responsive(self) -> bool:
         return time.monotonic() - self._receive_time < FAILOVER_SECONDS
 
+    @property
+    def is_overdue(self) -> bool:
+        age_seconds = time.monotonic() - self._request_time
+        return bool(self._pending_replies) and age_seconds > OVERDUE_SECONDS
+
     async def send_request(self, request: Request) -> Reply | None:
         """Return the reply, or `None` if the connection closes first."""
         if self._is_closed:
             return None
-        call_id = next(self._call_ids)
+        call_id, self._request_time = next(self._call_ids), time.monotonic()
         future = self._pending_replies[call_id] = asyncio.Future[Reply | None]()
         try:
             await self._socket.send_bytes(codec.encode(Call(call_id, request)))
@@ -144,6 +150,8 @@ class WebSocketSiteLink:
             connections = [item for item in self._rank_connections(site_name) if item.is_responsive]
             if all(connection.is_unavailable for connection in connections):
                 reasons[site_name] = "unavailable" if connections else "unreachable"
+            elif any(connection.is_overdue for connection in connections):
+                reasons[site_name] = "overdue"
         return reasons
 
     async def call(self, site_name: str, request: Request) -> Reply:
@@ -154,12 +162,15 @@ class WebSocketSiteLink:
         """
         attempts: dict[asyncio.Task[Reply | None], _Connection] = {}
         failed: list[_Connection] = []
+        error_replies: dict[_Connection, Reply] = {}
         try:
             while True:
                 if not any(connection.is_responsive for connection in attempts.values()):
-                    unused = self._rank_connections(site_name, [*attempts.values(), *failed])
-                    if unused:
+                    excluded = [*attempts.values(), *failed, *error_replies]
+                    if unused := self._rank_connections(site_name, excluded):
                         attempts[asyncio.create_task(unused[0].send_request(request))] = unused[0]
+                if error_replies and not attempts:
+                    return error_replies.popitem()[1]
                 if not attempts:
                     state = "available" if failed else "connected"
                     raise UnavailableError(f"no server of site {site_name!r} is {state}")
@@ -170,7 +181,9 @@ class WebSocketSiteLink:
                     failed.clear()
                 for task in done:
                     connection, reply = attempts.pop(task), task.result()
-                    if reply is not None and reply.status != "unavailable":
+                    if reply is not None and reply.status == "failed":
+                        error_replies[connection] = reply
+                    elif reply is not None and reply.status != "unavailable":
                         self._preferred_servers[site_name] = connection.server_name
                         for other in self._rank_connections(site_name):
                             other.is_unavailable = False

@@ -1,6 +1,7 @@
 """The public state of the batch and the budget, as coordinators and sites show it."""
 
 import math
+from datetime import UTC, date, datetime
 
 import msgspec
 
@@ -11,17 +12,15 @@ from fedlabel.learning import pacing
 
 
 class BatchStatus(msgspec.Struct, frozen=True):
-    """Times are Unix times."""
-
     first_round_index: int
-    opened_at: int
-    deadline: int | None
+    opened_at: datetime
+    deadline: datetime | None
     """`None` with manual rounds, each of which tests the barrier."""
-    next_test_time: int | None
+    next_test_at: datetime | None
     is_late: bool
     """A test of the barrier has found that some site has not finished."""
     pick_estimate: int
-    budget_day: int
+    budget_day: date
     assigned_estimate: int
     assigned_range: tuple[int, int]
     """The day's assignments, within two standard deviations and the certain upper bound."""
@@ -40,12 +39,12 @@ def describe_batch(state: PublicState) -> BatchStatus | None:
     is_usual = -MAX_CLOCK_SKEW_SECONDS <= jump_seconds <= 2 * SECONDS_PER_DAY
     return BatchStatus(
         first_round_index=batch.first_round_index,
-        opened_at=batch.opened_at,
-        deadline=batch.deadline if batch.is_timed else None,
-        next_test_time=batch.next_test_time if batch.is_timed else None,
+        opened_at=datetime.fromtimestamp(batch.opened_at, UTC),
+        deadline=datetime.fromtimestamp(batch.deadline, UTC) if batch.is_timed else None,
+        next_test_at=datetime.fromtimestamp(batch.next_test_time, UTC) if batch.is_timed else None,
         is_late=batch.is_late and not batch.is_closed,
         pick_estimate=round(sum(release.forecast.pick_count for release in batch.releases)),
-        budget_day=budget.day,
+        budget_day=datetime.fromtimestamp(budget.day * SECONDS_PER_DAY, UTC).date(),
         assigned_estimate=round(mean),
         assigned_range=(
             max(0, math.floor(mean - margin)),

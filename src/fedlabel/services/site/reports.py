@@ -39,6 +39,8 @@ class ParticipantStatus(msgspec.Struct, frozen=True):
     is_round_open: bool
     model_version: int | None
     coverage: float
+    admitted_sequence: int
+    """The last pool sequence that rounds can select from."""
     is_restored: bool
     last_refusal: str | None
     versions: Versions
@@ -77,6 +79,7 @@ async def read_status(
         is_round_open=public.round is not None,
         model_version=public.lineage.version or None,
         coverage=state.coverage,
+        admitted_sequence=state.ledger.pins.get_last_sequence(),
         is_restored=state.restored_sequence is not None,
         last_refusal=last_refusal,
         versions=versions,

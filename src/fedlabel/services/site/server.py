@@ -16,6 +16,7 @@ from fedlabel.services.site.api.imports import ImportApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
 from fedlabel.services.site.api.quality import QualityApi
+from fedlabel.services.site.api.queue import QueueApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
@@ -41,6 +42,7 @@ from fedlabel.storage.node.tls import create_api_server_context
 from fedlabel.storage.store.etcd import EtcdStore, open_store
 
 _API_CLASSES = (
+    QueueApi,
     UploadApi,
     ImportApi,
     LabelApi,

@@ -4,7 +4,7 @@ from datetime import UTC, date, datetime, timedelta
 
 import msgspec
 
-from fedlabel.core.federation import TimingSettings
+from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
 from fedlabel.core.lineage import Lineage
 
 
@@ -18,16 +18,25 @@ def convert_time(unix_time: float | None) -> datetime | None:
 
 
 class Schedule(msgspec.Struct, frozen=True):
-    """`next_round_at` is null while rounds are paused or manual."""
+    """`next_round_at` is null while rounds are paused or manual.
+
+    New uploads enter the pool at `next_admission_at`, or in the next round if it is null.
+    """
 
     is_paused: bool
     next_round_at: datetime | None
+    next_admission_at: datetime | None
 
 
 def describe_schedule(timing: TimingSettings, is_paused: bool, now: float) -> Schedule:
-    next_time = (now // timing.round_seconds + 1) * timing.round_seconds
+    if timing.manual_rounds:
+        return Schedule(is_paused, None, None)
+    round_time = (now // timing.round_seconds + 1) * timing.round_seconds
+    admission_time = (
+        (timing.get_admission_period(now) + 1) * timing.admission_days * SECONDS_PER_DAY
+    )
     return Schedule(
-        is_paused, None if is_paused or timing.manual_rounds else convert_time(next_time)
+        is_paused, None if is_paused else convert_time(round_time), convert_time(admission_time)
     )
 
 

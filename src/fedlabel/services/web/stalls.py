@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator, Mapping
 
+OVERDUE_SECONDS = 900
+
 _DEFAULT_ADVICE = "it refuses the request", "compare its version and plugins with the coordinator's"
 _ADVICE_BY_REASON = {
     "unreachable": (
@@ -13,6 +15,20 @@ _ADVICE_BY_REASON = {
     "diverged_log": (
         "its store or the alliance's was lost or rolled back",
         "follow the runbook together with the coordinator's operator",
+    ),
+    "version_mismatch": (
+        "its software differs from the coordinator's",
+        "agree on one release with the coordinator's operator",
+    ),
+    "invalid_time": ("its clock differs from the other sites'", "correct its servers' clocks"),
+    "invalid_sum": (
+        "it cannot verify a sum that the coordinator opened",
+        "report the reason in its log to all members",
+    ),
+    "failed": ("its servers hit an internal error", "check their logs and restart them"),
+    "overdue": (
+        f"it has not replied for {OVERDUE_SECONDS // 60} minutes",
+        "check its servers' load and restart them",
     ),
     "behind": ("it is catching up with the log", "check its servers' logs if this persists"),
     "restored": ("it is rejoining after a restore", "check its servers' logs if this persists"),

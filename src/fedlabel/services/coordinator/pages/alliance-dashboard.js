@@ -1,23 +1,37 @@
 // The alliance dashboard: a rendering of GET /v1/status, which holds public values only.
 
+import { formatAssignedRange, formatVersions, renderBatch } from "./batch.js";
 import { createFigure, createPanel, createTable } from "./components.js";
-import { createLinkBadge, describeSchedule, runDashboard, startDashboardSession } from "./dashboard.js";
+import {
+  createLinkBadge,
+  describeSchedule,
+  runDashboard,
+  startDashboardSession,
+} from "./dashboard.js";
 import { createBadge, createNote, formatCount, formatTime } from "./dom.js";
 
 const STATE_TONES = { running: "warning", committed: "good", aborted: "bad" };
 
-function renderFigures({ budget, models, rounds, schedule, sites }) {
+function renderFigures({ batch, budget, models, rounds, schedule, sites }) {
   const [round, model] = [rounds[0], models[0]];
   const connectedCount = sites.filter((site) => site.is_connected).length;
   return [
     createFigure("Round", round?.round_index ?? "–", round?.state ?? "none has started"),
-    createFigure("Next round", describeSchedule(schedule),
-      `${connectedCount} of ${sites.length} sites connected`),
-    createFigure("Model version", model?.version ?? "–",
-      model ? `published ${formatTime(model.published_at)}` : "none is published"),
-    createFigure(budget.day ? `Assigned on ${budget.day} (UTC)` : "Assigned",
-      budget.day ? `≤ ${formatCount(budget.upper_bound)}` : "–",
-      `of ${formatCount(budget.daily_label_budget)}, as a noisy bound`),
+    createFigure(
+      "Next round",
+      describeSchedule(schedule),
+      `${connectedCount} of ${sites.length} sites connected`,
+    ),
+    createFigure(
+      "Model version",
+      model?.version ?? "–",
+      model ? `published ${formatTime(model.published_at)}` : "none is published",
+    ),
+    createFigure(
+      batch ? `Assigned on ${batch.budget_day}` : "Assigned",
+      batch ? `≈ ${formatCount(batch.assigned_estimate)}` : "–",
+      `${batch ? `likely ${formatAssignedRange(batch)}, ` : ""}of ${formatCount(budget.daily_label_budget)}`,
+    ),
   ];
 }
 
@@ -29,18 +43,28 @@ function renderRounds(rounds) {
     round.releases_picks ? "released" : null,
     round.model_version,
   ]);
-  return createPanel("Recent rounds", createTable(rows, ["Round", "State", "Ended", "Picks", "Version"]));
+  const table = createTable(rows, ["Round", "State", "Ended", "Picks", "Version"]);
+  const last = rounds.find((round) => round.state !== "running");
+  return createPanel(
+    "Recent rounds",
+    last?.note ? createNote(`Round ${last.round_index}: ${last.note}`) : "",
+    table,
+  );
 }
 
-function renderSites(sites) {
-  const rows = sites.map(({ name, waiting_reason: reason, is_connected: isConnected }) => [
-    name,
-    reason && createBadge("warning", reason.replaceAll("_", " ")),
-    createLinkBadge(isConnected),
-  ]);
+function renderSites({ sites, versions: coordinatorVersions }) {
+  const rows = sites.map(
+    ({ name, versions, waiting_reason: reason, is_connected: isConnected }) => [
+      name,
+      versions && formatVersions(versions),
+      reason && createBadge("warning", reason.replaceAll("_", " ")),
+      createLinkBadge(isConnected),
+    ],
+  );
   return createPanel(
     "Sites",
-    createTable(rows, ["Site", "Awaited reply", "Link"]),
+    createTable(rows, ["Site", "Software", "Awaited reply", "Link"]),
+    createNote(`The coordinator runs ${formatVersions(coordinatorVersions)}.`),
     createNote("Only sums over all sites are opened, so there are no figures for a single site."),
   );
 }
@@ -48,6 +72,7 @@ function renderSites(sites) {
 await startDashboardSession();
 await runDashboard((status) => [
   ...renderFigures(status),
+  renderBatch(status.batch),
+  renderSites(status),
   renderRounds(status.rounds),
-  renderSites(status.sites),
 ]);

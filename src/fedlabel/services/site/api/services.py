@@ -10,6 +10,7 @@ from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.rollback import GuardedStore
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
+from fedlabel.services.web.documents import Schedule, describe_schedule
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.config import NodeConfig
@@ -28,6 +29,10 @@ class SiteServices:
     models: ModelRegistry
     uplink: Uplink
     uploads: UploadProcess
+
+    def get_schedule(self) -> Schedule:
+        timing = self.get_federation().timing
+        return describe_schedule(timing, self.uplink.are_rounds_paused, self.clock())
 
     def get_feature_order(self) -> FeatureOrder:
         return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)

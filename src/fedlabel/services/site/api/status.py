@@ -1,24 +1,31 @@
 """The site's view of itself. These documents hold per-site counts, so each needs a site token."""
 
 import asyncio
-from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 from prometheus_client.core import Metric
 
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.warnings import (
+    list_guard_warnings,
     list_link_warnings,
     list_pool_warnings,
     list_protocol_warnings,
 )
-from fedlabel.services.site.assignments import QUEUE_PREFIX, REGRESSION_KEY, REGRESSION_MESSAGE
+from fedlabel.services.site.assignments import WRITE_GUARDS
 from fedlabel.services.site.labeling import LabelingCounts
+from fedlabel.services.site.quality import QualityReport, read_report
 from fedlabel.services.site.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
+from fedlabel.services.web.batches import (
+    create_batch_gauges,
+    create_version_metric,
+    list_clock_warnings,
+)
 from fedlabel.services.web.concurrency import CoalescedRead
-from fedlabel.services.web.documents import Schedule, describe_schedule
-from fedlabel.services.web.endpoints import ANY_ACCOUNT, OBSERVER, Download, endpoint
+from fedlabel.services.web.documents import Schedule
+from fedlabel.services.web.endpoints import OBSERVER, Download, endpoint
 from fedlabel.services.web.metrics import (
     METRICS_TYPE,
     create_gauge,
@@ -35,18 +42,6 @@ from fedlabel.services.web.node_health import (
 from fedlabel.services.worker.client.status import PoolStatus
 from fedlabel.storage.node.config import Role
 
-EmptyReason = Literal["no_frames", "no_round", "all_claimed"]
-
-
-class QueueStatus(msgspec.Struct, frozen=True):
-    """`empty_reason` is null while frames are queued."""
-
-    queued_count: int
-    empty_reason: EmptyReason | None
-    is_connected: bool
-    stalled_sites: dict[str, str]
-    schedule: Schedule
-
 
 class SiteStatus(msgspec.Struct, frozen=True):
     """`coordinator_links` tells, for each coordinator URL, whether this replica is connected."""
@@ -62,27 +57,13 @@ class SiteStatus(msgspec.Struct, frozen=True):
     coordinator_links: dict[str, bool]
     stalled_sites: dict[str, str]
     uploads: UploadTotals
+    quality: QualityReport
 
 
 class StatusApi:
     def __init__(self, services: SiteServices) -> None:
         self._services = services
         self._counts = CoalescedRead(services.queue.get_counts)
-
-    @endpoint("GET", "/v1/queue", ANY_ACCOUNT)
-    async def get_queue(self) -> QueueStatus:
-        """Tell how many frames are queued, or why none is and when more are due."""
-        # Idle labeling pages poll this endpoint, so it must not count the whole label history.
-        services = self._services
-        queued_count = await services.store.count_keys(QUEUE_PREFIX)
-        reason = None if queued_count else await self._find_empty_reason()
-        uplink = services.uplink
-        is_connected = (
-            any(uplink.get_link_states().values()) and uplink.is_alliance_store_available()
-        )
-        return QueueStatus(
-            queued_count, reason, is_connected, uplink.get_stalled_sites(), self._get_schedule()
-        )
 
     @endpoint("GET", "/v1/privacy", OBSERVER)
     async def get_privacy(self) -> PrivacyReport:
@@ -112,19 +93,22 @@ class StatusApi:
         name, links = services.participant.name, services.uplink.get_link_states()
         stalled_sites = services.uplink.get_stalled_sites()
         uploads = await read_upload_totals(services.store)
+        quality = await read_report(services.store)
+        approval = await services.models.get_approval()
+        quality = replace(quality, approved_version=approval.version if approval else None)
         warnings = [
+            *list_guard_warnings(*await services.store.get_many(list(WRITE_GUARDS))),
             *list_link_warnings(services.uplink),
-            *list_protocol_warnings(protocol),
+            *list_protocol_warnings(protocol, counts),
+            *list_clock_warnings(protocol.batch),
             *list_pool_warnings(pool, uploads),
             *list_health_warnings(services.config, nodes),
+            *quality.warnings,
         ]
-        if await services.store.get(REGRESSION_KEY):
-            warnings.insert(0, f"{REGRESSION_MESSAGE.capitalize()}.")
-        schedule = self._get_schedule()
         return SiteStatus(
             name,
             warnings,
-            schedule,
+            services.get_schedule(),
             counts,
             pool,
             protocol,
@@ -133,6 +117,7 @@ class StatusApi:
             links,
             stalled_sites,
             uploads,
+            quality,
         )
 
     @endpoint("GET", "/metrics", OBSERVER, download_type=METRICS_TYPE)
@@ -141,17 +126,6 @@ class StatusApi:
         status = await self.get_status()
         health_gauges = create_health_gauges(self._services.config, status.nodes)
         return render_metrics(_create_gauges(status) + health_gauges)
-
-    async def _find_empty_reason(self) -> EmptyReason:
-        if not await self._services.pool.get_sequence():
-            return "no_frames"
-        protocol = await self._services.participant.get_status()
-        return "no_round" if protocol.round_index is None else "all_claimed"
-
-    def _get_schedule(self) -> Schedule:
-        services = self._services
-        timing = services.get_federation().timing
-        return describe_schedule(timing, services.uplink.are_rounds_paused, services.clock())
 
 
 def _create_gauges(status: SiteStatus) -> list[Metric]:
@@ -192,4 +166,32 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_labeled_gauge("rho_spent", "Largest zCDP spend of a unit.", "purpose", spends),
         create_gauge("exhausted_units", "Units out of budget.", privacy.exhausted_unit_count),
         create_labeled_gauge("coordinator_connected", "1 if the link is up.", "url", links),
+        create_gauge("blocking_batch", "1 if a late batch waits here.", protocol.is_blocking_batch),
+        create_gauge("warnings", "Warnings in the status.", len(status.warnings)),
+        create_version_metric({status.site: protocol.versions}),
+        *create_batch_gauges(protocol.batch),
+        *_create_quality_gauges(status.quality),
+    ]
+
+
+def _create_quality_gauges(quality: QualityReport) -> list[Metric]:
+    precisions = {
+        series: value
+        for score in quality.versions
+        for series, value in (
+            ("shared_on_labels", score.average_precision),
+            ("local_on_labels", score.local_average_precision),
+            ("shared_on_test_file", score.test_average_precision),
+            ("local_on_test_file", score.local_test_average_precision),
+        )
+        if value is not None
+    }
+    distance = quality.drift.distance if quality.drift else None
+    return [
+        create_labeled_gauge(
+            "average_precision", "Of the last scored version.", "series", precisions
+        ),
+        create_gauge("feature_drift", "Distance of the newest uploads from the pool.", distance),
+        create_gauge("quality_warnings", "Warnings of a drop or drift.", len(quality.warnings)),
+        create_gauge("approved_version", "The version for production.", quality.approved_version),
     ]

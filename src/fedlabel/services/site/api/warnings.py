@@ -2,11 +2,24 @@
 
 from collections.abc import Iterator
 
+from fedlabel.services.site.assignments import REGRESSION_MESSAGE
+from fedlabel.services.site.labeling import LabelingCounts
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_totals import UploadTotals
 from fedlabel.services.web.stalls import list_stall_warnings
 from fedlabel.services.worker.client.status import PoolStatus
+from fedlabel.storage.store.interface import Item
+
+
+def list_guard_warnings(regression: Item | None, departure: Item | None) -> Iterator[str]:
+    if regression:
+        yield f"{REGRESSION_MESSAGE.capitalize()}. Other sites keep labeling."
+    if departure:
+        yield (
+            "This site has left the alliance or is suspended, and saves no labels. Its data and "
+            "models remain readable. A suspension ends with `fedlabel federation resume-site`."
+        )
 
 
 def list_link_warnings(uplink: Uplink) -> Iterator[str]:
@@ -23,7 +36,14 @@ def list_link_warnings(uplink: Uplink) -> Iterator[str]:
     yield from list_stall_warnings(uplink.get_stalled_sites())
 
 
-def list_protocol_warnings(protocol: ParticipantStatus) -> Iterator[str]:
+def list_protocol_warnings(protocol: ParticipantStatus, counts: LabelingCounts) -> Iterator[str]:
+    if protocol.is_blocking_batch:
+        yield (
+            f"The alliance is waiting for this site's queue ({counts.queued_count:,} queued, "
+            f"{counts.claimed_count:,} with experts), and publishes no model meanwhile. Labeling "
+            "continues, and only this site sees this warning. Ask your experts to finish, and to "
+            "leave the labeling page open afterwards. If they cannot, cancel the unclaimed picks."
+        )
     if protocol.last_refusal:
         yield (
             f"This site refused the coordinator's last request: {protocol.last_refusal}. Rounds "

@@ -20,9 +20,18 @@ function showNoteForm(isVisible) {
 }
 
 function createAnswerButton(key, type, answer, onclick = () => resolveAction({ type, answer })) {
-  const properties = { name: type, answer, onclick, ariaLabel: describeAnswer(answer), ariaKeyShortcuts: key, disabled: true };
+  const properties = {
+    name: type,
+    answer,
+    onclick,
+    ariaLabel: describeAnswer(answer),
+    ariaKeyShortcuts: key,
+    disabled: true,
+  };
   const keyCap = createElement("kbd", {}, key.replace(/[A-Z]/, "⇧$&"));
-  const words = describeAnswer(answer).split(/(?<=_)/).flatMap((word) => [word, createElement("wbr")]);
+  const words = describeAnswer(answer)
+    .split(/(?<=_)/)
+    .flatMap((word) => [word, createElement("wbr")]);
   return createElement("button", properties, keyCap, createElement("span", {}, ...words));
 }
 
@@ -31,14 +40,17 @@ export function showClasses(classes) {
   shownClasses = JSON.stringify(classes);
   list.replaceChildren(
     ...classes.map((label, index) => createAnswerButton(CLASS_KEYS[index], "classify", { label })),
-    createAnswerButton("?", "classify", { label: null, other_defect: true }, () => showNoteForm(true)),
+    createAnswerButton("?", "classify", { label: null, other_defect: true }, () =>
+      showNoteForm(true),
+    ),
     createAnswerButton("0", "discard", { label: null }),
   );
 }
 
 export function highlightAnswer(selected) {
   for (const { answer, classList } of list.children) {
-    const isSelected = answer.label === selected?.label && answer.other_defect === selected.other_defect;
+    const isSelected =
+      answer.label === selected?.label && answer.other_defect === selected.other_defect;
     classList.toggle("selected", isSelected);
   }
 }

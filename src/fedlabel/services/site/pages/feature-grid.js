@@ -3,7 +3,10 @@
 import { createElement } from "./dom.js";
 
 const MAX_ANNOTATED_FEATURE_COUNT = 100;
-const valueFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2, notation: "compact" });
+const valueFormat = new Intl.NumberFormat("en", {
+  maximumSignificantDigits: 2,
+  notation: "compact",
+});
 
 export function createFeatureGrid(features) {
   const minimum = Math.min(...features);

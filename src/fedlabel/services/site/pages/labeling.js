@@ -3,7 +3,13 @@
 // A class is accepted only for a frame that the expert has had time to see. An unacknowledged
 // answer is resent after a reload.
 
-import { describeAnswer, enableActions, highlightAnswer, showClasses, waitForAction } from "./answers.js";
+import {
+  describeAnswer,
+  enableActions,
+  highlightAnswer,
+  showClasses,
+  waitForAction,
+} from "./answers.js";
 import { ApiError, callApi, sleep, storage } from "./api.js";
 import { createBadge, formatTime, getElement } from "./dom.js";
 import { describeEmptyQueue } from "./empty-queue.js";
@@ -52,7 +58,9 @@ async function presentFrame(assignment, badge, otherTypes, savedAnswer) {
   const enable = (...types) => signal.aborted || enableActions([...otherTypes, ...types]);
   showFrameHeading(assignment, badge);
   highlightAnswer(savedAnswer);
-  const display = showPicture(getElement("picture"), assignment, signal).then(() => sleep(MIN_DISPLAY_MS));
+  const display = showPicture(getElement("picture"), assignment, signal).then(() =>
+    sleep(MIN_DISPLAY_MS),
+  );
   Promise.all([answerInterval, sleep(MIN_DISPLAY_MS)]).then(async () => {
     enable("discard");
     await display;
@@ -75,13 +83,18 @@ async function presentEmptyQueue(otherTypes) {
 
 function callSite(method, path) {
   return watchRequest(callApi(method, path), ({ warnings }) =>
-    showMessage("The site is unavailable", "Your saved answers are kept. Tell your operator:", warnings[0]),
+    showMessage(
+      "The site is unavailable",
+      "Your saved answers are kept. Tell your operator:",
+      warnings[0],
+    ),
   );
 }
 
 function describeRefusal({ status }, answer) {
   if (status === 400) return "the list of classes has changed. Choose again.";
-  if (answer.replace) return "the saved answer can no longer be changed here. Ask your operator to correct it.";
+  if (answer.replace)
+    return "the saved answer can no longer be changed here. Ask your operator to correct it.";
   return "the frame was already answered in another tab, or was withdrawn.";
 }
 
@@ -90,7 +103,9 @@ async function sendAnswer({ assignment, answer }) {
   highlightAnswer(answer);
   showSaveState("warning", `Saving ${description}…`);
   try {
-    await callApi("PUT", `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`, { body: answer });
+    await callApi("PUT", `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`, {
+      body: answer,
+    });
     storage.set("savedAnswer", { assignment, answer });
     storage.set("savedCount", storage.get("savedCount") + (answer.replace ? 0 : 1));
     showSaveState("good", `Saved ${description}`);

@@ -12,9 +12,13 @@ export const PALETTES = {
 export const formatGradient = (name) => `linear-gradient(to right, ${PALETTES[name]})`;
 
 function createLookupTable(name) {
-  const context = new OffscreenCanvas(LEVEL_COUNT, 1).getContext("2d", { willReadFrequently: true });
+  const context = new OffscreenCanvas(LEVEL_COUNT, 1).getContext("2d", {
+    willReadFrequently: true,
+  });
   const gradient = context.createLinearGradient(0, 0, LEVEL_COUNT, 0);
-  PALETTES[name].forEach((color, index, { length }) => gradient.addColorStop(index / (length - 1), color));
+  PALETTES[name].forEach((color, index, { length }) =>
+    gradient.addColorStop(index / (length - 1), color),
+  );
   context.fillStyle = gradient;
   context.fillRect(0, 0, LEVEL_COUNT, 1);
   return new Uint32Array(context.getImageData(0, 0, LEVEL_COUNT, 1).data.buffer);

@@ -13,7 +13,10 @@ const SAMPLE_ARRAYS = { uint8: Uint8Array, uint16: Uint16Array, float32: Float32
 /** Return the preview's metadata with `samples` or `bitmap`, or null if the frame names no image. */
 async function loadImage(assignment, maxSide, signal) {
   const path = `/v1/assignments/${encodeURIComponent(assignment.assignment_id)}/preview`;
-  const form = await callApi("GET", `${path}?max_side=${maxSide}`, { signal, timeoutMs: DECODING_TIMEOUT_MS });
+  const form = await callApi("GET", `${path}?max_side=${maxSide}`, {
+    signal,
+    timeoutMs: DECODING_TIMEOUT_MS,
+  });
   if (!form) return null;
   const [metadata, pixels] = [JSON.parse(form.get("metadata")), form.get("pixels")];
   if (metadata.encoding === "jpeg") return { ...metadata, bitmap: await createImageBitmap(pixels) };
@@ -22,7 +25,9 @@ async function loadImage(assignment, maxSide, signal) {
 
 /** Fill `container` with the picture of `assignment`, unless `signal` is aborted first. */
 export async function showPicture(container, assignment, signal) {
-  container.replaceChildren(createElement("p", { className: "viewport loading" }, "Loading the image…"));
+  container.replaceChildren(
+    createElement("p", { className: "viewport loading" }, "Loading the image…"),
+  );
   let children;
   try {
     const image = await loadImage(assignment, PREVIEW_SIDE, signal);

@@ -7,7 +7,11 @@ const SERIES = [
   { field: "average_precision", name: "Shared model, on unseen labels", style: "shared" },
   { field: "local_average_precision", name: "Own labels alone, on unseen labels", style: "local" },
   { field: "test_average_precision", name: "Shared model, on the test file", style: "shared test" },
-  { field: "local_test_average_precision", name: "Own labels alone, on the test file", style: "local test" },
+  {
+    field: "local_test_average_precision",
+    name: "Own labels alone, on the test file",
+    style: "local test",
+  },
 ];
 const PLOT = { left: 34, right: 470, top: 8, bottom: 148 };
 
@@ -20,7 +24,8 @@ function createSvgElement(tagName, attributes, ...children) {
 
 function createChart(series, firstVersion, lastVersion) {
   const { left, right, top, bottom } = PLOT;
-  const scaleX = (version) => left + ((right - left) * (version - firstVersion)) / (lastVersion - firstVersion || 1);
+  const scaleX = (version) =>
+    left + ((right - left) * (version - firstVersion)) / (lastVersion - firstVersion || 1);
   const scaleY = (precision) => bottom - (bottom - top) * precision;
   const axes = [
     ...[0, 0.5, 1].flatMap((precision) => [
@@ -35,31 +40,51 @@ function createChart(series, firstVersion, lastVersion) {
     const coordinates = points.map(([version, precision]) => [scaleX(version), scaleY(precision)]);
     const [cx, cy] = coordinates.at(-1);
     const line = createSvgElement("polyline", { points: coordinates.join(" ") });
-    return createSvgElement("g", { class: `series ${style}` }, line, createSvgElement("circle", { cx, cy, r: 3 }));
+    return createSvgElement(
+      "g",
+      { class: `series ${style}` },
+      line,
+      createSvgElement("circle", { cx, cy, r: 3 }),
+    );
   });
-  const attributes = { class: "chart", viewBox: "0 0 500 172", role: "img", "aria-label": "Quality by version" };
+  const attributes = {
+    class: "chart",
+    viewBox: "0 0 500 172",
+    role: "img",
+    "aria-label": "Quality by version",
+  };
   return createSvgElement("svg", attributes, ...axes, ...lines);
 }
 
 export function renderQuality({ versions, drift, test_row_count: testRowCount }) {
   const series = SERIES.map((item) => ({
     ...item,
-    points: versions.map((row) => [row.version, row[item.field]]).filter(([, value]) => value !== null),
+    points: versions
+      .map((row) => [row.version, row[item.field]])
+      .filter(([, value]) => value !== null),
   })).filter(({ points }) => points.length);
   const legendRows = series.map(({ name, style, points }) => {
     const [version, precision] = points.at(-1);
-    return [createElement("span", { className: `series ${style}` }, name), `${precision.toFixed(2)} at v${version}`];
+    return [
+      createElement("span", { className: `series ${style}` }, name),
+      `${precision.toFixed(2)} at v${version}`,
+    ];
   });
   return createPanel(
     "Model quality at this site",
     createNote("Average precision over the defect classes. These figures never leave this site."),
     series.length
       ? createChart(series, versions[0].version, versions.at(-1).version)
-      : createNote("Not measured yet. It needs defect labels that a version has not seen, or a test file."),
+      : createNote(
+          "Not measured yet. It needs defect labels that a version has not seen, or a test file.",
+        ),
     createTable([
       ...legendRows,
       ["Rows in the test file", formatCount(testRowCount)],
-      ["Feature drift", drift && `${drift.distance.toFixed(2)}, largest in feature ${drift.feature_index}`],
+      [
+        "Feature drift",
+        drift && `${drift.distance.toFixed(2)}, largest in feature ${drift.feature_index}`,
+      ],
     ]),
   );
 }

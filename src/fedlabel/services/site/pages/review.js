@@ -32,10 +32,14 @@ function renderAnswers(items) {
 function showHistory(detail) {
   const rows = [...detail.history, detail].map((answer, index) => {
     const former = detail.history[index - 1];
-    const author = former ? `${former.replaced_by}, ${formatTime(former.replaced_at)}` : detail.expert;
+    const author = former
+      ? `${former.replaced_by}, ${formatTime(former.replaced_at)}`
+      : detail.expert;
     return [describeState(answer), answer.note, author ?? "imported", answer.first_model_version];
   });
-  getElement("history").replaceChildren(createTable(rows, ["Answer", "Note", "By", "First version"]));
+  getElement("history").replaceChildren(
+    createTable(rows, ["Answer", "Note", "By", "First version"]),
+  );
 }
 
 async function saveCorrection(assignmentId, signal) {
@@ -54,7 +58,8 @@ async function showDetail(assignmentId) {
   const detail = await callApi("GET", `/v1/assignments/${assignmentId}`);
   if (signal.aborted) return;
   getElement("frame-id").textContent = detail.frame_id;
-  getElement("frame-facts").textContent = `Group: ${detail.group_id ?? "–"} · Captured: ${formatTime(detail.captured_at)}`;
+  getElement("frame-facts").textContent =
+    `Group: ${detail.group_id ?? "–"} · Captured: ${formatTime(detail.captured_at)}`;
   const options = storage.get("session").classes.map((name) => new Option(name, name));
   getElement("class").replaceChildren(new Option("Choose a class", ""), ...options);
   getElement("correction").onsubmit = (event) => {
@@ -76,7 +81,9 @@ async function findAnswers(query) {
 await startSession(["operator"], "Operator token");
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
-  const query = new URLSearchParams({ [getElement("search-field").value]: getElement("search-text").value });
+  const query = new URLSearchParams({
+    [getElement("search-field").value]: getElement("search-text").value,
+  });
   showResult(getElement("search-result"), "Searching…", findAnswers(query));
 };
 getElement("search").parentElement.after(...lists.map((list) => list.element));

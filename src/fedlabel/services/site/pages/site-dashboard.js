@@ -1,8 +1,30 @@
 // The site dashboard: a rendering of GET /v1/status.
 
-import { createFigure, createMeter, createPagedPanel, createPanel, createTable, showResult } from "./components.js";
-import { createLinkBadge, describeSchedule, runDashboard, startDashboardSession } from "./dashboard.js";
-import { createButton, createElement, createNote, formatCount, formatTime, getElement } from "./dom.js";
+import { callApi } from "./api.js";
+import { formatVersions, renderBatch } from "./batch.js";
+import { showCancellationDialog } from "./cancellation.js";
+import {
+  createFigure,
+  createMeter,
+  createPagedPanel,
+  createPanel,
+  createTable,
+  showResult,
+} from "./components.js";
+import {
+  createLinkBadge,
+  describeSchedule,
+  runDashboard,
+  startDashboardSession,
+} from "./dashboard.js";
+import {
+  createButton,
+  createElement,
+  createNote,
+  formatCount,
+  formatTime,
+  getElement,
+} from "./dom.js";
 import { renderQuality } from "./quality.js";
 
 const SCAN_TIMEOUT_MS = 60_000;
@@ -17,40 +39,63 @@ const formatPercent = (fraction) => `${Math.floor(100 * fraction)}%`;
 
 function renderFigures({ labeling, pool, privacy, protocol }) {
   return [
-    createFigure("Queued frames", formatCount(labeling.queued_count),
-      `${formatCount(labeling.claimed_count)} more with experts`),
-    createFigure("Labels", formatCount(labeling.labeled_count),
-      `${formatCount(labeling.unpublished_count)} not yet in a model`),
-    createFigure("Frames in the pool", formatCount(pool.frame_count),
-      `${formatPercent(protocol.coverage)} of shards in the last scan`),
-    createFigure("Privacy spend", `ε = ${privacy.epsilon_spent.toFixed(2)}`,
-      `of ${privacy.epsilon_cap} at δ = ${privacy.delta.toExponential()}`),
+    createFigure(
+      "Queued frames",
+      formatCount(labeling.queued_count),
+      `${formatCount(labeling.claimed_count)} more with experts`,
+    ),
+    createFigure(
+      "Labels",
+      formatCount(labeling.labeled_count),
+      `${formatCount(labeling.unpublished_count)} not yet in a model`,
+    ),
+    createFigure(
+      "Frames in the pool",
+      formatCount(pool.frame_count),
+      `${formatPercent(protocol.coverage)} of shards in the last scan`,
+    ),
+    createFigure(
+      "Privacy spend",
+      `ε = ${privacy.epsilon_spent.toFixed(2)}`,
+      `of ${privacy.epsilon_cap} at δ = ${privacy.delta.toExponential()}`,
+    ),
   ];
 }
 
-function renderPool({ pool, uploads }) {
-  return createPanel("Ingestion", createTable([
-    ["Uploaded files", formatCount(uploads.file_count)],
-    ["Last upload", formatTime(uploads.last_upload_at)],
-    ["Accepted rows", formatCount(uploads.accepted_count)],
-    ["Duplicate rows", formatCount(uploads.duplicate_count)],
-    ["Rejected rows", formatCount(uploads.rejected_count)],
-    ["Size of one replica", formatBytes(pool.byte_count)],
-    ["Shards", formatCount(pool.shard_count)],
-    ["Under-replicated shards", formatCount(pool.under_replicated_shard_count)],
-    ["Unavailable shards", formatCount(pool.unavailable_shard_count)],
-  ]));
+function renderPool({ pool, schedule, uploads }) {
+  return createPanel(
+    "Ingestion",
+    createTable([
+      ["Uploaded files", formatCount(uploads.file_count)],
+      ["Last upload", formatTime(uploads.last_upload_at)],
+      [
+        "New uploads enter the pool",
+        schedule.next_admission_at ? formatTime(schedule.next_admission_at) : "in the next round",
+      ],
+      ["Accepted rows", formatCount(uploads.accepted_count)],
+      ["Duplicate rows", formatCount(uploads.duplicate_count)],
+      ["Rejected rows", formatCount(uploads.rejected_count)],
+      ["Size of one replica", formatBytes(pool.byte_count)],
+      ["Shards", formatCount(pool.shard_count)],
+      ["Under-replicated shards", formatCount(pool.under_replicated_shard_count)],
+      ["Unavailable shards", formatCount(pool.unavailable_shard_count)],
+    ]),
+  );
 }
 
 function renderRounds({ labeling, protocol, quality, schedule, coordinator_links: links }) {
-  return createPanel("Rounds", createTable([
-    [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
-    ["Next round", describeSchedule(schedule)],
-    ["Latest model version", protocol.model_version],
-    ["Approved for production", quality.approved_version ?? "none"],
-    ["Frames that could not be labeled", formatCount(labeling.discarded_count)],
-    ...Object.entries(links).map(([url, isUp]) => [`Link to ${url}`, createLinkBadge(isUp)]),
-  ]));
+  return createPanel(
+    "Rounds",
+    createTable([
+      [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
+      ["Next round", describeSchedule(schedule)],
+      ["Latest model version", protocol.model_version],
+      ["Approved for production", quality.approved_version ?? "none"],
+      ["Software", formatVersions(protocol.versions)],
+      ["Frames closed without a label", formatCount(labeling.discarded_count)],
+      ...Object.entries(links).map(([url, isUp]) => [`Link to ${url}`, createLinkBadge(isUp)]),
+    ]),
+  );
 }
 
 function renderPrivacy(privacy) {
@@ -77,27 +122,43 @@ function renderClaims(claims) {
 
 async function loadDefects() {
   const result = await callApi("GET", "/v1/defects?top=100", { timeoutMs: SCAN_TIMEOUT_MS });
-  const rows = result.items.map((item) => [item.group_id, item.frame_id, item.prediction, formatPercent(item.probability)]);
+  const rows = result.items.map((item) => [
+    item.group_id,
+    item.frame_id,
+    item.prediction,
+    formatPercent(item.probability),
+  ]);
   const source = `Version ${result.model_version} at ${formatTime(new Date())}, over ${formatPercent(result.coverage)} of the shards.`;
   const table = createTable(rows, ["Pack", "Frame", "Prediction", "Probability"]);
   return createElement("div", {}, createNote(source), table);
 }
 
 function createDefectPanel() {
-  const body = createElement("div", {}, createNote("The packs in this site's pool that the model suspects most."));
+  const body = createElement(
+    "div",
+    {},
+    createNote("The packs in this site's pool that the model suspects most."),
+  );
   const button = createButton("Scan the pool", () => showResult(body, "Scanning…", loadDefects()));
   return { element: createPanel("Suspected packs", button, body) };
 }
 
 const renderStatus = (status) => [
   ...renderFigures(status),
+  renderBatch(
+    status.protocol.batch,
+    createButton("Cancel unclaimed picks…", showCancellationDialog, { hidden: !isOperator }),
+  ),
   renderRounds(status),
   renderQuality(status.quality),
   renderPool(status),
   renderPrivacy(status.privacy),
 ];
 
-const { role } = await startDashboardSession();
-getElement("review-link").hidden = role !== "operator";
-const operatorPanels = [createDefectPanel(), createPagedPanel("Open frames", "/v1/claims", renderClaims)];
-await runDashboard(renderStatus, role === "operator" ? operatorPanels : []);
+const isOperator = (await startDashboardSession()).role === "operator";
+getElement("review-link").hidden = !isOperator;
+const operatorPanels = [
+  createDefectPanel(),
+  createPagedPanel("Open frames", "/v1/claims", renderClaims),
+];
+await runDashboard(renderStatus, isOperator ? operatorPanels : []);

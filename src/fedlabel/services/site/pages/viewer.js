@@ -9,12 +9,17 @@ const RANGE_STEP_COUNT = 100;
 
 const formatSample = (value) => value.toLocaleString("en", { maximumSignificantDigits: 5 });
 
-const createLabel = (text, control) => createElement("label", { className: "row muted" }, text, control);
+const createLabel = (text, control) =>
+  createElement("label", { className: "row muted" }, text, control);
 
 function enablePanning(viewport) {
-  viewport.addEventListener("pointermove", ({ buttons, pointerType, movementX, movementY, target }) => {
-    if (buttons && pointerType === "mouse" && target !== viewport) viewport.scrollBy(-movementX, -movementY);
-  });
+  viewport.addEventListener(
+    "pointermove",
+    ({ buttons, pointerType, movementX, movementY, target }) => {
+      if (buttons && pointerType === "mouse" && target !== viewport)
+        viewport.scrollBy(-movementX, -movementY);
+    },
+  );
 }
 
 function createZoomControls(viewport, onZoom) {
@@ -32,7 +37,11 @@ function createZoomControls(viewport, onZoom) {
     onZoom();
   };
   const createZoomButton = (key, ariaLabel, factor) =>
-    createButton(key, () => multiplyZoom(factor), { ariaLabel, ariaKeyShortcuts: key, className: "zoom" });
+    createButton(key, () => multiplyZoom(factor), {
+      ariaLabel,
+      ariaKeyShortcuts: key,
+      className: "zoom",
+    });
   const zoomOut = createZoomButton("-", "Zoom out", 0.5);
   const zoomIn = createZoomButton("+", "Zoom in", 2);
   zoomOut.disabled = true;
@@ -59,10 +68,16 @@ function createColorMapping({ encoding, display_range: [minimum, maximum] }, onC
   const gradient = createElement("div");
   const scale = createElement("div", { className: "scale row muted" });
   const draw = (canvas, samples) => {
-    const range = sliders.map(({ value }) => minimum + ((maximum - minimum) * value) / RANGE_STEP_COUNT);
+    const range = sliders.map(
+      ({ value }) => minimum + ((maximum - minimum) * value) / RANGE_STEP_COUNT,
+    );
     drawSamples(canvas, samples, palette.value, range);
     gradient.style.background = formatGradient(palette.value);
-    scale.replaceChildren(`Pixel value ≤ ${formatSample(range[0])}`, gradient, `≥ ${formatSample(range[1])}`);
+    scale.replaceChildren(
+      `Pixel value ≤ ${formatSample(range[0])}`,
+      gradient,
+      `≥ ${formatSample(range[1])}`,
+    );
   };
   return { scale, controls: [palette, createLabel("Low", low), createLabel("High", high)], draw };
 }
@@ -85,7 +100,9 @@ export function createViewer(image, loadFullImage) {
     resolution.textContent = "Loading full resolution…";
     try {
       image = await loadFullImage();
-      resolution.textContent = image.is_reduced ? "Highest available resolution" : "Full resolution";
+      resolution.textContent = image.is_reduced
+        ? "Highest available resolution"
+        : "Full resolution";
       draw();
     } catch (error) {
       resolution.textContent = `Reduced: ${error.message}`;

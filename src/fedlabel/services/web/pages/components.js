@@ -12,7 +12,12 @@ export function createFigure(title, value, note) {
 
 export function createPanel(title, ...children) {
   const heading = createElement("h2", {}, title);
-  return createElement("section", { className: "card panel", ariaLabel: title }, heading, ...children);
+  return createElement(
+    "section",
+    { className: "card panel", ariaLabel: title },
+    heading,
+    ...children,
+  );
 }
 
 /** `rows` holds arrays of strings, numbers or elements. */
@@ -34,7 +39,9 @@ export function createMeter(fraction) {
 export async function showResult(container, progressText, request) {
   const progress = createNotice("neutral", progressText);
   container.replaceChildren(progress);
-  progress.replaceWith(await request.catch((error) => createNotice("bad", `Failed: ${error.message}.`)));
+  progress.replaceWith(
+    await request.catch((error) => createNotice("bad", `Failed: ${error.message}.`)),
+  );
 }
 
 /** Like `replaceChildren`, but an unchanged child keeps its focus, scroll offset and selection. */
@@ -46,7 +53,8 @@ export function updateChildren(parent, children) {
   });
   for (const element of unused) element.remove();
   merged.forEach((child, index) => {
-    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
+    if (parent.children[index] !== child)
+      parent.insertBefore(child, parent.children[index] ?? null);
   });
 }
 

@@ -21,6 +21,7 @@ export function describeSchedule(schedule) {
 
 function createNodeBadge(node) {
   if (node.is_healthy === undefined) return createBadge("neutral", "unknown");
+  if (node.is_full) return createBadge("bad", "full");
   if (node.is_running && !node.is_healthy) return createBadge("warning", "unhealthy");
   return createLinkBadge(node.is_healthy);
 }

@@ -20,7 +20,8 @@ export const createNote = (text) => createElement("p", { className: "muted" }, t
 export const createButton = (text, onclick, properties) =>
   createElement("button", { type: "button", onclick, ...properties }, text);
 
-export const formatCount = (count) => (count == null ? "–" : Math.round(count).toLocaleString("en"));
+export const formatCount = (count) =>
+  count == null ? "–" : Math.round(count).toLocaleString("en");
 
 /** Format an ISO 8601 time in the browser's time zone, with its date unless that is today. */
 export function formatTime(isoTime) {

@@ -1,11 +1,27 @@
-"""Checks a page at desktop and tablet sizes. FEDLABEL_SCREENSHOT_DIRECTORY saves screenshots."""
+"""Opens pages and checks their layout. FEDLABEL_SCREENSHOT_DIRECTORY saves screenshots."""
 
 import os
 from pathlib import Path
 
 from playwright.sync_api import expect
 
+from benchmarks.support.browser import open_page
+
 VIEWPORTS = ((768, 1024), (1024, 768), (1440, 900))
+
+
+def open_site_dashboard(page, cluster, site_name):
+    site = cluster.description.get_site(site_name)
+    open_page(page, f"{site.urls[0]}/dashboard", site.operator_token)
+
+
+def open_alliance_dashboard(page, cluster):
+    alliance = cluster.description.coordinator
+    open_page(page, alliance.urls[1], alliance.operator_token)
+
+
+def get_value(page, row_name):
+    return page.get_by_role("row", name=row_name).get_by_role("cell").last
 
 
 def check_layout(page, state_name, visible_selector=None):

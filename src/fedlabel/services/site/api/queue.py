@@ -1,0 +1,121 @@
+"""The labeling queue as a whole: why it is empty, and the cancellation of unclaimed picks."""
+
+from datetime import UTC, datetime, time, timedelta
+from typing import Literal
+
+import msgspec
+
+from fedlabel.errors import ConflictError
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import QUEUE_PREFIX
+from fedlabel.services.site.progress import cancel_unclaimed_picks
+from fedlabel.services.site.reports import ParticipantStatus
+from fedlabel.services.web.documents import Schedule
+from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoint
+
+_EXPOSURE = (
+    "If the batch closes right after the cancellation, the other members can infer that this site "
+    "was the late one, and the labels that are missing from the batch can show which defects this "
+    "site holds. The privacy guarantee does not cover that. Cancelled frames are never assigned "
+    "again."
+)
+
+EmptyReason = Literal[
+    "no_frames",
+    "no_round",
+    "no_experts",
+    "not_admitted",
+    "budget_spent",
+    "batch_late",
+    "all_claimed",
+]
+
+
+class QueueStatus(msgspec.Struct, frozen=True):
+    """`empty_reason` is null while frames are queued.
+
+    `empty_until` is the earliest time at which that reason ends, if a public time determines it.
+    """
+
+    queued_count: int
+    empty_reason: EmptyReason | None
+    empty_until: datetime | None
+    is_connected: bool
+    stalled_sites: dict[str, str]
+    schedule: Schedule
+    next_batch_at: datetime | None
+
+
+class CancellationRequest(msgspec.Struct, frozen=True):
+    """`first_round_index` names the batch, so that a retry cannot cancel the following one."""
+
+    first_round_index: Index
+
+
+class Cancellation(CancellationRequest, frozen=True):
+    pick_count: int
+    exposure: str = _EXPOSURE
+
+
+class QueueApi:
+    def __init__(self, services: SiteServices) -> None:
+        self._services = services
+
+    @endpoint("GET", "/v1/queue", ANY_ACCOUNT)
+    async def get_queue(self) -> QueueStatus:
+        """Tell how many frames are queued, or why none is and when more can come."""
+        # Idle labeling pages poll this endpoint, so it must not count the whole label history.
+        services, uplink = self._services, self._services.uplink
+        queued_count = await services.store.count_keys(QUEUE_PREFIX)
+        protocol = await services.participant.get_status()
+        reason, until = (None, None) if queued_count else await self._find_empty_reason(protocol)
+        has_link = any(uplink.get_link_states().values())
+        return QueueStatus(
+            queued_count,
+            reason,
+            until,
+            has_link and uplink.is_alliance_store_available(),
+            uplink.get_stalled_sites(),
+            services.get_schedule(),
+            protocol.batch.next_test_at if protocol.batch else None,
+        )
+
+    @endpoint("GET", "/v1/queue/cancellation", OPERATOR)
+    async def preview_cancellation(self) -> Cancellation:
+        """Tell how many unclaimed picks a cancellation would drop, and what it exposes."""
+        index = await self._get_first_round_index()
+        return Cancellation(index, await self._services.store.count_keys(QUEUE_PREFIX))
+
+    @endpoint("POST", "/v1/queue/cancellation", OPERATOR)
+    async def cancel_picks(self, body: CancellationRequest) -> Cancellation:
+        """Permanently cancel the unclaimed picks, so that the batch stops waiting for them."""
+        index = await self._get_first_round_index()
+        if body.first_round_index != index:
+            raise ConflictError(f"the batch of round {body.first_round_index} is not open")
+        return Cancellation(index, await cancel_unclaimed_picks(self._services.store))
+
+    async def _get_first_round_index(self) -> int:
+        batch = (await self._services.participant.get_status()).batch
+        if batch is None:
+            raise ConflictError("no round has opened a batch yet")
+        return batch.first_round_index
+
+    async def _find_empty_reason(
+        self, protocol: ParticipantStatus
+    ) -> tuple[EmptyReason, datetime | None]:
+        services, batch = self._services, protocol.batch
+        members = services.get_federation().members
+        if not await services.pool.get_sequence():
+            return "no_frames", None
+        if batch is None:
+            return "no_round", None
+        if not any(item.has_experts for item in members if item.name == services.config.site):
+            return "no_experts", None
+        if not protocol.admitted_sequence:
+            return "not_admitted", services.get_schedule().next_admission_at
+        day_end = datetime.combine(batch.budget_day + timedelta(days=1), time(), UTC)
+        if batch.is_budget_spent and services.clock() < day_end.timestamp():
+            return "budget_spent", day_end
+        if batch.is_late and batch.next_test_at:
+            return "batch_late", batch.next_test_at
+        return "all_claimed", None

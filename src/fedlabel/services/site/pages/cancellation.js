@@ -1,0 +1,38 @@
+// The operator's dialog that cancels unclaimed picks, after showing what that exposes.
+
+import { callApi } from "./api.js";
+import { showResult } from "./components.js";
+import { createNotice, formatCount, getElement } from "./dom.js";
+
+const PATH = "/v1/queue/cancellation";
+const CANCELLATION_TIMEOUT_MS = 30_000;
+
+async function cancelPicks({ first_round_index }) {
+  const result = await callApi("POST", PATH, {
+    body: { first_round_index },
+    timeoutMs: CANCELLATION_TIMEOUT_MS,
+  });
+  return createNotice("good", `Cancelled ${formatCount(result.pick_count)} picks.`);
+}
+
+async function loadPreview(form) {
+  const preview = await callApi("GET", PATH);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    form.hidden = true;
+    showResult(getElement("cancellation-text"), "Cancelling…", cancelPicks(preview));
+  };
+  form.querySelector("button").textContent = `Cancel ${formatCount(preview.pick_count)} picks`;
+  form.reset();
+  form.hidden = false;
+  return createNotice("warning", preview.exposure);
+}
+
+export function showCancellationDialog() {
+  const dialog = getElement("cancellation");
+  const form = dialog.querySelector("form");
+  form.hidden = true;
+  dialog.querySelector(":scope > button").onclick = () => dialog.close();
+  dialog.showModal();
+  showResult(getElement("cancellation-text"), "Loading…", loadPreview(form));
+}

@@ -1,0 +1,140 @@
+"""One timed batch in Chromium, from scheduled rounds on a cluster whose clock the test sets."""
+
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+from benchmarks.support.browser import open_page, wait_for_frame
+from fedlabel.core.federation import TimingSettings
+from fedlabel.errors import ConflictError
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
+from fedlabel.storage.node.clock import ClockSetting
+from tests.support.api import finish_queue, send_request, upload_sample_frames
+from tests.support.cluster import CLASSES, FEATURE_COUNT, wait_until
+from tests.support.commands import run_command
+from tests.support.pages import (
+    check_layout,
+    get_value,
+    open_alliance_dashboard,
+    open_site_dashboard,
+)
+
+FIRST_ROUND_TIME = datetime(2027, 3, 1, 8, 30, tzinfo=UTC).timestamp()
+BLOCKING_WARNING = "The alliance is waiting for this site's queue"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("scheduled")
+    timing = TimingSettings(pool_reply_seconds=0, step_reply_seconds=0)
+    settings = {"timing": timing, "daily_label_budget": 300}
+    spec = ClusterSpec(CLASSES, FEATURE_COUNT, create_site_specs(3), settings)
+    cluster = LocalCluster.create(directory / "cluster", spec)
+    cluster.set_clock(ClockSetting(FIRST_ROUND_TIME - 600))
+    with cluster:
+        upload_sample_frames(cluster, directory)
+        yield cluster
+
+
+def run_scheduled_round(cluster, time):
+    """Return the batch after the scheduler has run the round at `time`."""
+    coordinator = cluster.create_coordinator_client()
+    round_index = len(coordinator.list_rounds())
+    cluster.set_clock(ClockSetting(time))
+    wait_until(lambda: len(coordinator.list_rounds()) > round_index)
+    wait_until(lambda: coordinator.wait_for_round(round_index)["is_delivered"])
+    return coordinator.get_status()["batch"]
+
+
+def get_test_time(batch):
+    return datetime.fromisoformat(batch["next_test_at"]).timestamp()
+
+
+def spend_budget(cluster, page, alliance_page):
+    coordinator = cluster.create_coordinator_client()
+    wait_until(
+        lambda: coordinator.run_round() and coordinator.get_status()["batch"]["is_budget_spent"]
+    )
+    wait_for_frame(page)
+    finish_queue(cluster, "site_0")
+    page.keyboard.press("1")
+    expect(page.locator("#empty-reason")).to_contain_text("budget for today is spent")
+    expect(page.locator("#empty-forecast")).to_contain_text("2 Mar 2027, 00:00")
+    check_layout(page, "budget-spent", "#empty-queue > *")
+
+    batch = coordinator.get_status()["batch"]
+    low, high = batch["assigned_range"]
+    clients = map(cluster.create_site_client, cluster.federation.site_names)
+    assigned_count = sum(len(client.list_assignments()) for client in clients)
+    assert batch["assigned_estimate"] == pytest.approx(assigned_count, abs=1.5 * (high - low))
+    open_alliance_dashboard(alliance_page, cluster)
+    expect(alliance_page.locator(".figure", has_text="Assigned")).to_contain_text(
+        f"≈ {batch['assigned_estimate']}likely {low} to {high}, of 300"
+    )
+    expect(alliance_page.get_by_text("because the batch is open")).to_be_visible()
+
+
+def cancel_on_dashboard(cluster, page):
+    queued_count = cluster.create_site_client("site_1").get_queue()["queued_count"]
+    open_site_dashboard(page, cluster, "site_1")
+    expect(page.get_by_text(BLOCKING_WARNING)).to_contain_text(f"({queued_count} queued")
+    check_layout(page, "site-blocking")
+    page.get_by_role("button", name="Cancel unclaimed picks").click()
+    expect(page.get_by_role("dialog")).to_contain_text("can show which defects this site holds")
+    page.get_by_role("button", name=f"Cancel {queued_count} picks").click()
+    check_layout(page, "cancellation", "dialog button")
+    assert cluster.create_site_client("site_1").get_queue()["queued_count"] == queued_count
+    page.get_by_label("I accept what this exposes").check()
+    page.get_by_role("button", name=f"Cancel {queued_count} picks").click()
+    expect(page.get_by_role("dialog")).to_contain_text(f"Cancelled {queued_count} picks")
+    expect(page.get_by_text(BLOCKING_WARNING)).to_be_hidden()
+
+
+def cancel_by_command(cluster):
+    options = ("--directory", cluster.directory, "--site", "site_2")
+    assert "add --confirm" in run_command("queue", "cancel", *options, expected_status=1).stderr
+    assert BLOCKING_WARNING in run_command("status", *options).stdout
+    site = cluster.description.get_site("site_2")
+    metrics = send_request(cluster, "GET", f"{site.urls[0]}/metrics", site.operator_token).data
+    assert b"fedlabel_blocking_batch 1.0" in metrics
+    run_command("queue", "cancel", "--confirm", *options)
+
+
+def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):
+    site, coordinator = cluster.description.get_site("site_0"), cluster.create_coordinator_client()
+    alliance_page, site_page = page.context.new_page(), page.context.new_page()
+    # Polling must not depend on the page's own timers, which a background tab throttles.
+    page.clock.install(time=0)
+    open_page(page, site.urls[0], site.expert_tokens[0])
+    page.clock.pause_at(3600)
+    expect(page.locator("#empty-forecast")).to_contain_text("The round at 1 Mar 2027, 08:30")
+    batch = run_scheduled_round(cluster, FIRST_ROUND_TIME)
+    expect(page).to_have_title("● Frame to label · fedlabel")
+    page.clock.resume()
+    spend_budget(cluster, page, alliance_page)
+
+    deadline, expert = get_test_time(batch), cluster.create_site_client("site_0", 0)
+    coordinator.set_rounds_paused(True)
+    for time in np.linspace(FIRST_ROUND_TIME, deadline, 60).tolist():
+        cluster.set_clock(ClockSetting(time))
+        assert expert.claim_assignment() is None
+    coordinator.set_rounds_paused(False)
+    expect(page.locator("#empty-reason")).to_contain_text("waits until every site has finished")
+    expect(get_value(alliance_page, "State waiting")).to_have_text("waiting for a site's queue")
+    check_layout(alliance_page, "alliance-late")
+    assert coordinator.get_status()["warnings"] == []
+    assert cluster.create_site_client("site_0").get_status()["warnings"] == []
+
+    cancel_on_dashboard(cluster, site_page)
+    cancel_by_command(cluster)
+    run_scheduled_round(cluster, deadline + 72 * 3600)
+    expect(
+        alliance_page.locator(".figure", has_text="Model version").locator("strong")
+    ).to_have_text("2")
+    for dashboard in (alliance_page, site_page):
+        expect(dashboard.get_by_text("time moved forward by 72.0 hours")).to_be_visible()
+    with pytest.raises(ConflictError, match="is not open"):
+        cluster.create_site_client("site_1").cancel_picks(batch["first_round_index"])

@@ -1,0 +1,23 @@
+"""Warnings whose causes are hard to produce on a cluster."""
+
+import pytest
+
+from fedlabel.core.messages import Versions
+from fedlabel.services.coordinator.documents import MemberStatus, list_version_warnings
+
+
+@pytest.mark.parametrize(
+    ("coordinator", "sites", "expected_names"),
+    [
+        ("0.9.0", ["0.9.0", "0.9.0", None], []),
+        ("0.10.0", ["0.10.0", "0.9.0", None], ["b"]),
+        ("0.9.0", ["0.10.0", "0.9.0", "0.10.0"], ["the coordinator, b"]),
+    ],
+)
+def test_version_warning_names_who_is_behind(coordinator, sites, expected_names):
+    members = [
+        MemberStatus(name, True, None, software and Versions(software, 2, 1))
+        for name, software in zip("abc", sites, strict=True)
+    ]
+    warnings = list_version_warnings(Versions(coordinator, 2, 1), members)
+    assert [warning.split(": ")[1].split(".")[0] for warning in warnings] == expected_names
