@@ -6,7 +6,7 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.messages import Pong, Reply, SyncRequest
+from fedlabel.core.messages import Pong, Reply, SyncRequest, Versions
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.site.uplink import Uplink
@@ -14,7 +14,7 @@ from fedlabel.services.web.application import serve_application
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.tls import create_uplink_server_context
 
-REQUEST = SyncRequest(b"")
+REQUEST = SyncRequest(Versions("0.2.0", 2, 1), b"")
 
 
 class LinkedSite:
@@ -24,7 +24,11 @@ class LinkedSite:
         federation = cluster.federation
         self.members, self.version, self.statuses = federation.members, None, ["ok", "ok"]
         self.link = WebSocketSiteLink(
-            lambda: self.members, self._read_version, lambda: False, lambda _: asyncio.sleep(0)
+            lambda: self.members,
+            self._read_version,
+            lambda: False,
+            dict,
+            lambda _: asyncio.sleep(0),
         )
         self.coordinator = cluster.configs[cluster.find_nodes(Role.COORDINATOR)[0]]
         self.uplinks = []
