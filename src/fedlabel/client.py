@@ -67,12 +67,21 @@ class Client:
     # Frames and labels
 
     def upload_frames(
-        self, source: Source, on_progress: Callable[[int], None] | None = None
+        self,
+        source: Source,
+        on_progress: Callable[[int], None] | None = None,
+        *,
+        extractor: object = None,
     ) -> JsonObject:
-        """Stream a file into the pool. `on_progress` gets the bytes sent in the current attempt."""
+        """Stream a file into the pool. `on_progress` gets the bytes sent in the current attempt.
+
+        `extractor` states the settings that computed the features, as in `get_session`.
+        """
         body = create_file_body(source, on_progress, footer_first=True)
-        query = f"?footer_bytes={body.footer_bytes}" if body.footer_bytes else ""
-        return self._upload(f"/v1/frames{query}", body)
+        parameters: dict[str, object] = {"footer_bytes": body.footer_bytes}
+        if extractor is not None:
+            parameters["extractor"] = msgspec.json.encode(extractor)
+        return self._upload(f"/v1/frames?{urlencode(parameters)}", body)
 
     def import_labels(
         self, source: Source, *, replace: bool = False, confirm: bool = False

@@ -1,6 +1,7 @@
 """Runs the commands of each manual page in order, in an empty directory with sample files.
 
-tests/deployment/test_guide.py runs docs/deployment.md, whose commands need several hosts.
+tests/deployment/test_guide.py runs docs/deployment.md, whose commands need several hosts, and
+tests/images/test_manual.py runs docs/images.md.
 """
 
 import contextlib
@@ -24,7 +25,8 @@ from tests.support.manual import is_fedlabel_command, read_shell_lines
 PAGES = [
     page
     for page in [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]
-    if page.name != "deployment.md" and any(map(is_fedlabel_command, read_shell_lines(page)))
+    if page.name not in ("deployment.md", "images.md")
+    and any(map(is_fedlabel_command, read_shell_lines(page)))
 ]
 # Appended to the documented command, so that they override its sizes.
 SIZE_OPTIONS = {

@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from fedlabel.cli.ingest import find_frame_files
+from fedlabel.cli.input_files import TABLE_SUFFIXES, require_files
 from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.site_servers import find_site_servers, save_operator_token, site_option
@@ -110,7 +110,7 @@ def resume(
     Their groups may have reached an expert or spent privacy, so they are never used again. Older
     files do no harm, but leave out those that the site has never received.
     """
-    frame_files = find_frame_files(paths)
+    frame_files = require_files(paths, TABLE_SUFFIXES) if paths else []
     if no_files == bool(frame_files or labels):
         raise InvalidInputError("give either the files uploaded since the backup or --no-files")
     config = find_site_servers(directory, site)[0]

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 from click.core import ParameterSource
 
+from fedlabel.cli.extractor_options import pin_options
 from fedlabel.cli.options import (
     DIRECTORY,
     feature_names_option,
@@ -12,7 +13,12 @@ from fedlabel.cli.options import (
     parse_names,
 )
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT, TimingSettings
+from fedlabel.core.federation import (
+    MAX_SITE_COUNT,
+    MIN_SITE_COUNT,
+    ExtractorSettings,
+    TimingSettings,
+)
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import (
@@ -36,7 +42,9 @@ def cluster() -> None:
     """Start or stop a whole federation on this machine."""
 
 
-def _reject_changed_options(local_cluster: LocalCluster) -> None:
+def _reject_changed_options(
+    local_cluster: LocalCluster, extractor: ExtractorSettings | None
+) -> None:
     context = click.get_current_context()
     federation = local_cluster.federation
     server_name = local_cluster.find_nodes(Role.SITE_SERVER)[0]
@@ -44,15 +52,17 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
         "classes": federation.classes,
         "feature_count": federation.feature_count,
         "feature_names": federation.feature_names,
+        "extractor": federation.extractor,
         "sites": len(federation.members),
         "workers": len(local_cluster.find_nodes(Role.WORKER, federation.site_names[0])),
         "daily_label_budget": federation.daily_label_budget,
         "manual_rounds": federation.timing.manual_rounds,
         "image_directory": local_cluster.configs[server_name].image_directory,
     }
+    given_values = context.params | {"extractor": extractor}
     for name, stored_value in stored_values.items():
         is_given = context.get_parameter_source(name) != ParameterSource.DEFAULT
-        if is_given and context.params[name] != stored_value:
+        if is_given and given_values[name] != stored_value:
             raise InvalidInputError(
                 f"{local_cluster.directory} already holds a cluster with {name} = {stored_value}; "
                 "restart it with only --directory, or choose a new directory"
@@ -64,7 +74,7 @@ def _reject_changed_options(local_cluster: LocalCluster) -> None:
 @click.option(
     "--classes", type=parse_names, metavar="A,B,C", help="Class names. The first is normal."
 )
-@click.option("--feature-count", type=int, help="Features per frame.")
+@pin_options
 @feature_names_option
 @click.option(
     "--sites",
@@ -90,6 +100,7 @@ def start_cluster(
     directory: Path,
     classes: tuple[str, ...] | None,
     feature_count: int | None,
+    extractor: ExtractorSettings | None,
     feature_names: tuple[str, ...] | None,
     sites: int,
     workers: int,
@@ -102,7 +113,7 @@ def start_cluster(
     description_file = get_description_file(directory)
     if description_file.exists():
         local_cluster = LocalCluster(directory)
-        _reject_changed_options(local_cluster)
+        _reject_changed_options(local_cluster, extractor)
     elif classes is None or feature_count is None:
         raise InvalidInputError(
             f"{directory} holds no cluster; pass --classes and --feature-count to create one"
@@ -110,6 +121,7 @@ def start_cluster(
     else:
         overrides = {
             "feature_names": feature_names or (),
+            "extractor": extractor,
             "daily_label_budget": daily_label_budget,
             "timing": _MANUAL_TIMING if manual_rounds else TimingSettings(),
         }

@@ -4,9 +4,10 @@ import time
 from pathlib import Path
 
 import click
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedlabel.cli.cadence import describe_cadence, list_improvements
+from fedlabel.cli.extractor_options import check_feature_count, pin_options
 from fedlabel.cli.options import (
     INPUT_FILE,
     OUTPUT_FILE,
@@ -18,6 +19,7 @@ from fedlabel.cli.output import json_option, print_result
 from fedlabel.core.federation import (
     SECONDS_PER_DAY,
     CoordinatorSettings,
+    ExtractorSettings,
     Federation,
     Member,
     PrivacySettings,
@@ -52,6 +54,10 @@ _EVICTION_EXPOSURE = _LEAVE_EXPOSURE + " Its labels of the open batch enter no m
 _file_argument = click.argument("file", type=INPUT_FILE)
 
 
+def _describe_extractor(extractor: ExtractorSettings) -> str:
+    return ", ".join(f"{name} {value}" for name, value in asdict(extractor).items() if value)
+
+
 def _print_summary(
     settings: Federation, as_json: bool, changes: list[str] | None = None, exposure: str = ""
 ) -> None:
@@ -65,6 +71,11 @@ def _print_summary(
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
         f"Features:     {', '.join(settings.feature_names) or 'a list, or numbered columns'}",
+        *(
+            [f"Extractor:    {_describe_extractor(settings.extractor)}"]
+            if settings.extractor
+            else []
+        ),
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
@@ -104,7 +115,7 @@ def federation() -> None:
     required=True,
     help="Class names. The first is normal.",
 )
-@click.option("--feature-count", type=int, required=True, help="Features per frame.")
+@pin_options
 @feature_names_option
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
 @click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
@@ -115,7 +126,8 @@ def create_file(
     member_files: tuple[Path, ...],
     coordinator: Path,
     classes: tuple[str, ...],
-    feature_count: int,
+    feature_count: int | None,
+    extractor: ExtractorSettings | None,
     feature_names: tuple[str, ...] | None,
     daily_label_budget: int,
     epsilon: float,
@@ -125,10 +137,13 @@ def create_file(
     """Write FILE from the public files of the coordinator and of at least three sites."""
     if file.exists():
         raise InvalidInputError(f"{file} already exists; the first argument must be a new file")
+    if feature_count is None:
+        raise click.UsageError("give --feature-count or --extractor")
     settings = Federation(
         classes=classes,
         feature_count=feature_count,
         feature_names=feature_names or (),
+        extractor=extractor,
         members=tuple(read_toml(path, Member) for path in member_files),
         daily_label_budget=daily_label_budget,
         privacy=PrivacySettings(epsilon=epsilon),
@@ -192,6 +207,22 @@ def pin_new_keys(
         settings = update_keys(settings, read_toml(path, Member))
     if coordinator is not None:
         settings = update_keys(settings, read_toml(coordinator, CoordinatorSettings))
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
+
+
+@federation.command("set-extractor")
+@_file_argument
+@pin_options
+@json_option
+def set_extractor(
+    file: Path, feature_count: int, extractor: ExtractorSettings | None, as_json: bool
+) -> None:
+    """Pin in FILE the model with which all sites compute features from images."""
+    if extractor is None:
+        raise click.UsageError("give --extractor")
+    settings = replace(read_federation(file), extractor=extractor)
+    check_feature_count(feature_count, settings.feature_count)
     write_federation(file, settings)
     _print_summary(settings, as_json)
 

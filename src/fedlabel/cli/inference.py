@@ -1,22 +1,38 @@
 """`fedlabel predict` and `evaluate`."""
 
-from collections.abc import Iterator
+import contextlib
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import click
 import numpy as np
 import pyarrow as pa
+from tqdm import tqdm
 
+from fedlabel.cli.extractor_options import ImageOptions, image_options
+from fedlabel.cli.input_files import (
+    IMAGE_SUFFIXES,
+    TABLE_SUFFIXES,
+    find_common_directory,
+    paths_argument,
+    require_files,
+)
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
-from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns, print_rejections, write_rows
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.tables.chunk import format_names
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
-from fedlabel.storage.tables.frames import FrameBatch, IngestResult, read_frame_batches
+from fedlabel.storage.tables.frames import (
+    RESERVED_COLUMNS,
+    FrameBatch,
+    IngestResult,
+    read_frame_batches,
+)
 from fedlabel.storage.tables.labeled import read_labeled_frames
+from fedlabel.storage.tables.source import open_table
 
 _model_option = click.option(
     "--model",
@@ -27,48 +43,112 @@ _model_option = click.option(
 )
 
 
-def _predict_batch(classifier: OnnxModel, batch: FrameBatch) -> np.ndarray:
+def _align_batch(classifier: OnnxModel, batch: FrameBatch) -> FrameBatch:
     if not classifier.feature_names and (names := list_unnumbered_names(batch)):
         raise InvalidInputError(
             f"the model has no feature names, so the order of {format_names(names)} is unknown; "
             "name the columns f0, f1, ... in the order of the training frames"
         )
-    aligned = FeatureOrder(classifier.feature_names).align_batch(batch)
-    return classifier.predict_probabilities(aligned.features)
+    return FeatureOrder(classifier.feature_names).align_batch(batch)
+
+
+class _FrameInput:
+    """Reads the frames to classify, and counts the rejected rows and images."""
+
+    def __init__(self, classifier: OnnxModel) -> None:
+        self._classifier = classifier
+        self.total = IngestResult()
+
+    def read_tables(self, files: Sequence[Path]) -> Iterator[FrameBatch]:
+        """Row numbers replace missing ids only in a single file, where they are unique."""
+        rule = FeatureOrder(self._classifier.feature_names).create_rule()
+        for file in files:
+            result = IngestResult()
+            with _name_file(file):
+                feature_count = self._classifier.feature_count
+                for batch in read_frame_batches(file, feature_count, len(files) > 1, rule):
+                    result += batch.create_result(len(batch))
+                    yield _align_batch(self._classifier, batch)
+            if result.rejected_count or result.ignored_columns:
+                print_progress(f"{file}:")
+                print_rejections(result)
+            self.total += result
+
+    def read_images(
+        self, paths: Sequence[Path], files: Sequence[Path], options: ImageOptions
+    ) -> Iterator[FrameBatch]:
+        pinned, feature_count = self._classifier.extractor, self._classifier.feature_count
+        if pinned is None:
+            print_progress("Warning: the model names no extractor, so --extractor is not verified.")
+        reader = options.create_reader(paths, pinned, feature_count, find_common_directory(paths))
+        with tqdm(total=len(files), unit="image", leave=False, disable=None) as bar:
+            for batch_paths, batch, failures in reader.read_batches(files):
+                for path, reason in failures.items():
+                    print_progress(f"{click.format_filename(path)}: {reason}")
+                self.total += IngestResult(len(batch), rejected_count=len(failures))
+                bar.update(len(batch_paths))
+                yield batch
+
+
+@contextlib.contextmanager
+def _name_file(file: Path) -> Iterator[None]:
+    try:
+        yield
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{file}: {error}") from error
+
+
+def _has_groups(file: Path) -> bool:
+    with _name_file(file), open_table(file, RESERVED_COLUMNS) as table:
+        return "group_id" in table.column_types
 
 
 @click.command()
-@click.argument("file", type=INPUT_FILE)
+@paths_argument
 @_model_option
 @click.option("--output", type=OUTPUT_FILE, required=True, help="A .csv or .parquet file.")
+@image_options(default_root="the directory of PATHS")
 @json_option
-def predict(file: Path, model_file: Path, output: Path, as_json: bool) -> None:
-    """Write the likeliest class and all class probabilities of each frame in FILE."""
-    if output.exists() and output.samefile(file):
+def predict(
+    paths: tuple[Path, ...],
+    model_file: Path,
+    output: Path,
+    images: ImageOptions | None,
+    as_json: bool,
+) -> None:
+    """Write the likeliest class and all probabilities of each frame in files or directories."""
+    if output.exists() and any(map(output.samefile, paths)):
         raise InvalidInputError(f"--output {output} would replace the input file")
     classifier = OnnxModel(model_file.read_bytes())
+    frames = _FrameInput(classifier)
+    if images:
+        batches = frames.read_images(paths, require_files(paths, IMAGE_SUFFIXES), images)
+        has_groups = True
+    else:
+        if any(output.resolve().is_relative_to(path.resolve()) for path in paths):
+            raise InvalidInputError(f"--output {output} must be outside the input directories")
+        files = require_files(paths, TABLE_SUFFIXES)
+        batches, has_groups = frames.read_tables(files), any(map(_has_groups, files))
     class_names = pa.array(classifier.classes)
     schema = pa.schema(
         {"frame_id": pa.string(), "prediction": pa.string()}
         | {f"probability_{name}": pa.float32() for name in classifier.classes}
+        | ({"group_id": pa.string()} if has_groups else {})
     )
-    result, rule = IngestResult(), FeatureOrder(classifier.feature_names).create_rule()
 
     def predict_batches() -> Iterator[pa.Table]:
-        nonlocal result
-        for batch in read_frame_batches(
-            file, classifier.feature_count, require_ids=False, rule=rule
-        ):
-            result += batch.create_result(len(batch))
-            if len(batch):
-                probabilities = _predict_batch(classifier, batch)
-                predictions = class_names.take(probabilities.argmax(axis=1))
-                yield pa.table([batch.frame_ids, predictions, *probabilities.T], schema=schema)
-        print_rejections(result)
-        if result.accepted_count == 0:
-            raise InvalidInputError(f"{file} has no valid row")
+        for batch in filter(len, batches):
+            probabilities = classifier.predict_probabilities(batch.features)
+            predictions = class_names.take(probabilities.argmax(axis=1))
+            columns = [batch.frame_ids, predictions, *probabilities.T]
+            if has_groups:
+                columns.append(batch.group_ids or pa.nulls(len(batch), pa.string()))
+            yield pa.table(columns, schema=schema)
+        if frames.total.accepted_count == 0:
+            raise InvalidInputError(f"{', '.join(map(str, paths))} has no valid row")
 
     write_rows(output, schema, predict_batches())
+    result = frames.total
     document = {
         "output": output,
         "row_count": result.accepted_count,
@@ -84,20 +164,43 @@ def _format_precision(value: float) -> str:
     return "n/a" if np.isnan(value) else f"{value:.3f}"
 
 
+def _read_test_set(
+    file: Path, classifier: OnnxModel, images: ImageOptions | None
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the features and the class indices."""
+    has_images = images is not None
+    batch, labels = read_labeled_frames(
+        file,
+        classifier.feature_count,
+        classifier.classes,
+        require_ids=has_images,
+        require_features=not has_images,
+        rule=FeatureOrder(classifier.feature_names).create_rule(accepts_new_names=not has_images),
+    )
+    print_ignored_columns(batch.ignored_columns)
+    if images is None:
+        return _align_batch(classifier, batch).features, labels
+    root, frames = images.image_root or file.parent, _FrameInput(classifier)
+    files = [root / frame_id for frame_id in batch.frame_ids.to_pylist()]
+    features = [part.features for part in frames.read_images([root], files, images)]
+    if frames.total.rejected_count:
+        raise InvalidInputError(
+            f"{frames.total.rejected_count:,} images of {file} are unreadable in {root}"
+        )
+    return np.concatenate(features), labels
+
+
 @click.command()
 @click.argument("file", type=INPUT_FILE)
 @_model_option
+@image_options(default_root="the directory of FILE")
 @json_option
-def evaluate(file: Path, model_file: Path, as_json: bool) -> None:
-    """Print average precision (AP) on FILE, which has features and a label column."""
+def evaluate(file: Path, model_file: Path, images: ImageOptions | None, as_json: bool) -> None:
+    """Print average precision (AP) on FILE, which has labels, and features or image paths."""
     classifier = OnnxModel(model_file.read_bytes())
     classes = classifier.classes
-    rule = FeatureOrder(classifier.feature_names).create_rule()
-    batch, labels = read_labeled_frames(
-        file, classifier.feature_count, classes, require_ids=False, rule=rule
-    )
-    print_ignored_columns(batch.ignored_columns)
-    precisions = compute_class_average_precision(labels, _predict_batch(classifier, batch))
+    features, labels = _read_test_set(file, classifier, images)
+    precisions = compute_class_average_precision(labels, classifier.predict_probabilities(features))
     macro_precision, worst_precision = summarize_quality(precisions)
     row_counts = np.bincount(labels, minlength=len(classes))
     rows = list(zip(classes, row_counts.tolist(), precisions.tolist(), strict=True))

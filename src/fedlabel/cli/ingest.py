@@ -8,20 +8,20 @@ from typing import Literal, NoReturn
 
 import click
 import msgspec
-from tqdm import tqdm
 
 from fedlabel.cli.connection import client_options
+from fedlabel.cli.extractor_options import ImageOptions, image_options
+from fedlabel.cli.input_files import find_files, paths_argument, require_files
 from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
-from fedlabel.cli.rows import print_rejections
+from fedlabel.cli.uploaders import ImageUploader, TableUploader, Uploader, format_counts
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.storage.node.files import get_file_version, write_file
-from fedlabel.storage.tables.frames import IngestResult
 
 FileVersions = dict[str, tuple[int, int, int]]
 
-_SUFFIXES = (".parquet", ".csv", ".csv.gz", ".tsv")
+_MAX_NAMED_FAILURE_COUNT = 10
 
 
 class _WatchState(msgspec.Struct):
@@ -29,26 +29,9 @@ class _WatchState(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
-def _is_frame_file(relative_path: Path) -> bool:
-    """Writers conventionally hide unfinished output behind a leading dot or underscore."""
-    is_hidden = any(part.startswith((".", "_")) for part in relative_path.parts)
-    return not is_hidden and relative_path.name.lower().endswith(_SUFFIXES)
-
-
-def find_frame_files(paths: Sequence[Path]) -> list[Path]:
-    files = [path for path in paths if not path.is_dir()]
-    for directory in filter(Path.is_dir, paths):
-        files += sorted(
-            path
-            for path in directory.rglob("*")
-            if _is_frame_file(path.relative_to(directory)) and path.is_file()
-        )
-    return files
-
-
-def _read_versions(paths: Sequence[Path]) -> FileVersions:
+def _read_versions(paths: Sequence[Path], suffixes: tuple[str, ...]) -> FileVersions:
     versions = {}
-    for path in find_frame_files(paths):
+    for path in find_files(paths, suffixes):
         with contextlib.suppress(FileNotFoundError):
             versions[str(path.absolute())] = get_file_version(path)
     return versions
@@ -63,74 +46,33 @@ def _read_state(state_file: Path | None) -> FileVersions:
         raise InvalidInputError(f"--state-file {state_file} is invalid: {error}") from error
 
 
-def _format_counts(result: IngestResult) -> str:
-    return (
-        f"{result.accepted_count:,} accepted, {result.duplicate_count:,} duplicate, "
-        f"{result.rejected_count:,} rejected"
-    )
-
-
-class _Uploader:
-    def __init__(self, client: Client) -> None:
-        self._client = client
-        self.total = IngestResult()
-        self.failed_files: dict[str, str] = {}
-
-    def _send_file(self, path: Path) -> IngestResult:
-        size = path.stat().st_size
-        with tqdm(
-            desc=path.name, total=size, unit="B", unit_scale=True, leave=False, disable=None
-        ) as bar:
-
-            def show_progress(sent_byte_count: int) -> None:
-                bar.update(sent_byte_count - bar.n)
-
-            reply = self._client.upload_frames(path, show_progress)
-        return msgspec.convert(reply, IngestResult)
-
-    def upload_file(self, path: Path) -> None:
-        """Upload `path`. An invalid file is recorded, and does not stop the other uploads."""
-        self.failed_files.pop(str(path), None)
+def _watch_paths(
+    uploader: Uploader, paths: Sequence[Path], interval_seconds: float, state_file: Path | None
+) -> NoReturn:
+    """Upload each new or modified file once it is unchanged for `interval_seconds`."""
+    uploaded = _read_state(state_file)
+    current: FileVersions = {}
+    while True:
+        previous, current = current, _read_versions(paths, uploader.suffixes)
+        uploaded = dict(uploaded.items() & current.items())
+        pending = sorted((current.items() & previous.items()) - uploaded.items())
+        files = [Path(name) for name, _ in pending]
+        for path in files:
+            uploader.failed_files.pop(path, None)
         try:
-            result = self._send_file(path)
-        except (InvalidInputError, OSError) as error:
-            self.failed_files[str(path)] = str(error)
-            print_progress(f"{path}: {error}")
-            return
-        self.total += result
-        print_progress(f"{path}: {_format_counts(result)}")
-        print_rejections(result)
-        if result.rejected_count and not result.accepted_count + result.duplicate_count:
-            self.failed_files[str(path)] = "every row was rejected"
-
-    def watch_paths(
-        self, paths: Sequence[Path], interval_seconds: float, state_file: Path | None
-    ) -> NoReturn:
-        """Upload each new or modified file once it is unchanged for `interval_seconds`."""
-        uploaded = _read_state(state_file)
-        current: FileVersions = {}
-        while True:
-            previous, current = current, _read_versions(paths)
-            uploaded = dict(uploaded.items() & current.items())
-            try:
-                for name, version in sorted(
-                    (current.items() & previous.items()) - uploaded.items()
-                ):
-                    self.upload_file(Path(name))
-                    uploaded[name] = version
-                    if state_file is not None:
-                        self._write_state(state_file, uploaded)
-            except UnavailableError as error:
-                print_progress(f"Retrying in {interval_seconds:g} s: {error}")
-            time.sleep(interval_seconds)
-
-    def _write_state(self, state_file: Path, uploaded: FileVersions) -> None:
-        files = {name: uploaded[name] for name in uploaded.keys() - self.failed_files.keys()}
-        write_file(state_file, msgspec.json.encode(_WatchState(files)))
+            for finished in uploader.upload_files(files):
+                uploaded |= {str(path): current[str(path)] for path in finished}
+                if state_file is not None:
+                    names = uploaded.keys() - map(str, uploader.failed_files)
+                    state = _WatchState({name: uploaded[name] for name in names})
+                    write_file(state_file, msgspec.json.encode(state))
+        except UnavailableError as error:
+            print_progress(f"Retrying in {interval_seconds:g} s: {error}")
+        time.sleep(interval_seconds)
 
 
 @click.command()
-@click.argument("paths", type=click.Path(exists=True, path_type=Path), nargs=-1, required=True)
+@paths_argument
 @click.option("--watch", is_flag=True, help="Keep uploading new and modified files until Ctrl-C.")
 @click.option(
     "--interval-seconds",
@@ -143,6 +85,7 @@ class _Uploader:
     type=OUTPUT_FILE,
     help="With --watch: records the uploaded files, so that a restart skips them.",
 )
+@image_options(default_root="the site's image directory")
 @json_option
 @client_options()
 def ingest(
@@ -151,22 +94,26 @@ def ingest(
     watch: bool,
     interval_seconds: float,
     state_file: Path | None,
+    images: ImageOptions | None,
     as_json: bool,
 ) -> None:
-    """Upload Parquet and CSV files, or directory trees of them. A repeated upload adds nothing."""
-    uploader = _Uploader(client)
+    """Upload Parquet and CSV files, or images, or directory trees. A repeat adds nothing."""
+    if state_file is not None and not watch:
+        raise click.UsageError("--state-file requires --watch")
+    uploader = ImageUploader(client, paths, images) if images else TableUploader(client)
     if watch:
         print_progress(f"Watching {', '.join(map(str, paths))}")
         with contextlib.suppress(KeyboardInterrupt):
-            uploader.watch_paths(paths, interval_seconds, state_file)
-    elif state_file is not None:
-        raise click.UsageError("--state-file requires --watch")
-    elif files := find_frame_files(paths):
-        for path in files:
-            uploader.upload_file(path)
+            _watch_paths(uploader, paths, interval_seconds, state_file)
     else:
-        raise InvalidInputError(f"no {', '.join(_SUFFIXES)} file in {', '.join(map(str, paths))}")
-    document = msgspec.structs.asdict(uploader.total) | {"failed_files": uploader.failed_files}
-    print_result(document, f"Total: {_format_counts(uploader.total)}", as_json)
-    if uploader.failed_files:
-        raise InvalidInputError(f"could not ingest {', '.join(uploader.failed_files)}")
+        for _ in uploader.upload_files(require_files(paths, uploader.suffixes)):
+            pass
+    failures = {click.format_filename(path): text for path, text in uploader.failed_files.items()}
+    document = msgspec.structs.asdict(uploader.total) | {"failed_files": failures}
+    print_result(document, f"Total: {format_counts(uploader.total)}", as_json)
+    if failures:
+        names = list(failures)[:_MAX_NAMED_FAILURE_COUNT]
+        remainder = (
+            f" and {len(failures) - len(names):,} more" if len(failures) > len(names) else ""
+        )
+        raise InvalidInputError(f"could not ingest {', '.join(names)}{remainder}")

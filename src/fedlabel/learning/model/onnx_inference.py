@@ -1,25 +1,27 @@
 """Runs an exported model, so that commands predict with the very file that users deploy."""
 
 import json
-from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 import onnx
 from onnx.reference import ReferenceEvaluator
 
+from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
 
 CLASSES_KEY = "classes"
+EXTRACTOR_KEY = "extractor"
 FEATURE_NAMES_KEY = "feature_names"
 VERSION_KEY = "version"
 
 
-def add_metadata(content: bytes, key: str, value: int | Sequence[str]) -> bytes:
+def add_metadata(content: bytes, key: str, value: object) -> bytes:
     """Return the ONNX file `content` with `value`, unless it is empty, as JSON under `key`."""
     if not value:
         return content
     model = onnx.load_model_from_string(content)
-    model.metadata_props.add(key=key, value=json.dumps(value))
+    model.metadata_props.add(key=key, value=json.dumps(msgspec.to_builtins(value)))
     return bytes(model.SerializeToString())
 
 
@@ -40,6 +42,9 @@ class OnnxModel:
         class_count = model.graph.output[0].type.tensor_type.shape.dim[1].dim_value
         metadata = {entry.key: entry.value for entry in model.metadata_props}
         self.feature_names = tuple(map(str, json.loads(metadata.get(FEATURE_NAMES_KEY, "[]"))))
+        self.extractor: ExtractorSettings | None = msgspec.json.decode(
+            metadata.get(EXTRACTOR_KEY, "null"), type=ExtractorSettings | None
+        )
         names = json.loads(metadata.get(CLASSES_KEY, "[]"))
         self.classes = [str(name) for name in names or range(class_count)]
 

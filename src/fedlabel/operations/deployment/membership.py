@@ -77,7 +77,7 @@ def _compare_fields(prefix: str, previous: msgspec.Struct, current: msgspec.Stru
     changes = []
     for name in current.__struct_fields__:
         old_value, new_value = getattr(previous, name), getattr(current, name)
-        if isinstance(new_value, msgspec.Struct):
+        if isinstance(new_value, msgspec.Struct) and old_value is not None:
             changes += _compare_fields(f"{prefix}{name}.", old_value, new_value)
         elif old_value != new_value:
             values = "" if name == "ca_certificate" else f" from {old_value} to {new_value}"
@@ -113,8 +113,8 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
         has_started = any(config.data_directory.exists() for config in organization.read_configs())
         if has_started and not federation.can_replace(previous):
             raise InvalidInputError(
-                f"{', '.join(FIXED_SETTINGS)} and any feature_names are fixed once the nodes have "
-                "started, and classes can only be appended or renamed, "
+                f"{', '.join(FIXED_SETTINGS)} and any feature_names or extractor are fixed once "
+                "the nodes have started, and classes can only be appended or renamed, "
                 f"but in {path}: {'; '.join(changes)}"
             )
     write_file(organization.federation_file, path.read_bytes())

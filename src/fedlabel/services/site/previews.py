@@ -8,13 +8,10 @@ from typing import Literal
 
 import msgspec
 import numpy as np
-from PIL import Image, ImageOps
+from PIL import Image
 
-from fedlabel.errors import InvalidInputError
+from fedlabel.storage.images.decoding import compute_display_range, has_one_channel, open_image
 
-IMAGE_FORMATS = ("PNG", "TIFF", "JPEG", "WEBP", "GIF", "BMP")
-MAX_PIXEL_COUNT = 50_000_000
-MAX_SIDE = 65_535
 _JPEG_QUALITY = 92
 
 
@@ -30,41 +27,10 @@ class PreviewMetadata(msgspec.Struct, frozen=True):
 
 def create_preview(path: Path, max_side: int) -> tuple[PreviewMetadata, bytes]:
     """Return the first image in `path`, with at most `max_side` pixels on each side."""
-    try:
-        with Image.open(path, formats=IMAGE_FORMATS) as image:
-            if image.width * image.height > MAX_PIXEL_COUNT or max(image.size) > MAX_SIDE:
-                raise Image.DecompressionBombError
-            ImageOps.exif_transpose(image, in_place=True)
-            if image.getbands() in (("L",), ("I",), ("F",)):
-                return _encode_samples(np.asarray(image), max_side)
-            return _encode_colors(image.convert("RGB"), max_side)
-    except Image.DecompressionBombError as error:
-        raise InvalidInputError(
-            f"{path.name} has over {MAX_PIXEL_COUNT:,} pixels, or over {MAX_SIDE:,} on one side"
-        ) from error
-    except (OSError, ValueError, SyntaxError) as error:
-        raise InvalidInputError(f"{path.name} is corrupt or has an unsupported encoding") from error
-
-
-def compute_display_range(samples: np.ndarray) -> tuple[float, float]:
-    """Return the range of the values that fill a 2×2 block. NaN samples are ignored.
-
-    One dead pixel or line would stretch the full range until the scene is a single color. A hot
-    spot of one pixel lies above this range, and is drawn in the palette's last color.
-    """
-
-    def reduce_blocks(combine: np.ufunc) -> np.ndarray:
-        rows = combine(samples[1:], samples[:-1])
-        return np.asarray(combine(rows[:, 1:], rows[:, :-1]))
-
-    candidates = [(samples, samples)]
-    if min(samples.shape) > 1:
-        candidates.insert(0, (reduce_blocks(np.maximum), reduce_blocks(np.minimum)))
-    for maxima, minima in candidates:
-        low, high = float(np.fmin.reduce(maxima, None)), float(np.fmax.reduce(minima, None))
-        if low < high:
-            return low, high
-    return (0, 0) if math.isnan(low) else (low, high)
+    with open_image(path) as image:
+        if has_one_channel(image):
+            return _encode_samples(np.asarray(image), max_side)
+        return _encode_colors(image.convert("RGB"), max_side)
 
 
 def reduce_samples(samples: np.ndarray, factor: int) -> np.ndarray:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import msgspec
 
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import ExtractorSettings, Federation
 from fedlabel.services.web.accounts import Account, AccountRegistry, TableExchange
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, PUBLIC, Page, endpoint
@@ -29,12 +29,15 @@ class NodeReport(msgspec.Struct, frozen=True):
     nodes: list[NodeHealth]
 
 
-class Session(msgspec.Struct, frozen=True):
+class Session(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     role: TokenRole
     site: str | None
     classes: tuple[str, ...]
     feature_count: int
+    extractor: ExtractorSettings | None = None
+    image_directory: str | None = None
+    """Only for an operator."""
 
 
 class AccountItem(msgspec.Struct, frozen=True):
@@ -98,8 +101,15 @@ class CommonApi:
         """Describe the caller and the labeling task."""
         federation = self._get_federation()
         site = self._config.site
+        directory = self._config.image_directory if account.role in OPERATOR else None
         return Session(
-            account.name, account.role, site, federation.classes, federation.feature_count
+            account.name,
+            account.role,
+            site,
+            federation.classes,
+            federation.feature_count,
+            extractor=federation.extractor,
+            image_directory=str(directory) if directory else None,
         )
 
     @endpoint("GET", "/v1/accounts", OPERATOR)

@@ -12,9 +12,10 @@ from urllib3 import encode_multipart_formdata
 
 from fedlabel.errors import ForbiddenError, NotFoundError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.previews import IMAGE_FORMATS, create_preview
+from fedlabel.services.site.previews import create_preview
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Download, endpoint
+from fedlabel.storage.images.decoding import IMAGE_FORMATS
 
 MAX_IMAGE_BYTES = 128 * 1024**2
 _DECODER_THREAD_COUNT = 4

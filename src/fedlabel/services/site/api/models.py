@@ -10,6 +10,7 @@ from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import Approval
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.latest_version import confirm_latest_version
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import ModelVersion, convert_time, describe_model
@@ -31,7 +32,11 @@ class ApprovedVersion(ModelVersion, frozen=True):
 
 
 def _export_classifier(
-    classifier: Classifier, version: int, classes: tuple[str, ...], feature_order: FeatureOrder
+    classifier: Classifier,
+    version: int,
+    classes: tuple[str, ...],
+    feature_order: FeatureOrder,
+    pin: ExtractorPin,
 ) -> bytes:
     # Imported on first use, because most site servers never need the onnx library.
     from fedlabel.learning.model import onnx_inference
@@ -42,6 +47,7 @@ def _export_classifier(
         (onnx_inference.VERSION_KEY, version),
         (onnx_inference.CLASSES_KEY, classes[: classifier.class_count]),
         (onnx_inference.FEATURE_NAMES_KEY, feature_order.get_names()),
+        (onnx_inference.EXTRACTOR_KEY, pin.get_settings()),
     ):
         content = onnx_inference.add_metadata(content, key, value)
     return content
@@ -49,6 +55,7 @@ def _export_classifier(
 
 class ModelApi:
     def __init__(self, services: SiteServices) -> None:
+        self._get_extractor_pin = services.get_extractor_pin
         self._models = services.models
         self._clock = services.clock
         self._get_federation = services.get_federation
@@ -95,7 +102,9 @@ class ModelApi:
         """Return a version as ONNX: raw float32 features in, class probabilities out."""
         classifier = await self._models.get_classifier(version)
         classes, order = self._get_federation().classes, self._get_feature_order()
-        content = await asyncio.to_thread(_export_classifier, classifier, version, classes, order)
+        content = await asyncio.to_thread(
+            _export_classifier, classifier, version, classes, order, self._get_extractor_pin()
+        )
         return Download(content, _ONNX_TYPE)
 
     async def _describe_approval(self, approval: Approval) -> ApprovedVersion:

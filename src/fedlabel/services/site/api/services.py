@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from fedlabel.core.federation import Federation
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.rollback import GuardedStore
@@ -36,3 +37,8 @@ class SiteServices:
 
     def get_feature_order(self) -> FeatureOrder:
         return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)
+
+    def get_extractor_pin(self) -> ExtractorPin:
+        order_file = self.config.feature_order_file
+        shared_file = order_file.with_name("extractor.bin") if order_file else None
+        return ExtractorPin(self.get_federation().extractor, shared_file)

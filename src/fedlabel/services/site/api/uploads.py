@@ -1,5 +1,6 @@
 """Uploads of frames."""
 
+import asyncio
 from typing import Annotated
 
 from fedlabel.errors import InvalidInputError
@@ -20,14 +21,22 @@ class UploadApi:
 
     @endpoint("POST", "/v1/frames", OPERATOR, admits_small_uploads=True)
     async def upload_frames(
-        self, upload: Annotated[SpooledBody, MAX_FRAME_FILE_BYTES], footer_bytes: Index = 0
+        self,
+        upload: Annotated[SpooledBody, MAX_FRAME_FILE_BYTES],
+        footer_bytes: Index = 0,
+        extractor: str = "",
     ) -> IngestResult:
         """Add a Parquet or CSV file of frames to the pool, and respond once they are durable.
 
         With `footer_bytes`, the body holds that many of the last bytes of a Parquet file, and then
         the earlier ones. If they cover its footer and at least 64 KiB, the file is processed while
         it arrives.
+
+        If the federation pins an image extractor, `extractor` must repeat its settings as JSON.
         """
+        pin = self._services.get_extractor_pin()
+        if extractor or pin.declared:
+            await asyncio.to_thread(pin.check_upload, extractor)
         source = (
             _describe_partial_file(upload, footer_bytes)
             if footer_bytes

@@ -1,0 +1,1 @@
+"""Image files, and the features that an ONNX model computes from them."""

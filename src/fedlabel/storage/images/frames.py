@@ -1,0 +1,67 @@
+"""Converts image files to a frame table, with ids and groups from their paths."""
+
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.images.extractor import Extractor
+from fedlabel.storage.tables.frames import FrameBatch
+from fedlabel.storage.tables.texts import MAX_ID_BYTES
+
+_BATCH_IMAGES_PER_THREAD = 64
+
+
+class ImageReader(NamedTuple):
+    extractor: Extractor
+    thread_count: int
+    top_directory: Path
+    """Each directory below it is a group. An image directly in it has no group."""
+    root_directory: Path | None
+    """Ids are relative to it. Without it they are absolute, so that no two images share one."""
+
+    def read_batches(
+        self, paths: Sequence[Path]
+    ) -> Iterator[tuple[Sequence[Path], FrameBatch, dict[Path, str]]]:
+        """Yield consecutive parts of `paths`, each with the result of `read_images`."""
+        batch_size = _BATCH_IMAGES_PER_THREAD * self.thread_count
+        for start in range(0, len(paths), batch_size):
+            batch_paths = paths[start : start + batch_size]
+            yield batch_paths, *self.read_images(batch_paths)
+
+    def read_images(self, paths: Sequence[Path]) -> tuple[FrameBatch, dict[Path, str]]:
+        """Return the frames of the readable images, and the error of each other one."""
+        rows, failures = [], {}
+        with ThreadPoolExecutor(self.thread_count) as executor:
+            for path, outcome in zip(paths, executor.map(self._read_image, paths), strict=True):
+                if isinstance(outcome, str):
+                    failures[path] = outcome
+                else:
+                    rows.append(outcome)
+        frame_ids, group_ids, vectors = zip(*rows, strict=True) if rows else ((), (), ())
+        features = np.array(vectors, np.float32).reshape(-1, self.extractor.feature_count)
+        ids = pa.array(frame_ids, pa.string())
+        return FrameBatch(ids, features, pa.array(group_ids, pa.string()), image_uris=ids), failures
+
+    def _read_image(self, path: Path) -> tuple[str, str | None, np.ndarray] | str:
+        directory = path.parent.resolve()
+        frame_id = self._format_id(directory / path.name)
+        group_id = None if directory == self.top_directory else self._format_id(directory)
+        try:
+            if len(frame_id.encode()) > MAX_ID_BYTES:
+                return f"its frame_id is longer than {MAX_ID_BYTES} bytes; see --image-root"
+            features = self.extractor.compute_features(path)
+        except UnicodeEncodeError:
+            return "its path is not UTF-8 text; rename it"
+        except InvalidInputError as error:
+            return str(error)
+        is_finite = np.isfinite(features).all()
+        return (frame_id, group_id, features) if is_finite else "its features are not finite"
+
+    def _format_id(self, path: Path) -> str:
+        root = self.root_directory
+        return (path.relative_to(root) if root and path.is_relative_to(root) else path).as_posix()
