@@ -1,8 +1,9 @@
 """The format-independent form in which the CSV and Parquet readers deliver rows."""
 
+import itertools
 import re
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from fedlabel.errors import InvalidInputError
 
 # The row index that pandas or R adds, after `normalize_name`.
 _INDEX_COLUMN = re.compile(r"|index_level_\d+|unnamed:_\d+")
+_MIN_CALL_VALUE_COUNT = 1 << 14
 
 
 class MalformedRow(NamedTuple):
@@ -47,6 +49,19 @@ def is_numeric_type(data_type: pa.DataType) -> bool:
 def is_numeric_list_type(data_type: pa.DataType) -> bool:
     is_list = isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
     return is_list and is_numeric_type(data_type.value_type)
+
+
+def join_short_columns(columns: Sequence[pa.Array]) -> Iterator[tuple[pa.Array, int]]:
+    """Yield concatenations of adjacent columns of one type, each with its number of columns.
+
+    An Arrow call releases the GIL, which costs far more than converting a few values.
+    """
+    for _, group in itertools.groupby(columns, lambda column: column.type):
+        run = list(group)
+        step = 1 + _MIN_CALL_VALUE_COUNT // max(1, len(run[0]))
+        for start in range(0, len(run), step):
+            parts = run[start : start + step]
+            yield pa.concat_arrays(parts) if len(parts) > 1 else parts[0], len(parts)
 
 
 def normalize_name(name: str) -> str:

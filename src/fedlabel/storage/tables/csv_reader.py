@@ -1,7 +1,6 @@
 """Streaming of a CSV file in blocks of bounded decoded size."""
 
 import codecs
-import functools
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
@@ -10,7 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import MalformedRow, TableChunk
+from fedlabel.storage.tables.chunk import MalformedRow, TableChunk, join_short_columns
 from fedlabel.storage.tables.csv_layout import ZERO_FRACTION, CsvLayout, detect_layout
 from fedlabel.storage.tables.numbers import parse_numbers
 
@@ -28,7 +27,7 @@ class _RowCounter:
         self._blank_characters = f'{layout.delimiter} \t"\x1a'
         self._next_line = layout.header_line + 1
         self._skipped_lines: list[int] = []
-        self._malformed_rows: list[MalformedRow] = []
+        self.malformed_rows: list[MalformedRow] = []
 
     def skip_row(self, row: pyarrow.csv.InvalidRow) -> str:
         if len(self._skipped_lines) >= _MAX_SKIPPED_LINE_COUNT:
@@ -36,7 +35,7 @@ class _RowCounter:
         self._skipped_lines.append(row.number)
         if row.text.strip(self._blank_characters):
             reason = f"has {row.actual_columns} fields, but the header has {row.expected_columns}"
-            self._malformed_rows.append(MalformedRow(row.number, reason))
+            self.malformed_rows.append(MalformedRow(row.number, reason))
         return "skip"
 
     def take_line_numbers(self, row_count: int) -> np.ndarray:
@@ -47,7 +46,7 @@ class _RowCounter:
         return lines[:row_count]
 
     def take_malformed_rows(self) -> list[MalformedRow]:
-        rows, self._malformed_rows = self._malformed_rows, []
+        rows, self.malformed_rows = self.malformed_rows, []
         return rows
 
 
@@ -68,29 +67,33 @@ class CsvTable:
     def read_chunks(
         self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
     ) -> Iterator[TableChunk]:
-        """The last chunk has no rows, so there always is one."""
+        """An empty last chunk reports the remaining malformed rows, or is the only one."""
         layout, counter = self._layout, _RowCounter(self._layout)
-        number_format, numeric_names = layout.detect_number_format(numeric_names), {*numeric_names}
+        number_format = layout.detect_number_format(numeric_names)
         schema = pa.schema([(str(layout.column_indices[name]), pa.string()) for name in names])
 
-        def convert_column(name: str, texts: pa.Array) -> pa.Array:
-            if name in numeric_names:
-                return parse_numbers(texts, number_format)
-            if name in layout.integer_columns:
-                return pc.replace_substring_regex(_trim_texts(texts), ZERO_FRACTION, "")
-            return _trim_texts(texts)
-
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
-            columns = map(convert_column, names, batch.columns)
-            return _create_chunk(dict(zip(names, columns, strict=True)), len(batch), counter)
+            texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
+            numbers = []
+            for joined, count in join_short_columns([texts.pop(name) for name in numeric_names]):
+                values = parse_numbers(joined, number_format)
+                numbers += [values.slice(index * row_count, row_count) for index in range(count)]
+            columns = {name: _trim_texts(column) for name, column in texts.items()}
+            for name in layout.integer_columns.intersection(columns):
+                columns[name] = pc.replace_substring_regex(columns[name], ZERO_FRACTION, "")
+            columns.update(zip(numeric_names, numbers, strict=True))
+            return _create_chunk(columns, row_count, counter)
 
+        has_chunk = False
         with self._open_stream() as stream, self._open_stream() as lookahead:
             _check_next_block(lookahead, layout.field_count)
             for index, batch in enumerate(_open_reader(stream, layout, schema, counter)):
                 for start in range(1 if index == 0 else 0, len(batch), max_row_count):
                     yield convert_batch(batch.slice(start, max_row_count))
+                    has_chunk = True
                 _check_next_block(lookahead, layout.field_count)
-        yield convert_batch(pa.RecordBatch.from_pylist([], schema))
+        if counter.malformed_rows or not has_chunk:
+            yield convert_batch(pa.RecordBatch.from_pylist([], schema))
 
 
 def _check_next_block(stream: pa.NativeFile, field_count: int) -> None:
@@ -126,11 +129,10 @@ def _open_reader(
 
 
 def _create_chunk(columns: dict[str, pa.Array], row_count: int, counter: _RowCounter) -> TableChunk:
-    has_value = functools.reduce(
-        np.logical_or,
-        (np.asarray(column.is_valid()) for column in columns.values()),
-        np.zeros(row_count, bool),
-    )
+    has_value = np.full(row_count, any(not column.null_count for column in columns.values()))
+    if not has_value.all():
+        for column in columns.values():
+            has_value |= np.asarray(column.is_valid())
     if not has_value.all():
         columns = {name: column.filter(has_value) for name, column in columns.items()}
     line_numbers = counter.take_line_numbers(row_count)[has_value]

@@ -5,7 +5,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import TableChunk, format_names, is_numeric_list_type
+from fedlabel.storage.tables.chunk import (
+    TableChunk,
+    format_names,
+    is_numeric_list_type,
+    join_short_columns,
+)
 from fedlabel.storage.tables.feature_columns import FeatureColumns
 from fedlabel.storage.tables.numbers import NumberFormat, parse_numbers
 from fedlabel.storage.tables.validation import RowErrors
@@ -84,9 +89,12 @@ def _stack_columns(
             f"expected {feature_count}",
         )
         return features
-    columns = [_convert_to_float32(chunk.columns[name]) for name in names]
+    parts = [
+        _convert_to_float32(values).reshape(column_count, len(features))
+        for values, column_count in join_short_columns([chunk.columns[name] for name in names])
+    ]
     # Blocks that fit the CPU cache transpose several times faster than the whole matrix.
-    for start in range(0, len(features), _TRANSPOSE_ROW_COUNT):
+    for start in range(0, len(features) if parts else 0, _TRANSPOSE_ROW_COUNT):
         block = slice(start, start + _TRANSPOSE_ROW_COUNT)
-        features[block] = np.array([column[block] for column in columns]).T
+        features[block] = np.concatenate([part[:, block] for part in parts]).T
     return features

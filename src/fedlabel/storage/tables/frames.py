@@ -252,5 +252,7 @@ def read_frame_batches(
     row_count = compute_batch_row_count(feature_count)
     with open_table(source, RESERVED_COLUMNS) as table:
         reader = FrameReader(table, feature_count, rule, require_ids=require_ids)
-        chunks = prefetch_items(reader.read_chunks(row_count))
+        chunks = reader.read_chunks(row_count)
+        if not isinstance(source, bytes):
+            chunks = prefetch_items(chunks)
         yield from _join_small_batches(map(reader.parse_chunk, chunks), row_count // 2)
