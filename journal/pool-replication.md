@@ -64,7 +64,7 @@ assumed that cached scores would cover that period. A scan now asks for the part
 
 ## Failover
 
-`python -m benchmarks.storage.fan_out --workers 22`, 200,000 frames, on a shared 8-core machine.
+A script for the scan interface of that time, with 22 workers and 200,000 frames, on a shared 8-core machine.
 Steps are medians of 21, and each failover is one measurement.
 
 | Case | Time |

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import urllib3
 
 from benchmarks.latency.common import (
     SITE_FRAME_COUNT,
@@ -26,17 +27,24 @@ from benchmarks.latency.common import (
     write_frame_file,
 )
 from benchmarks.latency.label_probes import SITE_NAME, Samples, run_experts, run_probes
+from benchmarks.support.queues import queue_frames
 from fedlabel import Client
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import LocalCluster, SiteSpec
-from tests.support.api import queue_frames, send_request
 
 FILE_ROW_COUNT = 1_000_000
 MIN_QUEUED_COUNT = 1000
 """Half of the default daily budget of all sites together."""
 REFILL_INTERVAL_SECONDS = 0.25
 WARM_UP_SECONDS = 4.0
-PHASES = ("idle", "rounds", "upload", "rounds+upload", "rounds+upload+same_server")
+PHASES = (
+    "idle",
+    "rounds",
+    "upload",
+    "upload+same_server",
+    "rounds+upload",
+    "rounds+upload+same_server",
+)
 
 
 class PhaseResult(NamedTuple):
@@ -45,9 +53,15 @@ class PhaseResult(NamedTuple):
     details: dict[str, object]
 
 
+@functools.cache
+def create_connections(ca_file: Path, token: str) -> urllib3.PoolManager:
+    return urllib3.PoolManager(headers={"Authorization": f"Bearer {token}"}, ca_certs=str(ca_file))
+
+
 def refill_queue(cluster: LocalCluster, frame_count: int) -> None:
     site = cluster.description.get_site(SITE_NAME)
-    queue = send_request(cluster, "GET", f"{site.urls[0]}/v1/queue", site.operator_token).json()
+    connections = create_connections(cluster.ca_file, site.operator_token)
+    queue = connections.request("GET", f"{site.urls[0]}/v1/queue").json()
     if queue["queued_count"] < MIN_QUEUED_COUNT:
         queue_frames(cluster, SITE_NAME, [uuid.uuid4().hex for _ in range(frame_count)])
 

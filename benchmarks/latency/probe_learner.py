@@ -6,13 +6,14 @@ from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.learning.training.learner import DefaultLearner
 
-PROBE_QUERY = LabelQuery("probe", length=600, max_age=10**6)
+PROBE_QUERY = LabelQuery("probe", length=600)
 QUERIES_PER_ROUND = 30
 
 
 class ProbeLearner(DefaultLearner):
     def plan_query(self, state, context):
-        probe_query = PROBE_QUERY if context.query_index < QUERIES_PER_ROUND else None
+        is_allowed = context.is_training_round and context.query_index < QUERIES_PER_ROUND
+        probe_query = PROBE_QUERY if is_allowed else None
         return super().plan_query(state, context) or probe_query
 
     def compute_label_vectors(self, state, query, batch):

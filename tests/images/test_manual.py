@@ -4,6 +4,7 @@ import msgspec
 import pyarrow.csv
 import pytest
 
+from benchmarks.support.pack_images import write_label_file, write_packs
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import ConflictError
 from fedlabel.operations.cluster.local import LocalCluster
@@ -13,7 +14,7 @@ from fedlabel.storage.node.federation_file import read_federation
 from tests.support.api import send_request
 from tests.support.cluster import wait_until
 from tests.support.commands import REPOSITORY, run_command, run_json_command, start_command
-from tests.support.extractors import write_extractor, write_label_file, write_packs
+from tests.support.extractors import write_extractor
 from tests.support.manual import is_fedlabel_command, read_shell_lines
 
 COMMANDS = [
