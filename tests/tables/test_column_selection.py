@@ -122,6 +122,7 @@ def test_number_that_is_no_plausible_time_is_rejected(digits):
         ("normal normal Normal Hot-Spot hot_spot hot_spot", (), "normal hot_spot", "000111"),
         ("crack normal wear crack", (), "normal crack wear", "1021"),
         ("crack normal wear crack", ("Wear",), "wear crack normal", "1201"),
+        ("ok us\u00e9 use\u0301 us\u00e9", (), "ok us\u00e9", "0111"),
         ("1 1.0 -1 1", (), "1 -1", "0010"),
     ],
 )

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import click
 
 from fedlabel.cli.options import FiniteFloatRange, feature_names_option
-from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns
 from fedlabel.core.federation import (
     MAX_CLASS_COUNT,
@@ -128,6 +128,8 @@ def create_from_table(
     """Split the labeled CSV or Parquet FILE unevenly over sites, into the directory OUTPUT."""
     table = load_labeled_table(file, label_column, normal_class, feature_names or ())
     print_ignored_columns(table.ignored_columns)
+    for index, name in enumerate(table.classes):
+        print_progress(f"  class {name!r}: {(table.labels == index).sum():,} rows")
     result = split_table(output, table, AllianceSettings(**values), test_fraction)
     _print_summary(output, result, as_json)
 

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
@@ -66,7 +67,7 @@ def join_short_columns(columns: Sequence[pa.Array]) -> Iterator[tuple[pa.Array, 
 
 def normalize_name(name: str) -> str:
     """Convert a header such as `Frame ID` or `frameId` to `frame_id`."""
-    name = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name)
+    name = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", unicodedata.normalize("NFC", name))
     return re.sub(r"[\s_-]+", "_", name).strip("_").lower()
 
 

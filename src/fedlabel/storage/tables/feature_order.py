@@ -44,7 +44,9 @@ def _reorder_columns(batch: FrameBatch, names: Sequence[str]) -> FrameBatch:
 
 
 def _read_orders(path: Path) -> list[tuple[str, ...]]:
-    return codec.decode(path.read_bytes(), list[tuple[str, ...]]) if path.exists() else []
+    orders = codec.decode(path.read_bytes(), list[tuple[str, ...]]) if path.exists() else []
+    # Version 0.1.0 stored names without Unicode normalization.
+    return [tuple(map(normalize_name, order)) for order in orders]
 
 
 def _register_order(path: Path, names: tuple[str, ...]) -> tuple[str, ...]:
