@@ -1,7 +1,7 @@
 """Baselines without privacy.
 
 They get the same arrivals and rate of wrong labels as fedlabel. They ignore shifts, get each label
-at once, and know the mean and variance of the whole pool.
+at once, and know the mean and covariance of the whole pool.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,24 +16,30 @@ from benchmarks.quality.measurement import (
     Point,
     SiteQuality,
 )
-from benchmarks.quality.reference_models import Candidate, ReferenceModel
+from benchmarks.quality.reference_models import Candidate, ReferenceModel, compute_whitening
 from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY
 
 _MARGIN_CANDIDATES = (
-    *(Candidate(value) for value in (0.01, 0.1, 1, 100)),
-    *(Candidate(value, 0.5) for value in (0.1, 1)),
+    Candidate(1),
+    Candidate(0.1, 0.5),
+    Candidate(1, 0.5),
     Candidate(1, 2),
+    Candidate(0.1, is_whitened=True),
+    Candidate(0.1, 0.5, is_whitened=True),
 )
 _RANDOM_CANDIDATES = (
     *_MARGIN_CANDIDATES,
-    Candidate(0.001),
+    Candidate(0.1),
     Candidate(0.01, 0.5),
     Candidate(10, 0.5),
-    Candidate(0.1, 2),
+    Candidate(0.01, is_whitened=True),
+    Candidate(0.01, 0.5, is_whitened=True),
 )
 _FULL_CANDIDATES = (
-    *(Candidate(value) for value in (0.01, 1)),
-    *(Candidate(value, gamma, 1024) for value in (0.1, 3) for gamma in (0.5, 2)),
+    Candidate(0.1, is_whitened=True),
+    Candidate(0.1, 1, 1024),
+    Candidate(3, 2, 1024),
+    Candidate(0.1, 0.5, 1024, is_whitened=True),
 )
 _MARGIN_LABEL_COUNTS = (*range(50, 1000, 50), *range(1000, 3000, 100), *range(3000, 6001, 200))
 _SITE_BATCHES_PER_DAY = 2
@@ -48,6 +54,7 @@ class Baselines:
         self._dataset, self._seed = dataset, seed
         self._pool = dataset.load_standardized_features("pool")
         self._test_features = dataset.load_standardized_features("test")
+        self._whitening = compute_whitening(self._pool[:: len(self._pool) // 50_000 + 1])
         self._labels_per_round = dataset.scenario["daily_label_budget"] / ROUNDS_PER_DAY
         rng, unit_count = np.random.default_rng([seed, 1]), len(dataset.labels)
         is_wrong = rng.random(unit_count) < dataset.scenario["label_error_rate"]
@@ -64,7 +71,7 @@ class Baselines:
             batch_size = min(label_count - len(rows), len(free_rows))
             rows = np.append(rows, rng.choice(free_rows, batch_size, replace=False))
             for candidate in _RANDOM_CANDIDATES if label_count in RANDOM_LABEL_COUNTS else ():
-                model = ReferenceModel(candidate, self._pool[rows], self._expert_labels[rows])
+                model = self._fit_labeled_rows(candidate, rows)
                 curves[str(candidate)].append(self._evaluate_model(model, label_count))
         return Measurement(self._dataset.compute_digest(), curves)
 
@@ -128,9 +135,13 @@ class Baselines:
                     keys = np.concatenate([*map(model.compute_margins, chunks)])
                 is_labeled[indices[np.argpartition(keys, batch_size - 1)[:batch_size]]] = True
                 rows = pool_rows[is_labeled]
-                model = ReferenceModel(candidate, self._pool[rows], self._expert_labels[rows])
+                model = self._fit_labeled_rows(candidate, rows)
             round_index = label_count / labels_per_round
             yield model
+
+    def _fit_labeled_rows(self, candidate: Candidate, rows: np.ndarray) -> ReferenceModel:
+        labels = self._expert_labels[rows]
+        return ReferenceModel(candidate, self._pool[rows], labels, self._whitening)
 
     def _fit_pool(self, candidate: Candidate) -> ReferenceModel:
         """Minimize an importance-sampled estimate of the pool's loss.
@@ -146,7 +157,9 @@ class Baselines:
                 errors = np.sqrt(1 - probabilities[np.arange(len(labels)), labels])
                 rates = np.clip(errors * _FULL_HARD_SAMPLE_SIZE / max(errors.sum(), 1), rates, 1)
             rows = np.flatnonzero(rng.random(len(labels)) < rates)
-            model = ReferenceModel(candidate, self._pool[rows], labels[rows], 1 / rates[rows])
+            model = ReferenceModel(
+                candidate, self._pool[rows], labels[rows], self._whitening, 1 / rates[rows]
+            )
         return model
 
     def _evaluate_model(self, model: ReferenceModel, label_count: int) -> Point:

@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 LABEL_COUNTS = (200, 400, 600, 1200, 2000, 3000, 4000, 6000)
-RANDOM_LABEL_COUNTS = (*LABEL_COUNTS, 10_000, 14_000, 28_000, 60_000)
+RANDOM_LABEL_COUNTS = (*LABEL_COUNTS, 60_000)
 
 
 class Job(NamedTuple):

@@ -16,10 +16,17 @@ class Candidate(NamedTuple):
     kernel_gamma: float = 0.0
     """The RBF coefficient times the feature count. With 0, the model is linear."""
     landmark_count: int = 256
+    is_whitened: bool = False
 
     def __str__(self) -> str:
         kind = f"kernel gamma={self.kernel_gamma:g}" if self.kernel_gamma else "linear"
-        return f"{kind} C={self.inverse_regularization:g}"
+        return f"{'whitened ' * self.is_whitened}{kind} C={self.inverse_regularization:g}"
+
+
+def compute_whitening(features: np.ndarray) -> np.ndarray:
+    """Return the matrix that gives standardized `features` unit variance in every direction."""
+    values, vectors = np.linalg.eigh(features.T @ features / len(features))
+    return vectors / np.sqrt(values + 1e-3)
 
 
 class ReferenceModel:
@@ -34,13 +41,15 @@ class ReferenceModel:
         candidate: Candidate,
         features: np.ndarray,
         labels: np.ndarray,
+        whitening: np.ndarray | None = None,
         sample_weights: np.ndarray | None = None,
     ) -> None:
         self.classes = np.unique(labels)
         self._gamma = candidate.kernel_gamma / features.shape[1]
         if len(self.classes) < 2:
             return
-        feature_count = features.shape[1]
+        self._whitening = whitening if candidate.is_whitened else None
+        features, feature_count = self._transform_features(features), features.shape[1]
         if self._gamma:
             self._landmarks = features[_select_landmarks(labels, candidate.landmark_count)]
             values, vectors = np.linalg.eigh(self._compute_kernel(self._landmarks).astype(float))
@@ -79,10 +88,14 @@ class ReferenceModel:
 
     def _predict_chunk(self, chunk: np.ndarray) -> np.ndarray:
         """Return one row of probabilities for each of `classes`."""
+        chunk = self._transform_features(chunk)
         logits = self._linear_weights @ chunk.T + self._biases[:, None]
         if self._gamma:
             logits += self._kernel_weights @ self._compute_kernel(chunk).T
         return softmax(logits, axis=0)
+
+    def _transform_features(self, features: np.ndarray) -> np.ndarray:
+        return features if self._whitening is None else features @ self._whitening
 
     def _compute_kernel(self, features: np.ndarray) -> np.ndarray:
         exponents = features @ (2 * self._gamma * self._landmarks.T)

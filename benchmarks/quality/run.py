@@ -43,7 +43,7 @@ def prepare_inputs(name: str, data_directory: Path, has_baselines: bool) -> floa
     dataset = Dataset(prepare_scenario(name, data_directory))
     if has_baselines:
         dataset.write_standardized_features()
-    return 0.8 + len(dataset.labels) * (500 + 6 * dataset.scenario["feature_count"]) / 1e9
+    return 1.4 + len(dataset.labels) * (150 + 10 * dataset.scenario["feature_count"]) / 1e9
 
 
 def run_job(job: Job, data_directory: Path, result_directory: Path, executable: Path) -> str:
@@ -150,7 +150,7 @@ def main(
         }
         # Baselines share one mapped copy of the pool.
         job_gigabytes = {
-            job: preparations[job.scenario].result() / (2 if job.method in BASELINES else 1)
+            job: preparations[job.scenario].result() / (2.5 if job.method in BASELINES else 1)
             for job in jobs
         }
         finished_jobs = schedule_jobs(
