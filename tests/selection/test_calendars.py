@@ -63,7 +63,7 @@ def test_impossible_calendar_is_an_error(fields):
     ("federation", "min_models_per_day", "min_budget_share"),
     [
         (create_federation([0], 24), 3, 0.7),
-        (create_federation([6], 8), 3, 0.7),
+        (create_federation([6], 8), 3, 0.68),
         (create_federation([0, 8, 16], 8), 1, 0.85),
         (create_federation([0], 24, labels_per_expert=500), 48, 0.9),
     ],

@@ -63,11 +63,13 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     truth = pd.read_parquet(foreign_scenario / "truth.parquet")
     matched = labels.merge(truth, validate="1:1").merge(assignments, validate="1:1")
     assert len(matched) == len(labels) == summary["label_count"]
-    # Round r publishes version r + 1, so the next round's version is the first possible one.
-    assert (matched["first_model_version"] - matched["round_index"]).min() == 2
+    versions = pd.read_parquet(output / "versions.parquet").set_index("version")["round_index"]
+    trained = matched.dropna()
+    next_versions = versions.searchsorted(trained["round_index"], side="right") + 1
+    assert len(trained) and (trained["first_model_version"] == next_versions).all()
 
-    assert sorted(int(path.stem) for path in (output / "models").iterdir()) == [1, 2, 3, 4, 5]
-    session = onnxruntime.InferenceSession(output / "models" / "5.onnx")
+    assert sorted(int(path.stem) for path in (output / "models").iterdir()) == list(versions.index)
+    session = onnxruntime.InferenceSession(output / "models" / f"{len(versions)}.onnx")
     inputs = {session.get_inputs()[0].name: np.zeros((4, 3), np.float32)}
     assert session.run(None, inputs)[0].shape == (4, 2)
 
@@ -89,14 +91,14 @@ def test_invalid_option_is_refused_before_any_output(foreign_scenario, option, v
     assert not output.exists()
 
 
-def test_simulate_reports_the_training_interval(foreign_scenario):
+def test_simulate_reports_the_cadence(foreign_scenario):
     path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
     document = json.loads(path.read_text()) | {"round_seconds": 8 * 3600, "round_count": 4}
     document["sites"][0]["shifts"][0]["duration_hours"] = 8
     path.write_text(json.dumps(document))
     result = run_command("simulate", foreign_scenario, "--output", output, "--engine", "in-process")
-    assert "trained only once in 3 rounds" in result.stderr
-    assert "model version 2," in result.stdout
+    assert "2.0 models a day, at most 16 hours apart" in result.stderr
+    assert "model version 3," in result.stdout
 
 
 def test_report_gives_the_average_precision_of_each_class(tmp_path):

@@ -39,8 +39,9 @@ async def test_label_can_be_replaced_until_a_round_uses_it(alliance):
     with pytest.raises(ConflictError, match="replace"):
         await queue.save_label(assignment_id, "x", 1)
     await queue.save_label(assignment_id, "x", 1, replace=True)
+    await alliance.finish_queues()
     await alliance.run_next_round()
-    assert (await queue.save_label(assignment_id, "x", 1)).first_model_version == 3
+    assert (await queue.save_label(assignment_id, "x", 1)).first_model_version == 2
     with pytest.raises(ConflictError, match="already used"):
         await queue.save_label(assignment_id, "x", 0, replace=True)
 
@@ -49,8 +50,9 @@ async def test_unlabelable_frame_is_neither_trained_on_nor_queued_again(alliance
     site = alliance.sites["a"]
     skipped = await site.queue.claim("x")
     await site.queue.save_label(skipped.assignment_id, "x", None)
-    await alliance.run_next_round()
-    labeled = await label_queue(site)
+    labeled = (await alliance.finish_queues())["a"]
+    assert (await alliance.run_next_round()).model_version
+    labeled += await label_queue(site)
     assert skipped.assignment_id not in {item.assignment_id for item in labeled}
     assert await get_label_versions(site, [skipped]) == {None}
     counts = await site.queue.get_counts()
@@ -65,7 +67,7 @@ async def test_imported_labels_are_trained_on_paged_and_never_picked():
     assert await site.queue.import_labels(rows) == 300
     assert await site.queue.import_labels(rows) == 0
     await alliance.run_next_round()
-    assert site.participant.log.state.budget_day.assigned_count == 0
+    assert not site.participant.log.state.ledger.units.is_assigned.any()
 
     labels, cursor = await site.queue.list_labels(limit=128)
     while cursor:

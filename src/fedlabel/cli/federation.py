@@ -17,7 +17,6 @@ from fedlabel.cli.options import (
 )
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.core.federation import (
-    SECONDS_PER_DAY,
     CoordinatorSettings,
     ExtractorSettings,
     Federation,
@@ -65,7 +64,7 @@ def _print_summary(
     fingerprint = compute_fingerprint(settings)
     schedule = "on request" if timing.manual_rounds else f"every {timing.round_seconds} s"
     active = settings.select_active()
-    cadence = forecast_cadence(active, int(time.time()) // SECONDS_PER_DAY * SECONDS_PER_DAY)
+    cadence = forecast_cadence(active, int(time.time()))
     advice = [_MANUAL_WARNING] if timing.manual_rounds else list_improvements(active, cadence)
     lines = [
         f"Fingerprint:  {fingerprint}",

@@ -25,7 +25,8 @@ class Cadence(msgspec.Struct, frozen=True):
 
 
 def forecast_cadence(federation: Federation, start_time: int) -> Cadence:
-    """Plan the two weeks from `start_time`, with every batch finished at its deadline."""
+    """Plan the two weeks from the day of `start_time`, with no late batch."""
+    start_time -= start_time % SECONDS_PER_DAY
     period = max(_MIN_ROUND_SECONDS, federation.timing.round_seconds)
     federation = replace(federation, timing=replace(federation.timing, round_seconds=period))
     end_time, day_count = start_time + _WEEK_COUNT * _WEEK_SECONDS, 7 * _WEEK_COUNT

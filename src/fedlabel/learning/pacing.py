@@ -33,7 +33,7 @@ _SAFE_MARGIN_STDS = 2.5
 """The same where larger noise, which costs less privacy, leaves room for it."""
 _OVERSHOOT_SHARE = 0.15
 """Such noise also leaves room for a plan that is this much larger than expected."""
-_MAX_DAY_COUNTS = 300
+_MAX_DAY_COUNTS = 150
 """The day's charge pays for this many of the least precise count."""
 _DAY_COUNT_EQUIVALENTS = 3
 """The same for the most precise count. See journal/budget-pads.md."""
@@ -44,7 +44,9 @@ def validate_daily_budget(federation: Federation) -> None:
     """Raise `InvalidInputError` if the noise would leave no room for picks on many days."""
     level = _find_level(federation, _get_day_charge(federation) // _DAY_COUNT_EQUIVALENTS)
     variance = _compute_pick_variance(_MIN_LAST_PICK_COUNT)
-    headroom = _compute_headroom(min(level, MAX_NOISE_LEVEL), federation, variance, std_count=_MARGIN_STDS)
+    headroom = _compute_headroom(
+        min(level, MAX_NOISE_LEVEL), federation, variance, std_count=_MARGIN_STDS
+    )
     if federation.daily_label_budget < (min_budget := math.ceil(headroom) + _MIN_LAST_PICK_COUNT):
         raise InvalidInputError(
             f"daily_label_budget must be at least {min_budget} with {len(federation.members)} "

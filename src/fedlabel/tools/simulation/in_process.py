@@ -16,7 +16,6 @@ from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.pool_sums import run_inline
-from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.memory import MemoryStore
@@ -29,7 +28,6 @@ COORDINATOR_NAME = "coordinator"
 class Wrappers:
     """Interposes on what the protocol code uses. A string argument is the owner's name."""
 
-    wrap_pool: Callable[[str, Pool], Pool] = lambda _, pool: pool
     wrap_noise: Callable[[str, NoiseSource], NoiseSource] = lambda _, noise: noise
     wrap_link: Callable[[SiteLink], SiteLink] = lambda link: link
 
@@ -44,8 +42,6 @@ def derive_masking_key(site_name: str) -> MaskingKey:
 
 
 class InProcessSite:
-    """`pool` bypasses the wrappers, and `participant` uses them."""
-
     def __init__(self, name: str, alliance: "InProcessAlliance") -> None:
         self.name = name
         self.store = MemoryStore()
@@ -69,7 +65,7 @@ class InProcessSite:
             SiteIdentity(self.name, lambda _: key, self._noise, secret, is_simulation=True),
             lambda: self.federation or alliance.federation,
             store or self.store,
-            alliance.wrappers.wrap_pool(self.name, self.pool),
+            self.pool,
             lambda: alliance.time + self.clock_offset_seconds,
             run_inline,
         )

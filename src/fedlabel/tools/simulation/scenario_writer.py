@@ -35,7 +35,7 @@ class AllianceSettings:
     site_count: int = 9
     expert_count: int = 120
     min_site_expert_count: int = 12
-    """With a much smaller team at one site, the capacity defence trains only once a day."""
+    """The team with the least time for its share of the frames limits the size of a batch."""
     round_count: int = 48
     daily_label_budget: int = 2000
     max_labels_per_expert_per_day: int = 40
