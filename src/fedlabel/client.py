@@ -174,6 +174,10 @@ class Client:
     def approve_model(self, version: int) -> JsonObject:
         return self._call("PUT", "/v1/models/approved", {"version": version})
 
+    def list_defects(self, top: int = 100) -> JsonObject:
+        """Return, as `items`, the `top` groups that the latest model finds most suspect."""
+        return self._call("GET", f"/v1/defects?{urlencode({'top': top})}", wait_seconds=90)
+
     def get_quality(self) -> JsonObject:
         """Return the site's own quality figures for each version, and its feature drift."""
         return self._call("GET", "/v1/quality", wait_seconds=60)

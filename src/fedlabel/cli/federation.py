@@ -25,6 +25,7 @@ from fedlabel.core.federation import (
 )
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.cadence import forecast_cadence
+from fedlabel.operations.deployment import federation_edits
 from fedlabel.operations.deployment.membership import (
     DEPLOYMENT_TIMING,
     add_member,
@@ -49,6 +50,16 @@ _LEAVE_EXPOSURE = (
     "can its pool size. Sites that leave in one file hide among each other."
 )
 _EVICTION_EXPOSURE = _LEAVE_EXPOSURE + " Its labels of the open batch enter no model."
+_SUSPENSION_EXPOSURE = (
+    "A defect that disappears from the sums during the suspension of {names}, or returns after "
+    "it, can be attributed there. So can the change in pool size, and the last round can show an "
+    "unfinished queue. Each unit's privacy cap still holds. Sites that are suspended and resumed "
+    "in the same files hide among each other."
+)
+_CLASS_EXPOSURE = (
+    "The file does not say which site found the defect, but the other members learn who proposes "
+    "it. Let a neutral party propose it, if that matters."
+)
 
 _file_argument = click.argument("file", type=INPUT_FILE)
 
@@ -66,6 +77,8 @@ def _print_summary(
     active = settings.select_active()
     cadence = forecast_cadence(active, int(time.time()))
     advice = [_MANUAL_WARNING] if timing.manual_rounds else list_improvements(active, cadence)
+    if names := ", ".join(settings.suspended_sites):
+        exposure = f"{exposure} {_SUSPENSION_EXPOSURE.format(names=names)}".lstrip()
     lines = [
         f"Fingerprint:  {fingerprint}",
         f"Classes:      {', '.join(settings.classes)} ({settings.feature_count} features)",
@@ -83,6 +96,7 @@ def _print_summary(
         f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
         + " ".join(settings.coordinator.urls),
         *(f"Site:         {compute_fingerprint(site)}  {site.name}" for site in settings.members),
+        *(f"Suspended:    {name}" for name in settings.suspended_sites),
         *(f"Evicted:      {name}" for name in settings.evicted_sites),
         *(f"Change:       {change}" for change in changes or []),
         *([f"Exposure:     {exposure}"] if exposure else []),
@@ -188,6 +202,51 @@ def remove_site(file: Path, name: str, evict: bool, as_json: bool) -> None:
     write_federation(file, settings)
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
     _print_summary(settings, as_json, exposure=exposure)
+
+
+@federation.command("suspend-site")
+@_file_argument
+@click.argument("name")
+@json_option
+def suspend_site(file: Path, name: str, as_json: bool) -> None:
+    """Suspend a site in FILE. After one last round with it, the others continue without it."""
+    settings = federation_edits.set_suspension(read_federation(file), name, is_suspended=True)
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
+
+
+@federation.command("resume-site")
+@_file_argument
+@click.argument("name")
+@json_option
+def resume_site(file: Path, name: str, as_json: bool) -> None:
+    """End a site's suspension in FILE. It rejoins with its name, frames, labels and ledger."""
+    settings = federation_edits.set_suspension(read_federation(file), name, is_suspended=False)
+    write_federation(file, settings)
+    _print_summary(settings, as_json, exposure=_JOIN_EXPOSURE.format(name=name))
+
+
+@federation.command("add-class")
+@_file_argument
+@click.argument("name")
+@json_option
+def add_class(file: Path, name: str, as_json: bool) -> None:
+    """Add a defect class to FILE. A class can be renamed later, but not removed."""
+    settings = federation_edits.add_class(read_federation(file), name)
+    write_federation(file, settings)
+    _print_summary(settings, as_json, exposure=_CLASS_EXPOSURE)
+
+
+@federation.command("rename-class")
+@_file_argument
+@click.argument("old_name")
+@click.argument("new_name")
+@json_option
+def rename_class(file: Path, old_name: str, new_name: str, as_json: bool) -> None:
+    """Rename a class in FILE. Files and requests may still use OLD_NAME."""
+    settings = federation_edits.rename_class(read_federation(file), old_name, new_name)
+    write_federation(file, settings)
+    _print_summary(settings, as_json)
 
 
 @federation.command("update-keys")

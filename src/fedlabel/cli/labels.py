@@ -48,6 +48,16 @@ def import_labels(client: Client, file: Path, replace: bool, confirm: bool, as_j
         f" Skipped {result['duplicate_count']:,} whose frame or group is already assigned or "
         "labeled."
     )
+    if untrainable_count := result.get("untrainable_count"):
+        text += (
+            f"\nNo model will learn from {untrainable_count:,} of the replaced labels, because "
+            "their units have no privacy budget left."
+        )
+    if result["imported_count"]:
+        print_progress(
+            "The size and the classes of an import show in the version that includes it. "
+            "Its site does not."
+        )
     print_result(result, text, as_json)
 
 

@@ -239,6 +239,7 @@ class Federation(_Settings, frozen=True):
         return replace(self, members=members + leaving_members, suspended_sites=())
 
     def get_class_index(self, name: str) -> int:
+        name = name if name in self.classes else self.former_class_names.get(name, name)
         if name not in self.classes:
             raise InvalidInputError(f"label {name!r} is not one of {list(self.classes)}")
         return self.classes.index(name)

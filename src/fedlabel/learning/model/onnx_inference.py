@@ -13,6 +13,7 @@ from fedlabel.errors import InvalidInputError
 CLASSES_KEY = "classes"
 EXTRACTOR_KEY = "extractor"
 FEATURE_NAMES_KEY = "feature_names"
+FORMER_CLASSES_KEY = "former_class_names"
 VERSION_KEY = "version"
 
 
@@ -45,6 +46,7 @@ class OnnxModel:
         self.extractor: ExtractorSettings | None = msgspec.json.decode(
             metadata.get(EXTRACTOR_KEY, "null"), type=ExtractorSettings | None
         )
+        self.former_names: dict[str, str] = json.loads(metadata.get(FORMER_CLASSES_KEY, "{}"))
         names = json.loads(metadata.get(CLASSES_KEY, "[]"))
         self.classes = [str(name) for name in names or range(class_count)]
 

@@ -38,6 +38,8 @@ _MAX_PUBLISHED_SAMPLE_COUNT = 2000
 DISCARDED_PREFIX = "labeling/discarded/"
 REVIEW_PREFIX = "labeling/reviews/"
 IMPORT_COMMIT_PREFIX = "labeling/imports/"
+LAST_ERASURE_KEY = "labeling/last_erasure"
+"""Its revision changes after each erasure, which invalidates features that a server has cached."""
 CUTOFF_KEY = "labeling/cutoff"
 """Labels written before this key's revision belong to a round and cannot be replaced."""
 REGRESSION_KEY = "labeling/regression"

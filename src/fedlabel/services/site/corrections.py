@@ -1,11 +1,13 @@
 """An operator's changes to saved answers. A corrected label enters the next training round."""
 
 from collections.abc import Collection
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
@@ -27,6 +29,9 @@ from fedlabel.storage.store.interface import Store
 
 MAX_CORRECTION_COUNT = 50
 """Of one assignment. It bounds the size of a record."""
+_MIN_USEFUL_SHARE = 0.01
+
+Training = Literal["full", "partial", "none"]
 
 
 class Correction(NamedTuple):
@@ -34,6 +39,17 @@ class Correction(NamedTuple):
     label: int
     operator: str
     time: float
+
+
+def classify_training(assignment: Assignment, accounts: LabelAccounts) -> Training:
+    """Return how much of its training budget the unit of `assignment` has left for a new label."""
+    if assignment.is_retired or not len(assignment.frame.features):
+        return "none"
+    (row,), (is_active,) = accounts.find_rows(np.array([assignment.frame.unit], np.uint64))
+    if not is_active:
+        return "none" if assignment.was_published else "full"
+    has_budget = accounts.charges[row] < (1 - _MIN_USEFUL_SHARE) * accounts.limits[row]
+    return "partial" if has_budget else "none"
 
 
 def apply_correction(old: Assignment, correction: Correction) -> Assignment | None:

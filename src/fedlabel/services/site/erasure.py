@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError
 from fedlabel.services.site.assignments import (
+    LAST_ERASURE_KEY,
     Assignment,
     format_assignment_id,
     read_assignments,
@@ -155,6 +156,7 @@ class Eraser:
         await remove_held_out_rows(self._store, frames)
         assignment_ids = list(map(format_assignment_id, units))
         await update_assignments(self._store, assignment_ids, _create_tombstone)
+        await self._store.commit({}, {LAST_ERASURE_KEY: b""})
 
     async def _clean_workers(self, units: Sequence[int]) -> None:
         files = await self._pool.locate_frames(units)

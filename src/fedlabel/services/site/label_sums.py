@@ -14,13 +14,14 @@ from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import (
     DEPARTURE_KEY,
+    LAST_ERASURE_KEY,
     advance_cutoff,
     format_assignment_id,
     read_assignments,
 )
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.state import SiteState
-from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.interface import Item, Store
 
 
 async def read_features(
@@ -60,6 +61,7 @@ class LabelReader:
         self._run_blocking = run_blocking
         self._features: dict[int, np.ndarray] = {}
         """Of the active labels, by unit."""
+        self._last_erasure: Item | None = None
 
     async def compute_sum(self, state: SiteState, query: LabelQuery) -> ExactSum:
         """The first query of a round takes in the labels that no version includes yet."""
@@ -81,6 +83,8 @@ class LabelReader:
             # No later round would train on a label, so the site acknowledges none from here on.
             await self._store.commit({}, {DEPARTURE_KEY: position})
             import_revision = math.inf
+        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
+            self._features, self._last_erasure = {}, erasure
         saved = await advance_cutoff(self._store, position, import_revision)
         saved.sort(key=lambda item: item.frame.unit)
         self._features |= {item.frame.unit: item.frame.features for item in saved}

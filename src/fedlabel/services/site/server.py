@@ -10,6 +10,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.api.claims import ClaimApi
 from fedlabel.services.site.api.corrections import CorrectionApi
+from fedlabel.services.site.api.defects import DefectApi
 from fedlabel.services.site.api.erasures import ErasureApi
 from fedlabel.services.site.api.images import ImageApi
 from fedlabel.services.site.api.imports import ImportApi
@@ -48,6 +49,7 @@ _API_CLASSES = (
     LabelApi,
     CorrectionApi,
     ModelApi,
+    DefectApi,
     StatusApi,
     ClaimApi,
     ImageApi,

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
+from fedlabel.learning.model.classifier import Classifier
 from fedlabel.storage.pool.interface import PoolView, ScanRequest
 from fedlabel.storage.pool.lookup import Probe
 
@@ -33,6 +34,13 @@ class UnitFramesQuery(msgspec.Struct, frozen=True, tag="unit_frames"):
     units: np.ndarray
 
 
+class DefectQuery(msgspec.Struct, frozen=True, tag="defects"):
+    view: PoolView
+    classifier: Classifier
+    units: np.ndarray | None
+    limit: int
+
+
 class FindQuery(msgspec.Struct, frozen=True, tag="find"):
     frame_ids: list[str]
 
@@ -55,7 +63,7 @@ class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
     units: np.ndarray
 
 
-SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery | UnitFramesQuery
+SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery | UnitFramesQuery | DefectQuery
 ScanQuery = ScoreQuery | BinsQuery | CandidatesQuery | FramesQuery
 Query = SegmentQuery | ScanQuery
 

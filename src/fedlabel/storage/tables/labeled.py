@@ -1,6 +1,6 @@
 """Files with features and a label in each row. They are read whole, and must have no bad row."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -90,16 +90,20 @@ def read_labeled_frames(
     require_features: bool = True,
     rule: FeatureRule = DEFAULT_RULE,
     limits: TableLimits = _DEFAULT_LIMITS,
+    former_names: Mapping[str, str] | None = None,
 ) -> tuple[FrameBatch, np.ndarray]:
     """Return frames and int64 class indices. Column `label` holds class names or indices.
 
     Unless `require_features` is set, a file without features gives a matrix with no columns.
+    `former_names` maps earlier names of classes to their current ones.
     """
     batch, texts = read_table(
         source, "label", feature_count, require_ids, require_features, rule, limits
     )
     encoded = texts.dictionary_encode()
-    class_indices = [_find_class(text, classes) for text in encoded.dictionary.to_pylist()]
+    class_indices = [
+        _find_class(text, classes, former_names or {}) for text in encoded.dictionary.to_pylist()
+    ]
     return batch, np.array(class_indices, np.int64)[np.asarray(encoded.indices)]
 
 
@@ -125,14 +129,15 @@ def _drop_unlabeled_rows(chunk: TableChunk, label_column: str) -> TableChunk:
     )
 
 
-def _find_class(text: str, classes: Sequence[str]) -> int:
-    if text in classes:
-        return classes.index(text)
-    names = [normalize_name(name) for name in classes]
-    if not is_number(text) and names.count(normalize_name(text)) == 1:
-        return names.index(normalize_name(text))
+def _find_class(text: str, classes: Sequence[str], former_names: Mapping[str, str]) -> int:
+    names = {**former_names, **{name: name for name in classes}}
+    if text in names:
+        return classes.index(names[text])
+    matches = {names[name] for name in names if normalize_name(name) == normalize_name(text)}
+    if not is_number(text) and len(matches) == 1:
+        return classes.index(matches.pop())
     # An index is ambiguous if class names are numbers too.
-    index_texts = [] if any(map(is_number, classes)) else list(map(str, range(len(classes))))
+    index_texts = [] if any(map(is_number, names)) else list(map(str, range(len(classes))))
     if text.removesuffix(".0") in index_texts:
         return int(float(text))
     raise InvalidInputError(f"label {text[:60]!r} is not one of {format_names(classes)}")

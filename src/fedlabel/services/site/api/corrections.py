@@ -1,7 +1,6 @@
 """An operator's view of labels with their features and history, and corrections."""
 
 from datetime import datetime
-from typing import Literal
 
 import msgspec
 from msgspec.structs import asdict
@@ -9,7 +8,12 @@ from msgspec.structs import asdict
 from fedlabel.services.site.api.labels import AssignmentItem, describe_assignment
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import Assignment, AssignmentState
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.corrections import (
+    Correction,
+    Training,
+    classify_training,
+    correct_label,
+)
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import (
@@ -21,8 +25,6 @@ from fedlabel.services.web.endpoints import (
     PageSize,
     endpoint,
 )
-
-Training = Literal["full", "partial", "none"]
 
 _TRAINING_MESSAGES: dict[Training, str] = {
     "full": "The next training round uses the corrected label.",
@@ -93,15 +95,13 @@ class CorrectionApi:
         label = services.get_federation().get_class_index(body.label)
         correction = Correction(assignment_id, label, account.name, services.clock())
         corrected = await correct_label(services.store, correction)
-        training = await self._get_training(corrected)
+        state = await services.participant.log.refresh()
+        training = classify_training(corrected, state.ledger.labels)
         message = _TRAINING_MESSAGES[training]
         if version := corrected.first_model_version:
             message = f"The label is unchanged. Model version {version} already includes it."
         detail = asdict(self._describe_detail(corrected))
         return CorrectionResult(**detail, training=training, message=message)
-
-    async def _get_training(self, assignment: Assignment) -> Training:
-        return "none" if assignment.is_retired or assignment.was_published else "full"
 
     def _describe_detail(self, assignment: Assignment) -> AssignmentDetail:
         classes = self._services.get_federation().classes

@@ -15,7 +15,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.corrections import Correction, find_by_frame_ids
+from fedlabel.services.site.corrections import Correction, classify_training, find_by_frame_ids
 from fedlabel.services.site.import_guard import check_against_model
 from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.web.accounts import Account
@@ -33,12 +33,14 @@ MAX_LABEL_FILE_ROW_COUNT = 50_000
 class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """`duplicate_count` counts the rows whose unit already has a label or an assignment.
 
-    `replaced_count` is present if the request had `replace`.
+    The other counts are present if the request had `replace`. `untrainable_count` counts the
+    replaced labels whose unit has no privacy budget left.
     """
 
     imported_count: int
     duplicate_count: int
     replaced_count: int | None = None
+    untrainable_count: int | None = None
     ignored_columns: list[str] = []
 
 
@@ -85,15 +87,20 @@ class ImportApi:
             rows = new_rows + [(item.frame, label) for item, label in changed]
             await check_against_model(services.models, services.queue, classes, rows)
         await register_import(services, [frame for frame, _ in new_rows])
+        accounts = (await services.participant.log.refresh()).ledger.labels
         now = services.clock()
         corrections = [
             Correction(item.assignment_id, label, account.name, now) for item, label in changed
         ]
         imported_count = await services.queue.import_labels(new_rows, corrections)
         duplicate_count = len(batch) - imported_count - len(changed)
-        replaced_count = len(changed) if replace else None
+        untrainable_count = sum(classify_training(item, accounts) == "none" for item, _ in changed)
         return LabelImportResult(
-            imported_count, duplicate_count, replaced_count, list(batch.ignored_columns)
+            imported_count,
+            duplicate_count,
+            len(changed) if replace else None,
+            untrainable_count if replace else None,
+            list(batch.ignored_columns),
         )
 
     async def _find_frames(self, batch: FrameBatch) -> list[Frame]:
@@ -122,6 +129,7 @@ async def read_label_file(
         await upload.wait_for_file(),
         federation.feature_count,
         federation.classes,
+        former_names=federation.former_class_names,
         require_ids=require_ids,
         require_features=require_features,
         rule=await asyncio.to_thread(order.create_rule, accepts_new_names=accepts_new_names),

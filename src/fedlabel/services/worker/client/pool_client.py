@@ -9,6 +9,9 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.encoder import Encoder
+from fedlabel.services.worker.client.defect_search import search_defects
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -18,13 +21,14 @@ from fedlabel.services.worker.client.remote_scan import RemoteScan
 from fedlabel.services.worker.client.status import PoolStatus, describe_pool
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import ManifestStore
-from fedlabel.services.worker.messages import CountQuery, FindQuery, Query, SampleQuery
+from fedlabel.services.worker.messages import CountQuery, DefectQuery, FindQuery, Query, SampleQuery
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.transport import BulkSender, create_session
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_internal_client_context
 from fedlabel.storage.node.worker_list import watch_workers
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
+from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
 from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.store.interface import Store
@@ -98,6 +102,29 @@ class WorkerPool:
         read = ShardRead(manifest.shard_count, queries, list[Frame])
         results = await self._reader.read_all_shards(manifest, read)
         return [frame for frames in results for frame in frames]
+
+    async def find_defects(
+        self, encoder: Encoder, classifier: Classifier, limit: int
+    ) -> tuple[list[Frame], float]:
+        """Return the result of `search_defects`, and the share of the shards that answered."""
+        manifest = await self._manifests.read()
+        view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
+        shard_count, coverages = manifest.shard_count, [1.0]
+
+        async def rank_units(units: np.ndarray | None) -> list[Frame]:
+            queries = {}
+            for index in range(shard_count):
+                own = None if units is None else units[get_shards(units, shard_count) == index]
+                queries[index] = DefectQuery(view, classifier, own, limit)
+            read = ShardRead(shard_count, queries, list[Frame])
+            results = await self._reader.read_shards(manifest, read)
+            coverages.append(len(results) / shard_count)
+            return [frame for frames in results for frame in frames]
+
+        frames = await search_defects(
+            self, rank_units, view, manifest.count_frames(), encoder, classifier, limit
+        )
+        return frames, min(coverages)
 
     async def run_maintenance(
         self, verify_store: Callable[[], Awaitable[None]] | None = None

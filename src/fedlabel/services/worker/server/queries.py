@@ -12,6 +12,7 @@ from fedlabel.errors import NotFoundError
 from fedlabel.services.worker import messages
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.defect_ranking import rank_shard_frames
 from fedlabel.storage.pool.interface import ScanRequest
 from fedlabel.storage.pool.lookup import count_units, find_frames, list_unit_frames, sample_features
 from fedlabel.storage.pool.probe import probe_segments
@@ -43,6 +44,8 @@ def _query_segments(segments: list[Segment], query: messages.SegmentQuery) -> ob
             return sample_features(segments, view, sample_rate, salt, feature_count)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
+        case messages.DefectQuery(view, classifier, shortlist, limit):
+            return rank_shard_frames(segments, view, classifier, shortlist, limit)
         case messages.UnitFramesQuery(units):
             return list_unit_frames(segments, units)
 

@@ -1,0 +1,50 @@
+"""Counts how often the import guard refuses correct files, and files with two classes swapped.
+
+Usage: python -m experiments.lifecycle.import_guard RUN_DIRECTORY
+
+A file has up to 40 test rows of each defect and 400 normal ones, with 2% random errors. Swaps are
+counted for the pairs of defect classes that both have a test AP of at least 0.8.
+"""
+
+import itertools
+import sys
+
+import numpy as np
+
+from experiments.lifecycle.record_runs import SWAP_VERSION, load_runs
+from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.model.contradictions import count_confusion, find_contradictions
+from fedlabel.learning.model.metrics import compute_class_average_precision
+
+
+def list_outcomes(run, version, generator):
+    model, truth = run["classifiers"][version], run["test_labels"]
+    probabilities, count = predict_probabilities(model, run["test_features"]), model.class_count
+    learned = 1 + np.flatnonzero(compute_class_average_precision(truth, probabilities)[1:] >= 0.8)
+    for site in range(run["sites"].max() + 1):
+        own = (run["sites"] == site) & (run["versions"] <= version)
+        own_probabilities = predict_probabilities(model, run["features"][own])
+        known = count_confusion(run["labels"][own], own_probabilities, count)
+        rows = np.concatenate(
+            [
+                generator.permutation(np.flatnonzero(truth == label))[: 40 if label else 400]
+                for label in range(count)
+            ]
+        )
+        errors = generator.integers(1, count, len(rows)) * (generator.random(len(rows)) < 0.02)
+        labels = (truth[rows] + errors) % count
+        for first, second in [(0, 0), *itertools.combinations(learned, 2)]:
+            swapped = np.select([labels == first, labels == second], [second, first], labels)
+            confusion = count_confusion(swapped, probabilities[rows], count)
+            yield first != second, bool(find_contradictions(confusion, known))
+
+
+for name, run in load_runs(sys.argv[1]):
+    generator = np.random.default_rng(0)
+    is_swapped, is_refused = np.array(
+        [row for key in range(1, SWAP_VERSION) for row in list_outcomes(run, key, generator)]
+    ).T
+    print(
+        f"{name}: refused {is_refused[~is_swapped].sum()} of {(~is_swapped).sum()} correct files "
+        f"and {is_refused[is_swapped].sum()} of {is_swapped.sum()} swapped ones"
+    )

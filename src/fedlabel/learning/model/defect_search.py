@@ -1,0 +1,46 @@
+"""Linear scorers with which a scan shortlists the frames that a classifier finds defective."""
+
+import numpy as np
+
+from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.learning.model.embedding import embed_features
+from fedlabel.learning.model.encoder import Encoder, encode_features
+from fedlabel.learning.model.scorer import MAX_STRATUM_COUNT, Scorer
+
+_CHUNK_ROW_COUNT = 2048
+_RIDGE = 1e-3
+_NEIGHBOURHOOD_COUNT = 32
+
+
+def compute_defect_scores(classifier: Classifier, features: np.ndarray) -> np.ndarray:
+    """Return the log odds of any defect. Unlike its float32 probability, they do not saturate."""
+    scores = []
+    for chunk in np.array_split(features, 1 + len(features) // _CHUNK_ROW_COUNT):
+        probabilities = predict_probabilities(classifier, chunk).astype(np.float64) + 1e-300
+        scores.append(np.log(probabilities[:, 1:].sum(axis=1) / probabilities[:, 0]))
+    return np.concatenate(scores)
+
+
+def _create_scorer(encoder: Encoder, weights: np.ndarray, biases: np.ndarray) -> Scorer:
+    weights, ones = np.ascontiguousarray(weights, np.float32), np.ones(len(biases), np.float32)
+    return Scorer(encoder, weights, biases.astype(np.float32), ones, 0 * ones)
+
+
+def fit_component_scorer(encoder: Encoder, classifier: Classifier, sample: np.ndarray) -> Scorer:
+    """Return one stratum for each component: its logit, fitted by least squares on `sample`."""
+    logits = embed_features(classifier.embedding, sample) @ classifier.weights + classifier.biases
+    logits = logits[:, np.argsort(-logits.max(axis=0))[:MAX_STRATUM_COUNT]]
+    points = encode_features(encoder, sample).astype(np.float64)
+    center = points.mean(axis=0)
+    points -= center
+    gram = points.T @ points + _RIDGE * np.eye(encoder.output_count)
+    weights = np.linalg.solve(gram, points.T @ logits)
+    return _create_scorer(encoder, weights, logits.mean(axis=0) - center @ weights)
+
+
+def create_neighbour_scorer(encoder: Encoder, features: np.ndarray) -> Scorer:
+    """Return strata around well-separated rows of `features`, scored by similarity to that row."""
+    points, indexes = encode_features(encoder, features), [0]
+    while len(indexes) < min(_NEIGHBOURHOOD_COUNT, len(points)):
+        indexes.append(int((points @ points[indexes].T).max(axis=1).argmin()))
+    return _create_scorer(encoder, points[indexes].T, np.zeros(len(indexes)))
