@@ -1,0 +1,1 @@
+"""Measurements of new classes, quality figures, the import guard and the defect list."""
