@@ -173,6 +173,7 @@ def _read_test_set(
         file,
         classifier.feature_count,
         classifier.classes,
+        former_names=classifier.former_names,
         require_ids=has_images,
         require_features=not has_images,
         rule=FeatureOrder(classifier.feature_names).create_rule(accepts_new_names=not has_images),

@@ -6,6 +6,7 @@ from datetime import datetime
 
 import msgspec
 
+from fedlabel.core.federation import Federation
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import Approval
@@ -34,7 +35,7 @@ class ApprovedVersion(ModelVersion, frozen=True):
 def _export_classifier(
     classifier: Classifier,
     version: int,
-    classes: tuple[str, ...],
+    federation: Federation,
     feature_order: FeatureOrder,
     pin: ExtractorPin,
 ) -> bytes:
@@ -42,10 +43,12 @@ def _export_classifier(
     from fedlabel.learning.model import onnx_inference
     from fedlabel.learning.model.onnx_export import export_onnx
 
-    content = export_onnx(classifier)
+    content, classes = export_onnx(classifier), federation.classes[: classifier.class_count]
+    aliases = {old: new for old, new in federation.former_class_names.items() if new in classes}
     for key, value in (
         (onnx_inference.VERSION_KEY, version),
-        (onnx_inference.CLASSES_KEY, classes[: classifier.class_count]),
+        (onnx_inference.CLASSES_KEY, classes),
+        (onnx_inference.FORMER_CLASSES_KEY, aliases),
         (onnx_inference.FEATURE_NAMES_KEY, feature_order.get_names()),
         (onnx_inference.EXTRACTOR_KEY, pin.get_settings()),
     ):
@@ -101,9 +104,9 @@ class ModelApi:
     async def download_model(self, version: Index) -> Download:
         """Return a version as ONNX: raw float32 features in, class probabilities out."""
         classifier = await self._models.get_classifier(version)
-        classes, order = self._get_federation().classes, self._get_feature_order()
+        federation, order = self._get_federation(), self._get_feature_order()
         content = await asyncio.to_thread(
-            _export_classifier, classifier, version, classes, order, self._get_extractor_pin()
+            _export_classifier, classifier, version, federation, order, self._get_extractor_pin()
         )
         return Download(content, _ONNX_TYPE)
 
