@@ -6,13 +6,20 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.state import PublicState
+from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
+from fedlabel.tools.faults.evidence import Generation
 from fedlabel.tools.faults.history import (
     Claim,
     Fault,
     LabelSave,
     ModelRead,
     PrivacyRead,
+    Refusal,
+    RefusalPeriod,
     RosterChange,
     Upload,
     select_events,
@@ -43,14 +50,21 @@ def alter_assignment(**changes):
     return alter
 
 
-def alter_contributions(transform):
+def alter_label_steps(transform):
     def alter(site, _):
-        site.records = [
-            replace(item, contribution=transform(item.contribution)) if item.contribution else item
-            for item in site.records
-        ]
+        records = site.generations[0].records
+        for index, record in enumerate(records):
+            if isinstance(getattr(record.proposal.entry.action, "query", None), LabelQuery):
+                records[index] = replace(record, contribution=transform(record.contribution))
 
     return alter
+
+
+def repeat_generation(site, _):
+    """Each generation stays within the cap, but their sum does not."""
+    first = site.generations[0]
+    records = [SnapshotRecord(PublicState(), Ledger()), *first.records]
+    site.generations.append(Generation(records, first.assignments, first.unit_sequences))
 
 
 def add_events(*events):
@@ -66,7 +80,8 @@ def repeat_claim(site, history):
 
 
 def exceed_budget(site, _):
-    site.assignments |= dict.fromkeys(map(str, range(200)), find_published(site))
+    for key in map(str, range(200)):
+        site.assignments[key] = replace(find_published(site), assignment_id=key)
 
 
 def change_roster(_, history):
@@ -74,38 +89,42 @@ def change_roster(_, history):
     history[history.index(roster)] = RosterChange((*roster.sites, "absent"))
 
 
-def drop_labels(contribution):
-    rows, charges = contribution.label_rows[:0], contribution.label_charges[:0]
-    return replace(contribution, new_labels=None, label_rows=rows, label_charges=charges)
+def cut_off_site(*events):
+    fault = Fault(LATER, LATER + 10, "partition", SITE, is_site_cut_off=True, queued_count=1)
+    return add_events(fault, *events)
 
 
 ALTERATIONS = {
     "is lost": alter_assignment(state="claimed"),
     "changed from": alter_assignment(label=7),
     "reports version 99": alter_assignment(first_model_version=99),
-    "reports version None": alter_assignment(first_model_version=None, is_retired=True),
-    "is missing from version": alter_contributions(drop_labels),
+    "reports version None": alter_assignment(first_model_version=None),
+    "is missing from version": alter_label_steps(lambda _: Contribution()),
     "lost 2 frames": add_events(Upload(0, 1, SITE, -1, 5), Upload(2, 3, SITE, -1, 2)),
     "sent again after its label": repeat_claim,
     "without a matching stored assignment": alter_assignment(expert="other"),
     "did not release on day 1": alter_assignment(budget_day=1),
     "but the budget is": exceed_budget,
-    "was charged 2 times": lambda site, _: site.records.append(site.records[1]),
-    "not the sum of every site's": lambda site, _: site.records.pop(0),
-    "exceeded its share": alter_contributions(
-        lambda item: replace(item, label_charges=item.label_charges + 2**52)
+    "was charged 2 times": lambda site, _: site.generations[0].records.append(
+        site.list_entry_records()[1]
     ),
+    "not the sum of every site's": lambda site, _: site.generations[0].records.pop(0),
+    "exceeded its share": alter_label_steps(
+        lambda item: replace(item, charges=item.charges + 2**52)
+    ),
+    "its budget for statistics": repeat_generation,
+    "its budget for tails and training": repeat_generation,
+    "but spent": add_events(PrivacyRead(0, LATER, SITE, 1.0, is_final=True)),
+    "refused a valid request": add_events(RefusalPeriod(0, 1, SITE), Refusal(2, 3, SITE, "409")),
     "no operator installed": change_roster,
     "above its cap": add_events(PrivacyRead(LATER, LATER, SITE, 8.1)),
     "fell from": add_events(PrivacyRead(0, 1, SITE, 2.0), PrivacyRead(2, 3, SITE, 1.0)),
     "had returned version": add_events(ModelRead(LATER, LATER, SITE, 0)),
     "listed rounds or sites": add_events(ModelRead(0, LATER, SITE, 1, (0,), (SITE,))),
     "not the model that the log publishes": lambda site, _: site.classifier_digests.clear(),
-    "withheld its queued frames": lambda site, history: (
-        site.assignments.update(queued=replace(find_published(site), round_index=-1)),
-        history.append(Fault(LATER, LATER + 10, "partition", SITE, is_site_cut_off=True)),
-        history.append(Claim(LATER + 8, LATER + 9, SITE, "expert")),
-    ),
+    "answered no claim": cut_off_site(),
+    "withheld its queued frames": cut_off_site(Claim(LATER + 8, LATER + 9, SITE, "expert")),
+    "saved no label": cut_off_site(Claim(LATER + 8, LATER + 9, SITE, "expert", "assignment")),
 }
 
 

@@ -11,9 +11,9 @@ from fedlabel.cli.fault_schedules import simulate_schedules
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.tools.faults.catalog import FAULT_NAMES, plan_faults
 from fedlabel.tools.faults.history import HistoryFile, read_history
+from fedlabel.tools.faults.layout import open_cluster
 from fedlabel.tools.faults.report import create_report, format_report
 from fedlabel.tools.faults.runner import FaultRunner
-from fedlabel.tools.faults.testbed import open_cluster
 
 
 @click.group()

@@ -11,16 +11,16 @@ import time
 
 def omit_a_label_from_training():
     """P1: a label is recorded, charged and marked as published, but is not in the sum."""
-    from fedlabel.services.site import contributions
+    from fedlabel.core.mechanisms.sums import LabelQuery
 
-    sum_contributions = contributions.sum_contributions
+    compute_vector = LabelQuery.compute_vector
 
-    def sum_all_but_the_last(blocks, max_charges):
-        _, charges = sum_contributions(blocks, max_charges)
+    def sum_all_but_the_last(query, blocks, remaining_charges):
+        _, charges = compute_vector(query, blocks, remaining_charges)
         kept = [type(block)(block.left[:-1], block.right[:-1]) for block in blocks]
-        return sum_contributions(kept, max_charges[:-1])[0], charges
+        return compute_vector(query, kept, remaining_charges[:-1])[0], charges
 
-    contributions.sum_contributions = sum_all_but_the_last
+    LabelQuery.compute_vector = sum_all_but_the_last
 
 
 def share_claims_between_experts():
@@ -40,15 +40,19 @@ def add_fresh_noise_to_retries():
     """P3: a repeated step is answered with other bytes."""
     from msgspec.structs import replace
 
+    from fedlabel.core.replies import MaskGuard
     from fedlabel.services.site.participant import Participant
 
     handle_step = Participant._handle_step
 
-    async def handle_step_with_fresh_noise(participant, state, entry):
-        reply = await handle_step(participant, state, entry)
-        return replace(reply, vector=reply.vector + (entry.index < state.public.next_index))
+    async def handle_step_with_fresh_noise(participant, state, proposal, reply):
+        index = proposal.entry.index
+        if index < state.public.next_index and state.message is not None:
+            state = replace(state, message=state.message + 1)
+        return await handle_step(participant, state, proposal, reply)
 
     Participant._handle_step = handle_step_with_fresh_noise
+    MaskGuard.add_vector = lambda guard, *_: guard
 
 
 def cache_the_latest_version():

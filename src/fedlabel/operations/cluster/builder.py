@@ -82,7 +82,7 @@ class ClusterBuilder:
         self._organizations.append(organization)
         return configs
 
-    def _create_site(self, index: int, site: SiteSpec) -> tuple[Member, SiteDescription]:
+    def create_site(self, index: int, site: SiteSpec) -> tuple[Member, SiteDescription]:
         operator_token = generate_token()
         expert_tokens = [generate_token() for _ in range(site.expert_count)]
         # A scenario's site name is arbitrary text, so paths and node names use the index.
@@ -100,7 +100,7 @@ class ClusterBuilder:
         topology = Topology(COORDINATOR_PREFIX, None, [LOOPBACK_HOST], self._ports)
         configs = self._create_organization(topology, operator_token)
         coordinator = describe_coordinator(configs)
-        sites = [self._create_site(index, site) for index, site in enumerate(self._spec.sites)]
+        sites = [self.create_site(index, site) for index, site in enumerate(self._spec.sites)]
         members = [member for member, _ in sites]
         federation = replace(_create_federation(self._spec, members), coordinator=coordinator)
         write_federation(self._directory / FEDERATION_FILE_NAME, federation)

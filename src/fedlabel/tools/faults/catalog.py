@@ -10,6 +10,8 @@ from typing import NamedTuple
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.tools.faults import injection
+from fedlabel.tools.faults.procedures import maintenance, membership, recovery
+from fedlabel.tools.faults.procedures.commands import Operator
 
 NodeChooser = Callable[[LocalCluster, random.Random], list[str]]
 
@@ -96,13 +98,11 @@ FAULT_KINDS = {
     "full-disk": FaultKind(_choose_node, injection.fill_disk, 2.0, requires_progress=True),
     "full-organization-disk": FaultKind(_choose_organization, injection.fill_disk),
     "corrupt-segments": FaultKind(_choose_worker, injection.corrupt_segments),
-    "wrong-node-clock": FaultKind(
-        _create_node_chooser(Role.SITE_SERVER, Role.COORDINATOR),
-        injection.skew_clocks,
-        requires_progress=True,
-    ),
-    "wrong-organization-clock": FaultKind(
-        _choose_organization, injection.skew_clocks, requires_progress=True
+    # The prepare phase waits until the sites' clocks agree.
+    "wrong-node-clock": FaultKind(_choose_server, injection.skew_clocks, 8.0),
+    "wrong-organization-clock": FaultKind(_choose_organization, injection.skew_clocks, 8.0),
+    "wrong-coordinator-clock": FaultKind(
+        _choose_coordinator, injection.skew_clocks, requires_progress=True
     ),
     "midnight": FaultKind(_choose_site, injection.change_date),
     "new-year": FaultKind(_choose_site, partial(injection.change_date, is_new_year=True)),
@@ -110,9 +110,27 @@ FAULT_KINDS = {
         _choose_coordinator, injection.send_simultaneous_ticks, requires_progress=True
     ),
 }
+PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
+    "backup": recovery.back_up_site,
+    "restore-intact-site": partial(recovery.restore_site, lost_roles=()),
+    "restore-empty-store": partial(recovery.restore_site, lost_roles=STORE_ROLES),
+    "restore-old-store": recovery.roll_back_site_store,
+    "restore-empty-site": partial(recovery.restore_site, lost_roles=tuple(Role)),
+    "rebuild-empty-store": partial(recovery.rebuild_alliance_store, is_rollback=False),
+    "rebuild-old-store": partial(recovery.rebuild_alliance_store, is_rollback=True),
+    "join": membership.join_site,
+    "remove": partial(membership.remove_sites, evictions=[False]),
+    "evict": partial(membership.remove_sites, evictions=[True]),
+    "remove-and-evict": partial(membership.remove_sites, evictions=[False, True]),
+    "suspend": membership.suspend_site,
+    "replace-worker": maintenance.replace_worker,
+    "renew-certificates": maintenance.renew_certificates,
+    "rotate-keys": maintenance.rotate_keys,
+    "shifts": maintenance.start_shifts,
+}
 OVERLAP = "overlap"
 """Three faults at once, drawn from the kinds that can overlap."""
-FAULT_NAMES = (*FAULT_KINDS, OVERLAP)
+FAULT_NAMES = (*FAULT_KINDS, OVERLAP, *PROCEDURES)
 
 
 def plan_faults(names: Sequence[str], fault_count: int, seed: int) -> list[str]:

@@ -11,7 +11,14 @@ from fedlabel.tools.faults.checks.models import check_models
 from fedlabel.tools.faults.checks.privacy import check_privacy
 from fedlabel.tools.faults.checks.replay import replay_entries
 from fedlabel.tools.faults.evidence import Evidence
-from fedlabel.tools.faults.history import Event, Stall, UnexpectedError, select_events
+from fedlabel.tools.faults.history import (
+    Event,
+    Refusal,
+    RefusalPeriod,
+    Stall,
+    UnexpectedError,
+    select_events,
+)
 
 _CHECKS = {
     "P1": check_durability,
@@ -30,14 +37,21 @@ class Violation(msgspec.Struct, frozen=True):
 
 def check_client_failures(history: Sequence[Event]) -> list[Violation]:
     """Return the violations that need no stored record."""
+    stalls, periods = select_events(history, Stall), select_events(history, RefusalPeriod)
+    messages = [error.message for error in select_events(history, UnexpectedError)]
+    messages += [
+        f"{refusal.site or 'the coordinator'} refused a valid request: {refusal.message}"
+        for refusal in select_events(history, Refusal)
+        if not any(item.site == refusal.site and item.overlaps(refusal) for item in periods)
+    ]
     return [
-        Violation("progress", f"timed out waiting until {stall.condition}")
-        for stall in select_events(history, Stall)
-    ] + [Violation("API", error.message) for error in select_events(history, UnexpectedError)]
+        *(Violation("progress", f"timed out waiting until {stall.condition}") for stall in stalls),
+        *(Violation("API", message) for message in dict.fromkeys(messages)),
+    ]
 
 
 def check_promises(evidence: Evidence, history: Sequence[Event]) -> list[Violation]:
-    transitions = list(replay_entries(evidence.entries))
+    transitions = list(replay_entries(evidence.list_proposals()))
     if not transitions:
         return [Violation("progress", "no round was opened, so there is nothing to check")]
     return check_client_failures(history) + [

@@ -1,90 +1,121 @@
-"""The stored records against which a history is checked."""
+"""The stored records against which a history is checked, with those that a restore discards."""
 
-from collections.abc import Mapping
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Entry
+from fedlabel.core.messages import Proposal
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX, Assignment
-from fedlabel.services.site.records import AdoptionRecord, EntryRecord, SiteRecord
+from fedlabel.services.site.assignments import Assignment, iterate_assignments
+from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
 from fedlabel.services.site.state import open_site_log
-from fedlabel.storage.store.interface import Store, iterate_items
-from fedlabel.storage.store.log import ReplicatedLog
-
-Record = TypeVar("Record")
+from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.store.interface import Store
 
 
-async def _read_new_records(
-    log: ReplicatedLog[Any, Record], records: list[Record], lost_count: int = 0
-) -> None:
-    async for record in log.read_records(len(records) - lost_count, await log.fetch_record_count()):
-        records.append(record)
+@dataclass
+class Generation:
+    """What a site wrote between two replacements of its store."""
+
+    records: list[SiteRecord] = field(default_factory=list)
+    assignments: dict[str, Assignment] = field(default_factory=dict)
+    unit_sequences: dict[int, int] = field(default_factory=dict)
+    """The first upload of each unit in the pool. A restore may renumber them."""
+
+    def add_segments(self, segments: Iterable[Segment]) -> None:
+        for segment in segments:
+            pairs = zip(segment.run_units.tolist(), segment.unit_sequences.tolist(), strict=True)
+            self.unit_sequences.update(pairs)
 
 
 @dataclass
 class SiteEvidence:
-    records: list[SiteRecord] = field(default_factory=list)
-    """In the order of their writes, including those that a restore has discarded."""
-    assignments: dict[str, Assignment] = field(default_factory=dict)
-    classifier_digests: dict[int, bytes] = field(default_factory=dict)
-    lost_record_count: int = 0
-    replaced_assignments: list[Assignment] = field(default_factory=list)
-    """All assignments as they were before each restore."""
+    generations: list[Generation] = field(default_factory=lambda: [Generation()])
+    classifier_digests: dict[int, set[bytes]] = field(default_factory=dict)
     is_evicted: bool = False
+    _stored_records: list[SiteRecord] = field(default_factory=list)
+    """The content of the store's current log."""
+
+    @property
+    def assignments(self) -> dict[str, Assignment]:
+        return self.generations[-1].assignments
 
     def list_all_assignments(self) -> list[Assignment]:
-        return [*self.replaced_assignments, *self.assignments.values()]
+        return [item for generation in self.generations for item in generation.assignments.values()]
 
-    def may_lack_entry(self, index: int) -> bool:
-        """Return whether the site was evicted, or restored, before it could store the entry."""
-        is_skipped = self.is_evicted or any(
-            isinstance(item, AdoptionRecord)
-            and item.public_state
-            and item.public_state.next_index > index
-            for item in self.records
-        )
-        return is_skipped and index not in self.index_entry_records()
+    def iterate_records(self) -> Iterator[SiteRecord]:
+        return itertools.chain(*(generation.records for generation in self.generations))
 
-    async def record_restore(self, store: Store, backup: Store) -> None:
-        """Call before `backup` replaces the content of `store`."""
-        await self.read_log(store)
-        await self.read_outputs(store)
-        self.replaced_assignments += self.assignments.values()
-        self.lost_record_count = (
-            len(self.records) - await open_site_log(backup).fetch_record_count()
-        )
+    def list_entry_records(self) -> list[EntryRecord]:
+        return [record for record in self.iterate_records() if isinstance(record, EntryRecord)]
+
+    def index_answers(self) -> dict[bytes, EntryRecord]:
+        """Return the records that have a message, by the digest of their entry."""
+        records = self.list_entry_records()
+        return {item.proposal.digest: item for item in records if item.message is not None}
+
+    def list_skipped_indexes(self, entry_count: int) -> set[int]:
+        """Return the entries that the site never stored because of a snapshot or an eviction."""
+        snapshots = [item for item in self.iterate_records() if isinstance(item, SnapshotRecord)]
+        end_index = max((item.public_state.next_index for item in snapshots), default=0)
+        stored_indexes = {record.proposal.entry.index for record in self.list_entry_records()}
+        return set(range(entry_count if self.is_evicted else end_index)) - stored_indexes
 
     async def read_log(self, store: Store) -> None:
-        await _read_new_records(open_site_log(store), self.records, self.lost_record_count)
+        log, start_index = open_site_log(store), len(self._stored_records)
+        async for record in log.read_records(start_index, await log.fetch_record_count()):
+            self._stored_records.append(record)
+            self.generations[-1].records.append(record)
 
-    def index_entry_records(self) -> dict[int, EntryRecord]:
-        return {item.entry.index: item for item in self.records if isinstance(item, EntryRecord)}
-
-    async def read_outputs(self, store: Store) -> None:
-        items = [item async for item in iterate_items(store, ASSIGNMENT_PREFIX)]
-        assignments = (codec.decode(item.value, Assignment) for item in items)
-        self.assignments = {assignment.assignment_id: assignment for assignment in assignments}
+    async def read_store(self, store: Store) -> None:
+        """Call while no server runs: at the end, and before the store's content is replaced."""
+        await self.read_log(store)
+        async for assignment in iterate_assignments(store, ""):
+            self.assignments[assignment.assignment_id] = assignment
         models = ModelRegistry(store)
         for lineage in await models.list_lineages(await models.get_latest_version() or 0):
-            classifier = await models.get_classifier(lineage.version)
-            self.classifier_digests[lineage.version] = codec.compute_digest(classifier)
+            digest = codec.compute_digest(await models.get_classifier(lineage.version))
+            self.classifier_digests.setdefault(lineage.version, set()).add(digest)
+
+    async def start_generation(self, store: Store) -> None:
+        """Call after the store's content was replaced, and before a server starts."""
+        log = open_site_log(store)
+        index = common_count = min(len(self._stored_records), await log.fetch_record_count())
+        while (index := index - 1) >= 0:
+            record = await log.read_record(index)
+            if codec.encode(record) != codec.encode(self._stored_records[index]):
+                common_count = index
+            elif isinstance(record, EntryRecord) and record.message is not None:
+                break  # A step is answered once, so all earlier records are equal too.
+        del self._stored_records[common_count:]
+        self.generations.append(Generation())
 
 
 @dataclass
 class Evidence:
-    """Every log from its first record."""
-
-    entries: list[Entry] = field(default_factory=list)
     sites: dict[str, SiteEvidence] = field(default_factory=dict)
+    _stored_proposals: list[Proposal] = field(default_factory=list)
+    _next_index: int = 0
 
-    async def read_logs(self, alliance_store: Store, site_stores: Mapping[str, Store]) -> None:
-        """Add the new records. Long runs call this repeatedly, because logs are truncated."""
-        await _read_new_records(open_alliance_log(alliance_store), self.entries)
-        for name, store in site_stores.items():
-            await self.sites.setdefault(name, SiteEvidence()).read_log(store)
+    def list_proposals(self) -> list[Proposal]:
+        """Return the hash chain that ends at the alliance's last entry."""
+        records = [record for site in self.sites.values() for record in site.list_entry_records()]
+        known = [*(record.proposal for record in records), *self._stored_proposals]
+        proposals, chain = {item.digest: item for item in known}, self._stored_proposals[-1:]
+        while chain and chain[-1].entry.index:
+            chain.append(proposals[chain[-1].entry.previous_digest])
+        return chain[::-1]
+
+    async def read_alliance_log(self, store: Store, was_rebuilt: bool = False) -> None:
+        """Add the new entries. Long runs call this repeatedly, because logs are truncated."""
+        log = open_alliance_log(store)
+        end_index = await log.fetch_record_count()
+        start_index = end_index - 1 if was_rebuilt else self._next_index
+        async for proposal in log.read_records(start_index, end_index):
+            self._stored_proposals.append(proposal.drop_replies())
+        self._next_index = end_index
 
 
 async def collect_evidence(
@@ -92,7 +123,7 @@ async def collect_evidence(
 ) -> Evidence:
     """Read the stores. Clients must have stopped, and the last round must have been delivered."""
     evidence = earlier or Evidence()
-    await evidence.read_logs(alliance_store, site_stores)
+    await evidence.read_alliance_log(alliance_store)
     for name, store in site_stores.items():
-        await evidence.sites[name].read_outputs(store)
+        await evidence.sites.setdefault(name, SiteEvidence()).read_store(store)
     return evidence

@@ -10,21 +10,30 @@ _CLASS_PROBABILITIES = (0.9, 0.07, 0.03)
 _FRAMES_PER_GROUP = 2
 
 
-def get_site_weight(site_index: int) -> float:
+def parse_site_index(site: str) -> int:
+    return int(site.removeprefix("site_"))
+
+
+def get_site_weight(site: str) -> float:
     """Return a site's size relative to the largest. The ninth site is 27 times smaller."""
-    return float((site_index + 1) ** -1.5)
+    return float((parse_site_index(site) % 9 + 1) ** -1.5)
 
 
 def create_upload(site_index: int, batch_id: int) -> bytes:
-    """Return a Parquet file. A frame id ends with the frame's class."""
-    generator = np.random.default_rng([site_index, batch_id])
-    row_count = _FRAMES_PER_GROUP * max(2, int(500 * get_site_weight(site_index)))
+    """Return a Parquet file. A frame id ends with the frame's class.
+
+    A negative `batch_id` gives other frames of the groups of the positive one.
+    """
+    generator = np.random.default_rng([site_index, abs(batch_id), batch_id < 0])
+    row_count = _FRAMES_PER_GROUP * max(2, int(500 * get_site_weight(f"site_{site_index}")))
     labels = generator.choice(len(CLASSES), row_count, p=_CLASS_PROBABILITIES)
     features = generator.standard_normal((row_count, FEATURE_COUNT), np.float32)
     features[np.arange(row_count), labels] += 4
-    prefix = f"{site_index}-{batch_id}"
+    prefix = f"{site_index}-{abs(batch_id)}"
     columns = {
-        "frame_id": [f"{prefix}-{row}-{label}" for row, label in enumerate(labels)],
+        "frame_id": [
+            f"{prefix}-{batch_id < 0:d}-{row}-{label}" for row, label in enumerate(labels)
+        ],
         "group_id": [f"{prefix}-{row // _FRAMES_PER_GROUP}" for row in range(row_count)],
         "features": pa.FixedSizeListArray.from_arrays(features.ravel(), FEATURE_COUNT),
     }

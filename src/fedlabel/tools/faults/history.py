@@ -19,6 +19,9 @@ class Operation(msgspec.Struct, frozen=True, tag=True):
     start_time: float
     end_time: float
 
+    def overlaps(self, other: "Operation") -> bool:
+        return self.start_time <= other.end_time and other.start_time <= self.end_time
+
 
 class Upload(Operation, frozen=True):
     """An acknowledged upload. Equal `batch_id` values mean equal frames."""
@@ -59,6 +62,8 @@ class ModelRead(Operation, frozen=True):
 class PrivacyRead(Operation, frozen=True):
     site: str
     epsilon_spent: float
+    is_final: bool = False
+    """The site answered no step after this read."""
 
 
 class RoundRead(Operation, frozen=True):
@@ -80,6 +85,24 @@ class UnexpectedError(Operation, frozen=True):
     message: str
 
 
+class Refusal(Operation, frozen=True):
+    """A 403, 404 or 409. For a label, the operation begins with its claim."""
+
+    site: str | None
+    message: str
+
+
+class RefusalPeriod(Operation, frozen=True):
+    """The manual says that `site` refuses requests: it has left, or its store is being repaired."""
+
+    site: str | None
+
+
+class Command(Operation, frozen=True):
+    name: str
+    was_killed: bool
+
+
 class Fault(Operation, frozen=True):
     kind: str
     site: str | None
@@ -87,6 +110,8 @@ class Fault(Operation, frozen=True):
     nodes: tuple[str, ...] = ()
     is_site_cut_off: bool = False
     """`site` is intact but cannot reach the coordinator, so it must keep labeling."""
+    queued_count: int = 0
+    """The frames in the queue of a site that is cut off, in the middle of the fault."""
 
 
 class RosterChange(msgspec.Struct, frozen=True, tag=True):
@@ -127,6 +152,9 @@ Event = (
     | RoundRead
     | Stall
     | UnexpectedError
+    | Refusal
+    | RefusalPeriod
+    | Command
     | Fault
     | RosterChange
     | SiteRestore

@@ -24,6 +24,7 @@ from fedlabel.tools.faults.network import Network
 from fedlabel.tools.faults.proxy import Rule
 
 _OLD_DISK_AGE_SECONDS = 2.0
+_COPY_DIRECTORY_NAME = "old-data"
 
 
 @dataclass(frozen=True)
@@ -148,23 +149,36 @@ def add_latency(target: Target) -> AbstractContextManager[None]:
     return target.network.apply_rules(Rule(ports, delay_seconds=target.random.uniform(0.01, 0.15)))
 
 
+def copy_disks(target: Target) -> None:
+    """Take a snapshot of the nodes' data directories, all at one instant."""
+    with pause_nodes(target):
+        for name in target.nodes:
+            directory = target.cluster.configs[name].data_directory
+            copy_directory = directory.with_name(_COPY_DIRECTORY_NAME)
+            shutil.rmtree(copy_directory, ignore_errors=True)
+            # A system call that was in progress at the pause may still delete a file.
+            with contextlib.suppress(shutil.Error):
+                shutil.copytree(directory, copy_directory, ignore=shutil.ignore_patterns("*.tmp"))
+
+
+def erase_disks(target: Target, restores_copy: bool) -> None:
+    for name in target.nodes:
+        directory = target.cluster.configs[name].data_directory
+        shutil.rmtree(directory)
+        if restores_copy:
+            directory.with_name(_COPY_DIRECTORY_NAME).rename(directory)
+
+
 @contextmanager
 def replace_disk(target: Target, is_old: bool, restarts_site: bool = False) -> Iterator[None]:
     """Restart one node with an empty data directory, or with an earlier copy of it."""
-    directory = target.cluster.configs[target.nodes[0]].data_directory
-    copy_directory = directory.with_name("old-data")
     if is_old:
-        shutil.rmtree(copy_directory, ignore_errors=True)
-        # A system call that was in progress at the pause may still delete a file.
-        with pause_nodes(target), contextlib.suppress(shutil.Error):
-            shutil.copytree(directory, copy_directory, ignore=shutil.ignore_patterns("*.tmp"))
+        copy_disks(target)
         time.sleep(_OLD_DISK_AGE_SECONDS)
     killed_nodes = target.list_organization_nodes() if restarts_site else target.nodes
     target.cluster.kill(killed_nodes)
     yield
-    shutil.rmtree(directory)
-    if is_old:
-        copy_directory.rename(directory)
+    erase_disks(target, restores_copy=is_old)
     target.cluster.start(killed_nodes, wait=False)
 
 

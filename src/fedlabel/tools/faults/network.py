@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -20,11 +20,17 @@ PORT_FILE_NAME = "proxies.json"
 _LISTENER_FIELDS = ("listen_address", "peer_listen_address", "control_listen_address")
 
 
+def _read_target_ports(cluster: LocalCluster) -> dict[str, dict[int, int]]:
+    path = cluster.directory / PORT_FILE_NAME
+    data = path.read_bytes() if path.exists() else b"{}"
+    return msgspec.json.decode(data, type=dict[str, dict[int, int]])
+
+
 def move_listeners(cluster: LocalCluster) -> None:
-    """Make the nodes of a new cluster listen on other ports, so that proxies can take theirs."""
-    free_ports = allocate_ports()
-    target_ports: dict[str, dict[int, int]] = {name: {} for name in cluster.configs}
-    for name, config in list(cluster.configs.items()):
+    """Make new nodes listen on other ports, so that proxies can take theirs."""
+    free_ports, target_ports = allocate_ports(), _read_target_ports(cluster)
+    for name in cluster.configs.keys() - target_ports.keys():
+        config, target_ports[name] = cluster.configs[name], {}
         for field in _LISTENER_FIELDS:
             if address := getattr(config, field):
                 port = target_ports[name][address.port] = next(free_ports)
@@ -37,31 +43,36 @@ class Network:
     """One proxy process for each organization. All methods are thread-safe."""
 
     def __init__(self, cluster: LocalCluster) -> None:
-        data = (cluster.directory / PORT_FILE_NAME).read_bytes()
-        self._target_ports = msgspec.json.decode(data, type=dict[str, dict[int, int]])
+        self._target_ports = _read_target_ports(cluster)
         self._cluster = cluster
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._processes: dict[str | None, subprocess.Popen[bytes]] = {}
+        self._closed_nodes: set[str] = set()
         self._rules: list[Rule] = []
         self._lock = threading.Lock()
 
     @contextlib.contextmanager
     def run_proxies(self) -> Iterator[None]:
-        mappings: dict[str | None, dict[int, int]] = {}
-        for name, config in self._cluster.configs.items():
-            mappings.setdefault(config.site, {}).update(self._target_ports[name])
-        command, pipe = [sys.executable, "-P", "-m", proxy.__name__], subprocess.PIPE
         try:
-            self._processes.extend(
-                subprocess.Popen(command, stdin=pipe, stdout=pipe, start_new_session=True)
-                for _ in mappings
-            )
-            for process, mapping in zip(self._processes, mappings.values(), strict=True):
-                _send_line(process, mapping)
+            self.update_listeners()
             yield
         finally:
-            for process in self._processes:
-                process.kill()
-                process.communicate()
+            for site in list(self._processes):
+                self._stop_proxy(site)
+
+    def update_listeners(self) -> None:
+        """Follow the cluster's current nodes, after `move_listeners`."""
+        with self._lock:
+            self._target_ports = _read_target_ports(self._cluster)
+            self._send_setting(False)
+
+    @contextlib.contextmanager
+    def close_listeners(self, node_names: Collection[str]) -> Iterator[None]:
+        """Refuse connections, as stopped nodes do. A proxy otherwise accepts and then closes."""
+        self._closed_nodes.update(node_names)
+        self.update_listeners()
+        yield
+        self._closed_nodes.difference_update(node_names)
+        self.update_listeners()
 
     def list_ports(self, node_names: Iterable[str]) -> frozenset[int]:
         """Return the ports at which other processes reach `node_names`."""
@@ -81,8 +92,23 @@ class Network:
                 self._send_setting(discards_held_data)
 
     def _send_setting(self, discards_held_data: bool) -> None:
-        for process in self._processes:
-            _send_line(process, Setting(tuple(self._rules), discards_held_data))
+        mappings: dict[str | None, dict[int, int]] = {}
+        for name, config in self._cluster.configs.items():
+            ports = {} if name in self._closed_nodes else self._target_ports[name]
+            mappings.setdefault(config.site, {}).update(ports)
+        for site in self._processes.keys() - mappings.keys():
+            self._stop_proxy(site)
+        command, pipe = [sys.executable, "-P", "-m", proxy.__name__], subprocess.PIPE
+        for site in mappings.keys() - self._processes.keys():
+            process = subprocess.Popen(command, stdin=pipe, stdout=pipe, start_new_session=True)
+            self._processes[site] = process
+        for site, process in self._processes.items():
+            _send_line(process, Setting(mappings[site], tuple(self._rules), discards_held_data))
+
+    def _stop_proxy(self, site: str | None) -> None:
+        process = self._processes.pop(site)
+        process.kill()
+        process.communicate()
 
 
 def _send_line(process: subprocess.Popen[bytes], message: object) -> None:

@@ -1,7 +1,7 @@
 """A process of loopback TCP proxies that hold or delay traffic, without root privileges.
 
-Standard input carries one JSON line with the port mapping, then one `Setting` per line. Each line
-is acknowledged on standard output. The process exits at the end of its input.
+Standard input carries one `Setting` per line, as JSON. Each line is acknowledged on standard
+output. The process exits at the end of its input.
 """
 
 import asyncio
@@ -29,6 +29,8 @@ class Rule(msgspec.Struct, frozen=True):
 
 
 class Setting(msgspec.Struct, frozen=True):
+    target_ports: dict[int, int] = {}
+    """For each port on which the process listens, the port of the node."""
     rules: tuple[Rule, ...] = ()
     discards_held_data: bool = False
     """Close the connections that were held so far. Otherwise their data arrives late."""
@@ -104,13 +106,15 @@ class _Proxy:
 
 async def _serve_proxies() -> None:
     proxy = _Proxy()
-    target_ports = msgspec.json.decode(sys.stdin.readline(), type=dict[int, int])
-    for port, target_port in target_ports.items():
-        forward = functools.partial(proxy.accept_connection, target_port)
-        await asyncio.start_server(forward, LOOPBACK_HOST, port, backlog=1024)
-    print(flush=True)
+    servers: dict[int, asyncio.Server] = {}
     while line := await asyncio.to_thread(sys.stdin.readline):
-        proxy.apply_setting(msgspec.json.decode(line, type=Setting))
+        setting = msgspec.json.decode(line, type=Setting)
+        for port in servers.keys() - setting.target_ports.keys():
+            servers.pop(port).close()
+        for port in setting.target_ports.keys() - servers.keys():
+            forward = functools.partial(proxy.accept_connection, setting.target_ports[port])
+            servers[port] = await asyncio.start_server(forward, LOOPBACK_HOST, port, backlog=1024)
+        proxy.apply_setting(setting)
         print(flush=True)
 
 

@@ -5,16 +5,17 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.services.protocol.entries import Closing
+from fedlabel.core.entries import Abort
 from fedlabel.tools.faults import history as events
+from fedlabel.tools.faults.catalog import PROCEDURES
 from fedlabel.tools.faults.checker import Violation, check_client_failures, check_promises
 from fedlabel.tools.faults.checks.assignments import count_daily_assignments
+from fedlabel.tools.faults.checks.replay import Transition, replay_entries
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import Event, Fault, Operation, select_events
 
 _MAX_PRINTED_VIOLATION_COUNT = 20
-_LATE_LABEL_ROUND_COUNT = 3
+_LATE_LABEL_VERSION_COUNT = 3
 
 
 class FaultCost(msgspec.Struct, frozen=True):
@@ -43,11 +44,7 @@ def _list_rounds(history: Sequence[Event]) -> dict[int, Operation]:
 
 
 def _find_max_seconds(operations: Iterable[Operation], fault: Fault) -> float:
-    durations = (
-        item.end_time - item.start_time
-        for item in operations
-        if item.start_time < fault.end_time and item.end_time > fault.start_time
-    )
+    durations = (item.end_time - item.start_time for item in operations if item.overlaps(fault))
     return round(max(durations, default=0.0), 2)
 
 
@@ -71,34 +68,40 @@ def _measure_costs(history: Sequence[Event]) -> dict[str, FaultCost]:
     return dict(sorted(costs.items()))
 
 
-def _count_late_labels(evidence: Evidence, history: Sequence[Event]) -> int:
-    """Count the published labels saved three or more versions after the one that picked them."""
-    rounds, late_labels = _list_rounds(history), set()
-    for save in select_events(history, events.LabelSave):
-        item = evidence.sites[save.site].assignments.get(save.assignment_id)
-        if item and item.first_model_version and item.round_index is not None:
-            later_round = rounds.get(item.round_index + _LATE_LABEL_ROUND_COUNT)
-            if later_round and later_round.end_time < save.start_time:
-                late_labels.add((save.site, save.assignment_id))
-    return len(late_labels)
+def _count_late_labels(evidence: Evidence, transitions: Sequence[Transition]) -> int:
+    """Count the labels that entered a model more than three versions after their pick."""
+    versions = {item.round_index: item.after.lineage.version for item in transitions}
+    return sum(
+        item.first_model_version > versions[item.round_index] + _LATE_LABEL_VERSION_COUNT
+        for site in evidence.sites.values()
+        for item in site.assignments.values()
+        if item.first_model_version and item.round_index is not None
+    )
 
 
 def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, int]:
     saves = select_events(history, events.LabelSave)
     messages = Counter(select_events(history, events.SentMessage))
-    days = [entry.time // SECONDS_PER_DAY for entry in evidence.entries]
+    faults, commands = select_events(history, Fault), select_events(history, events.Command)
+    transitions = list(replay_entries(evidence.list_proposals()))
+    publications = [item for item in transitions if item.published_version]
     return {
-        "faults": len(select_events(history, Fault)),
+        "faults": len(faults),
+        "procedures": sum(fault.kind in PROCEDURES for fault in faults),
+        "commands": len(commands),
+        "killed_commands": sum(command.was_killed for command in commands),
+        "partitions_with_queued_frames": sum(fault.queued_count > 0 for fault in faults),
         "rounds": len(_list_rounds(history)),
-        "rounds_with_picks": sum(
-            entry.action == Closing("committed", releases_picks=True) for entry in evidence.entries
-        ),
+        "rounds_with_picks": sum(item.releases_picks for item in transitions),
+        "aborted_rounds": sum(isinstance(item.entry.action, Abort) for item in transitions),
+        "versions": len(publications),
+        "timed_batches": sum(item.before.batch.is_timed for item in publications),
         "midnights_within_rounds": sum(
-            not entry.opening and days[entry.index] != days[entry.index - 1]
-            for entry in evidence.entries
+            not item.entry.opening and item.before.budget.day != item.after.budget.day
+            for item in transitions
         ),
         "labels": len({(save.site, save.assignment_id) for save in saves}),
-        "late_labels": _count_late_labels(evidence, history),
+        "late_labels": _count_late_labels(evidence, transitions),
         "uploads": len(
             {(item.site, item.batch_id) for item in select_events(history, events.Upload)}
         ),

@@ -1,38 +1,32 @@
 """Runs the workload on a local cluster, injects faults, and collects the evidence."""
 
-import asyncio
 import contextlib
-import random
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
-from fedlabel.errors import UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store.interface import Store
-from fedlabel.tools.faults.catalog import FAULT_KINDS, OVERLAP, FaultKind
-from fedlabel.tools.faults.clocks import ClusterClocks
-from fedlabel.tools.faults.evidence import Evidence, collect_evidence
+from fedlabel.tools.faults.catalog import FAULT_KINDS, OVERLAP, PROCEDURES, FaultKind
+from fedlabel.tools.faults.clients import StallError
+from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Fault,
     HistoryFile,
-    Stall,
+    RosterChange,
     Upload,
     read_history,
     select_events,
 )
-from fedlabel.tools.faults.injection import Target
-from fedlabel.tools.faults.network import Network
-from fedlabel.tools.faults.testbed import read_sent_messages
-from fedlabel.tools.faults.workload import StallError, Workload
+from fedlabel.tools.faults.procedures.commands import Operator
+from fedlabel.tools.faults.procedures.maintenance import end_shifts
+from fedlabel.tools.faults.testbed import Testbed
 
-_RECOVERY_TIMEOUT_SECONDS = 120.0
 _MAX_EXTRA_FAULT_SECONDS = 2.0
 _OVERLAP_COUNT = 3
 _POLL_SECONDS = 0.1
-_CLOCK_UPDATE_SECONDS = 0.5
+_MAX_BACKLOG_WAIT_SECONDS = 15.0
+_SHIFT_FAULT_COUNT = 6
+"""The faults after `shifts` that run under its calendars and scheduled rounds."""
 
 
 class FaultRunner:
@@ -43,137 +37,117 @@ class FaultRunner:
         seed: int,
         report_progress: Callable[[str], object],
     ) -> None:
+        self._testbed = Testbed(cluster, history, seed)
+        self._operator = Operator(self._testbed)
         self._cluster = cluster
         self._history = history
-        self._random = random.Random(seed)
+        self._random = self._testbed.random
         self._report_progress = report_progress
-        self._network = Network(cluster)
-        self._clocks = ClusterClocks(cluster)
-        self._workload = Workload(cluster, history, seed)
-        self._evidence = Evidence()
 
     def run_faults(self, fault_names: Sequence[str]) -> Evidence | None:
         """Return the stored records, or `None` if the cluster stopped making progress."""
-        with self._network.run_proxies(), self._cluster, contextlib.suppress(StallError):
-            with self._workload.run_clients():
-                self._workload.start_loop(self._clocks.advance_time, _CLOCK_UPDATE_SECONDS)
-                self._wait_for_recovery()
-                for number, name in enumerate(fault_names, 1):
-                    self._report_progress(f"Fault {number} of {len(fault_names)}: {name}")
-                    if name == OVERLAP:
-                        self._run_overlap()
-                    else:
-                        self._run_fault(name)
-                    self._wait_for_recovery()
+        testbed = self._testbed
+        self._history.append_event(RosterChange(self._cluster.federation.site_names))
+        with (
+            testbed.network.run_proxies(),
+            self._cluster,
+            contextlib.suppress(StallError),
+            testbed.workload.run_clients(),
+        ):
+            testbed.wait_for_recovery()
+            for index, name in enumerate(fault_names):
+                self._report_progress(f"Fault {index + 1} of {len(fault_names)}: {name}")
+                self._run_fault(name)
+                testbed.wait_for_recovery()
+                if "shifts" not in fault_names[: index + 1][-_SHIFT_FAULT_COUNT:]:
+                    end_shifts(self._operator)
+            end_shifts(self._operator)
             self._report_progress("Collecting the stored records")
             self._finish_history()
-            self._read_stores(partial(collect_evidence, earlier=self._evidence))
-            return self._evidence
+            return testbed.collector.evidence
         return None
 
-    def _choose_target(self, kind: FaultKind) -> Target:
-        nodes = kind.choose_nodes(self._cluster, self._random)
-        return Target(self._cluster, self._network, self._clocks, self._random, nodes)
+    def _run_fault(self, name: str) -> None:
+        if name in PROCEDURES:
+            self._testbed.wait_for_round()
+            start_time, site = time.time(), PROCEDURES[name](self._operator)
+            self._history.append_event(Fault(start_time, time.time(), name, site))
+        elif name == OVERLAP:
+            self._run_overlap()
+        elif FAULT_KINDS[name].is_site_cut_off:
+            self._cut_off_site(name, FAULT_KINDS[name])
+        else:
+            self._run_single_fault(name, FAULT_KINDS[name])
+
+    def _draw_extra_seconds(self) -> float:
+        return self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS)
 
     @contextlib.contextmanager
     def _inject_fault(self, name: str, kind: FaultKind) -> Iterator[None]:
-        target = self._choose_target(kind)
-        # A recovery ends with a commit. The delay spreads faults over the steps of a round.
-        time.sleep(self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS))
+        target = self._testbed.create_target(kind.choose_nodes(self._cluster, self._random))
         start_time = time.time()
         with kind.inject_fault(target):
             try:
                 yield
             finally:
-                is_cut_off = kind.is_site_cut_off and name != OVERLAP
-                self._history.append_event(
-                    Fault(start_time, time.time(), name, target.site, (*target.nodes,), is_cut_off)
-                )
+                fault = Fault(start_time, time.time(), name, target.site, (*target.nodes,))
+                self._history.append_event(fault)
 
-    def _run_fault(self, name: str) -> None:
-        kind = FAULT_KINDS[name]
-        duration_seconds = kind.min_seconds + self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS)
+    def _run_single_fault(self, name: str, kind: FaultKind) -> None:
+        self._testbed.wait_for_round()
         with self._inject_fault(name, kind):
-            end_time = time.monotonic() + duration_seconds
+            end_time = time.monotonic() + kind.min_seconds + self._draw_extra_seconds()
             if kind.requires_progress:
+                timeout_seconds = self._cluster.federation.timing.scoring_deadline_seconds
                 for _ in range(2):  # The first round began before the fault.
-                    self._wait_for_commit(self._cluster.federation.timing.scoring_deadline_seconds)
+                    self._testbed.wait_for_commit(timeout_seconds)
             time.sleep(max(0.0, end_time - time.monotonic()))
+
+    def _cut_off_site(self, name: str, kind: FaultKind) -> None:
+        """The experts leave their queue for the second half of the partition."""
+        target = self._testbed.create_target(kind.choose_nodes(self._cluster, self._random))
+        site = self._testbed.workload.sites[str(target.site)]
+        site.are_claims_paused, deadline = True, time.monotonic() + _MAX_BACKLOG_WAIT_SECONDS
+        while not site.fetch_queued_count() and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+        start_time = time.time()
+        with kind.inject_fault(target):
+            time.sleep((kind.min_seconds + self._draw_extra_seconds()) / 2)
+            queued_count, elapsed_seconds = site.fetch_queued_count(), time.time() - start_time
+            site.are_claims_paused = False
+            time.sleep(elapsed_seconds)
+        times = start_time, start_time + 2 * elapsed_seconds
+        self._history.append_event(
+            Fault(*times, name, site.name, (*target.nodes,), True, queued_count)
+        )
 
     def _run_overlap(self) -> None:
         kinds = [kind for kind in FAULT_KINDS.values() if kind.can_overlap]
+        self._testbed.wait_for_round()
         with contextlib.ExitStack() as stack:
             for kind in self._random.choices(kinds, k=_OVERLAP_COUNT):
                 stack.enter_context(self._inject_fault(OVERLAP, kind))
-                stack.callback(time.sleep, self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS))
-
-    def _wait_until(
-        self,
-        condition: str,
-        is_reached: Callable[[], object],
-        timeout_seconds: float = _RECOVERY_TIMEOUT_SECONDS,
-    ) -> None:
-        start_time, reason = time.time(), ""
-        while time.time() < start_time + timeout_seconds:
-            try:
-                if is_reached():
-                    return
-            except UnavailableError as error:
-                reason = f" ({error})"
-            time.sleep(_POLL_SECONDS)
-        self._history.append_event(Stall(start_time, time.time(), condition + reason))
-        raise StallError
-
-    def _retry_call(self, condition: str, function: Callable[[], object]) -> None:
-        self._wait_until(condition, lambda: [function()])
-
-    def _wait_for_commit(self, timeout_seconds: float) -> None:
-        workload, round_index = self._workload, self._workload.committed_round_index
-        self._wait_until(
-            "a round commits", lambda: workload.committed_round_index > round_index, timeout_seconds
-        )
-
-    def _wait_for_recovery(self) -> None:
-        """A second disk may fail only when every copy of the data has been restored."""
-        self._retry_call("every node is healthy", self._cluster.wait_until_ready)
-        self._wait_for_commit(_RECOVERY_TIMEOUT_SECONDS)
-        for site in self._cluster.description.sites:
-            is_replicated = partial(self._is_pool_replicated, site.name)
-            self._wait_until(f"every shard of {site.name} has all its replicas", is_replicated)
-        self._read_stores(self._evidence.read_logs)
-
-    def _is_pool_replicated(self, site: str) -> bool:
-        with self._cluster.create_site_client(site) as client:
-            return not client.get_status()["pool"]["under_replicated_shard_count"]
-
-    def _read_stores(self, read: Callable[[Store, Mapping[str, Store]], Awaitable[object]]) -> None:
-        async def open_and_read() -> None:
-            configs = {
-                config.site: config
-                for config in self._cluster.configs.values()
-                if config.store_members
-            }
-            async with contextlib.AsyncExitStack() as stack:
-                stores = {
-                    site: await stack.enter_async_context(open_store(config))
-                    for site, config in configs.items()
-                }
-                await read(stores[None], {site: store for site, store in stores.items() if site})
-
-        self._retry_call("the stores are readable", lambda: asyncio.run(open_and_read()))
+                stack.callback(time.sleep, self._draw_extra_seconds())
+                time.sleep(self._draw_extra_seconds())
 
     def _finish_history(self) -> None:
-        """Make every label due, probe for every uploaded frame, and add the sent messages."""
-        with self._cluster.create_coordinator_client() as client:
-            for _ in range(2):
-                self._workload.run_round(client)
-            round_index = self._workload.committed_round_index
-            self._wait_until(
-                "the last round is delivered", lambda: client.get_round(round_index)["is_delivered"]
-            )
+        """Make the labels due, probe for every uploaded frame, and read what the sites stored."""
+        testbed, workload = self._testbed, self._testbed.workload
+        for _ in range(2):
+            testbed.wait_for_version()
+        for clients in workload.list_clients():
+            clients.join_loops()
+        coordinator = workload.coordinator.get_connection()
+        testbed.wait_until(
+            "the last round is delivered",
+            lambda: next(coordinator.iterate_items("/v1/rounds"))["is_delivered"],
+        )
+        testbed.collector.read_logs()
         uploads = select_events(read_history(self._history.path), Upload)
-        batches = {(upload.site, upload.batch_id) for upload in uploads}
-        with ThreadPoolExecutor(4) as executor:
-            list(executor.map(lambda batch: self._workload.upload_batch(*batch), batches))
-        for message in read_sent_messages(self._cluster):
-            self._history.append_event(message)
+        for name, site in workload.sites.items():
+            batch_ids = {upload.batch_id for upload in uploads if upload.site == name}
+            with ThreadPoolExecutor(4) as executor:
+                list(executor.map(site.upload_batch, batch_ids))
+            site.read_privacy(is_final=True)
+            testbed.collector.read_site_store(name)
+            testbed.record_sent_messages(name)

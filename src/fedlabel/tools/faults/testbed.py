@@ -1,65 +1,130 @@
-"""The local cluster of a fault run."""
+"""A cluster under load, and the waits for its progress. A wait that times out is a violation."""
 
 import contextlib
-import sys
-from collections.abc import Iterator
-from pathlib import Path
+import random
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
 
-import msgspec
-
-from fedlabel.core.federation import TimingSettings
-from fedlabel.errors import InvalidInputError
+from fedlabel.errors import UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.operations.cluster.spec import ClusterSpec, SiteSpec
-from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
-from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight
-from fedlabel.tools.faults.history import (
-    SentMessage,
-)
-from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
+from fedlabel.storage.node.config import Role
+from fedlabel.tools.faults.clients import StallError
+from fedlabel.tools.faults.clocks import ClusterClocks
+from fedlabel.tools.faults.collector import Collector
+from fedlabel.tools.faults.history import HistoryFile, RefusalPeriod, Stall
+from fedlabel.tools.faults.injection import Target
+from fedlabel.tools.faults.layout import list_configs, read_sent_messages
+from fedlabel.tools.faults.network import Network, move_listeners
+from fedlabel.tools.faults.workload import Workload
 
-# 32 rounds use up a day's budget: most rounds select frames, and most days reach the limit.
-_ROUND_SECONDS = 2700
-
-
-def _create_cluster(
-    directory: Path, site_count: int, expert_count: int, worker_count: int
-) -> LocalCluster:
-    """Write a cluster of very uneven sites, each with at least two experts, behind proxies."""
-    weights = [get_site_weight(index) for index in range(site_count)]
-    spare_count = max(0, expert_count - 2 * site_count)
-    counts = [2 + int(spare_count * weight / sum(weights)) for weight in weights]
-    counts[0] += max(0, expert_count - sum(counts))
-    sites = [
-        SiteSpec(f"site_{index}", worker_count=worker_count + (index == 0), expert_count=count)
-        for index, count in enumerate(counts)
-    ]
-    timing = TimingSettings(round_seconds=_ROUND_SECONDS, manual_rounds=True)
-    cluster = LocalCluster.create(
-        directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, {"timing": timing})
-    )
-    move_listeners(cluster)
-    return cluster
+RECOVERY_TIMEOUT_SECONDS = 120.0
+BATCH_TIMEOUT_SECONDS = 300.0
+"""Four days of the cluster's calendar."""
+_POLL_SECONDS = 0.1
 
 
-def open_cluster(
-    directory: Path, site_count: int, expert_count: int, worker_count: int = 2
-) -> LocalCluster:
-    """Create a cluster, or open that of an earlier run. Faults erase data, so no other is used."""
-    if sys.platform != "linux":
-        raise InvalidInputError(f"fault runs need Linux, not {sys.platform}")
-    if (directory / PORT_FILE_NAME).exists():
-        return LocalCluster(directory)
-    if any(directory.glob("*")):
-        raise InvalidInputError(f"{directory} must be empty, or hold an earlier fault run")
-    return _create_cluster(directory, site_count, expert_count, worker_count)
+class Testbed:
+    def __init__(self, cluster: LocalCluster, history: HistoryFile, seed: int) -> None:
+        self.cluster = cluster
+        self.history = history
+        self.random = random.Random(seed)
+        self.network = Network(cluster)
+        self.clocks = ClusterClocks(cluster)
+        self.workload = Workload(cluster, history, self.clocks, seed)
+        self.collector = Collector(cluster, self.retry_call)
 
+    def create_target(self, nodes: list[str]) -> Target:
+        return Target(self.cluster, self.network, self.clocks, self.random, nodes)
 
-def read_sent_messages(cluster: LocalCluster) -> Iterator[SentMessage]:
-    for config in cluster.configs.values():
-        for path in config.data_directory.glob(f"{OUTBOUND_LOG_NAME}*"):
-            for line in path.read_bytes().splitlines():
-                with contextlib.suppress(msgspec.DecodeError):  # A power loss tears the last line.
-                    record = msgspec.json.decode(line, type=OutboundRecord)
-                    if record.kind == "vector" and config.site:
-                        yield SentMessage(config.site, record.next_index - 1, record.vector_digest)
+    def choose_site(self) -> str:
+        return self.random.choice(self.cluster.description.sites).name
+
+    def list_nodes(self, site: str | None, *roles: Role) -> list[str]:
+        """A `site` of `None` is the coordinator. No `roles` means all."""
+        return [
+            node.name for node in list_configs(self.cluster, site) if node.role in (roles or Role)
+        ]
+
+    def reload_nodes(self) -> None:
+        """Put proxies in front of new nodes, and forget the removed ones."""
+        self.cluster.reload_files()
+        move_listeners(self.cluster)
+        self.network.update_listeners()
+        self.clocks.advance_time()
+
+    def record_sent_messages(self, site: str) -> None:
+        for message in read_sent_messages(self.cluster, site):
+            self.history.append_event(message)
+
+    @contextlib.contextmanager
+    def allow_refusals(self, site: str | None) -> Iterator[None]:
+        start_time = time.time()
+        try:
+            yield
+        finally:
+            self.history.append_event(RefusalPeriod(start_time, time.time(), site))
+
+    def wait_until(
+        self,
+        condition: str,
+        is_reached: Callable[[], object],
+        timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
+    ) -> None:
+        start_time, reason = time.time(), ""
+        while time.time() < start_time + timeout_seconds:
+            try:
+                if is_reached():
+                    return
+            except UnavailableError as error:
+                reason = f" ({error})"
+            time.sleep(_POLL_SECONDS)
+        with contextlib.suppress(UnavailableError):
+            reason += f"; the round waits for {self.fetch_waiting_reasons() or 'no site'}"
+        self.history.append_event(Stall(start_time, time.time(), condition + reason))
+        raise StallError
+
+    def fetch_waiting_reasons(self) -> dict[str, str]:
+        sites = self.workload.coordinator.get_connection().get_status()["sites"]
+        return {site["name"]: site["waiting_reason"] for site in sites if site["waiting_reason"]}
+
+    def retry_call(self, condition: str, function: Callable[[], object]) -> None:
+        self.wait_until(condition, lambda: [function()])
+
+    def wait_for_round(self) -> None:
+        """Return at a random step of a round. A recovery ends with a commit, between rounds."""
+        self.wait_until("a round starts", lambda: self.workload.is_round_running)
+        time.sleep(self.random.uniform(0, self.workload.get_typical_round_seconds()))
+
+    def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
+        workload, round_index = self.workload, self.workload.committed_round_index
+        self.wait_until(
+            "a round commits", lambda: workload.committed_round_index > round_index, timeout_seconds
+        )
+
+    def wait_for_version(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
+        workload, version = self.workload, self.workload.latest_version
+        self.wait_until(
+            "a version is published", lambda: workload.latest_version > version, timeout_seconds
+        )
+
+    def wait_for_recovery(self) -> None:
+        """A second disk may fail only when every copy of the data has been restored."""
+        self.retry_call("every node is ready", self._check_readiness)
+        if self.workload.are_rounds_scheduled:
+            self.wait_for_commit()
+        else:
+            self.wait_for_version()
+        for name in self.workload.sites:
+            is_replicated = partial(self._is_pool_replicated, name)
+            self.wait_until(f"every shard of {name} has all its replicas", is_replicated)
+        self.collector.read_logs()
+
+    def _check_readiness(self) -> None:
+        self.cluster.wait_until_ready()
+        if self.cluster.readiness_problems:
+            raise UnavailableError("; ".join(self.cluster.readiness_problems))
+
+    def _is_pool_replicated(self, site: str) -> bool:
+        status = self.workload.sites[site].clients.get_connection().get_status()
+        return not status["pool"]["under_replicated_shard_count"]

@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.services.protocol.entries import Closing
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.history import Claim, Event, LabelSave, select_events
@@ -25,9 +24,8 @@ def check_assignments(
 def count_daily_assignments(evidence: Evidence) -> Counter[int]:
     counts = Counter[int]()
     for site in evidence.sites.values():
-        replaced = {item.assignment_id: item for item in site.replaced_assignments}
-        days = (item.budget_day for item in (replaced | site.assignments).values())
-        counts.update(day for day in days if day is not None)
+        pairs = {(item.assignment_id, item.budget_day) for item in site.list_all_assignments()}
+        counts.update(day for _, day in pairs if day is not None)
     return counts
 
 
@@ -63,13 +61,14 @@ def _check_releases(
     name: str, site: SiteEvidence, transitions: Sequence[Transition]
 ) -> Iterator[str]:
     """The assignments must be exactly the picks of the committed reservations, on their day."""
-    records = site.index_entry_records()
+    answers, skipped_indexes = site.index_answers(), site.list_skipped_indexes(len(transitions))
     released, group_counts = {}, Counter[str]()
-    for _, entry, _, round_index in transitions:
-        reservation = records.get(entry.index - 1)
-        if entry.action == Closing("committed", True) and reservation and reservation.contribution:
-            for frame in reservation.contribution.picks:
-                released[frame.frame_id, round_index, entry.time // SECONDS_PER_DAY] = entry.index
+    for step in transitions:
+        if step.releases_picks and (reservation := answers.get(step.before.head_digest)):
+            for frame in reservation.picks:
+                released[frame.frame_id, step.round_index, step.entry.time // SECONDS_PER_DAY] = (
+                    step.entry.index
+                )
                 group_counts[frame.group_id or frame.frame_id] += 1
     assigned = {
         (item.frame.frame_id, item.round_index, item.budget_day)
@@ -80,7 +79,7 @@ def _check_releases(
         if count > 1:
             yield f"{name} picked unit {group} {count} times"
     for frame_id, round_index, day in released.keys() - assigned:
-        if not site.may_lack_entry(released[frame_id, round_index, day]):
+        if released[frame_id, round_index, day] not in skipped_indexes:
             yield f"{name} lost frame {frame_id}, which round {round_index} released"
     for frame_id, round_index, day in assigned - released.keys():
         yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"

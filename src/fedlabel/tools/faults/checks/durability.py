@@ -1,19 +1,16 @@
 """P1: an acknowledged label is never lost and enters the models. Nor is a frame lost."""
 
 import bisect
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
-import numpy as np
-
-from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.services.site.assignments import Assignment
 from fedlabel.tools.faults.checks.replay import Transition
-from fedlabel.tools.faults.checks.training import TrainedLabel, TrainingReplay
-from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.checks.training import TrainingReplay
+from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
-    Claim,
     Event,
     LabelSave,
     RoundRead,
@@ -26,113 +23,102 @@ from fedlabel.tools.faults.history import (
 def check_durability(
     evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
 ) -> Iterator[str]:
-    training = TrainingReplay(evidence)
-    yield from training.check_sums(transitions)
-    latest_version = transitions[-1].after.lineage.version
-    find_due_version = _create_version_bound(transitions, history)
-    claims = {(claim.site, claim.assignment_id): claim for claim in select_events(history, Claim)}
+    training = TrainingReplay(transitions, history)
+    yield from training.check_sums(evidence)
+    versions = _VersionCheck(evidence, transitions, history, training)
     restores = select_events(history, SiteRestore)
-    abandoned_versions = _list_abandoned_versions(transitions)
-    for key, saves in _group_acknowledged_saves(history).items():
-        site, trained, save = evidence.sites[key[0]], training.labels.get(key), saves[0]
-        assignment = site.assignments.get(key[1])
-        backup_times = [
-            item.start_time
-            for item in restores
-            if item.site == save.site and save.start_time <= item.end_time
-        ]
-        first_backup_time = min(backup_times, default=math.inf)
-        name = f"the acknowledged label of assignment {key[1]} at {key[0]}"
+    for (site, assignment_id), saves in _group_saves(history).items():
+        durable = [save for save in saves if _is_durable(save, restores)]
+        assignment = evidence.sites[site].assignments.get(assignment_id)
+        name = f"the acknowledged label of assignment {assignment_id} at {site}"
+        if not durable:
+            continue
         if assignment is None or assignment.state not in ("labeled", "unlabelable"):
-            if save.end_time < first_backup_time:
-                yield f"{name} is lost"
-        elif assignment.label not in [save.label for save in saves]:
-            yield f"{name} changed from {save.label} to {assignment.label}"
-        elif trained and not _is_trained_as_saved(trained, assignment, claims.get(key)):
-            yield f"{name} was trained on with another class or other features"
-        elif save.end_time < first_backup_time:
-            version = trained.first_version if trained else None
-            version = version if version and version <= latest_version else None
-            due_version = None if save.label is None else find_due_version(save)
-            reported = assignment.first_model_version
-            is_retired = assignment.is_retired and bool(backup_times)
-            # A restored site must not repeat a label that may have paid for an abandoned sum.
-            if due_version and is_retired and {due_version, due_version - 1} & abandoned_versions:
-                due_version = None
-            if due_version and (version is None or version > due_version):
-                yield f"{name} is missing from version {due_version}"
-            elif reported != version and (
-                reported
-                or (
-                    not is_retired
-                    and _has_received(site, save.site, transitions, version, bool(backup_times))
-                )
-            ):
-                yield f"{name} reports version {reported}, not {version}"
+            yield f"{name} is lost"
+        elif assignment.label not in [save.label for save in saves[saves.index(durable[-1]) :]]:
+            yield f"{name} changed from {durable[-1].label} to {assignment.label}"
+        elif assignment.label is not None:
+            save = next((item for item in durable if item.label == assignment.label), durable[-1])
+            yield from (f"{name} {text}" for text in versions.check_label(save, assignment, saves))
     yield from _check_uploads(select_events(history, Upload))
 
 
-def _list_abandoned_versions(transitions: Sequence[Transition]) -> set[int]:
-    """Return the versions for which a sum over labels was started but never opened."""
-    return {
-        item.before.lineage.version + 1
-        for item in transitions
-        if isinstance(item.before.pending_query, LabelQuery) and not len(item.entry.total)
-    }
-
-
-def _has_received(
-    site: SiteEvidence,
-    site_name: str,
-    transitions: Sequence[Transition],
-    version: int | None,
-    is_restored: bool,
-) -> bool:
-    """Return whether `version` must have reached the site, which may have left before."""
-    return not (is_restored and site.is_evicted) and any(
-        item.published_version == version
-        and site_name in item.site_names
-        and not site.may_lack_entry(item.entry.index)
-        for item in transitions
-    )
-
-
-def _group_acknowledged_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSave]]:
-    """Return each assignment's last acknowledged save, then the later, unanswered ones."""
-    acknowledged, unknown = {}, defaultdict[tuple[str, str], list[LabelSave]](list)
+def _group_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSave]]:
+    groups = defaultdict[tuple[str, str], list[LabelSave]](list)
     for save in sorted(select_events(history, LabelSave), key=lambda save: save.end_time):
-        if save.is_acknowledged:
-            acknowledged[save.site, save.assignment_id] = save
-            unknown[save.site, save.assignment_id] = []
-        else:
-            unknown[save.site, save.assignment_id].append(save)
-    return {key: [save, *unknown[key]] for key, save in acknowledged.items()}
+        groups[save.site, save.assignment_id].append(save)
+    return groups
 
 
-def _is_trained_as_saved(trained: TrainedLabel, saved: Assignment, claim: Claim | None) -> bool:
-    shown_features = claim.features if claim and claim.features else trained.features
-    return trained.label == saved.label and np.array_equal(trained.features, shown_features)
+def _is_durable(save: LabelSave, restores: Sequence[SiteRestore]) -> bool:
+    """Only a save between a backup and the loss of all copies of the store may be lost."""
+    is_lost = any(item.site == save.site and item.overlaps(save) for item in restores)
+    return save.is_acknowledged and not is_lost
+
+
+class _VersionCheck:
+    def __init__(
+        self,
+        evidence: Evidence,
+        transitions: Sequence[Transition],
+        history: Sequence[Event],
+        training: TrainingReplay,
+    ) -> None:
+        self._evidence = evidence
+        self._trained_versions = training.trained_versions
+        self._find_due_version = _create_version_bound(transitions, history)
+        self._restores = select_events(history, SiteRestore)
+        self._received_versions: dict[str, set[int | None]] = {}
+        for name, site in evidence.sites.items():
+            skipped_indexes = site.list_skipped_indexes(len(transitions))
+            self._received_versions[name] = {
+                item.published_version
+                for item in transitions
+                if name in item.site_names and item.entry.index not in skipped_indexes
+            }
+
+    def check_label(
+        self, save: LabelSave, assignment: Assignment, saves: Sequence[LabelSave]
+    ) -> Iterator[str]:
+        """`save` is the one that must have entered the models, and `saves` are all."""
+        site, reported = save.site, assignment.first_model_version
+        is_restored = any(r.site == site and r.end_time > save.end_time for r in self._restores)
+        # A restore may have lost a replacement that had been trained on.
+        labels = {item.label for item in saves} if is_restored else {assignment.label}
+        versions = [self._trained_versions[site, save.assignment_id, label] for label in labels]
+        version = min(itertools.chain(*versions), default=math.inf)
+        due_version, received = self._find_due_version(save), self._received_versions[site]
+        is_evicted = self._evidence.sites[site].is_evicted
+        if due_version and version > due_version and (due_version in received or not is_evicted):
+            yield f"is missing from version {due_version}"
+        elif is_restored:  # The site may not know of the first version, and report a later one.
+            if (reported or math.inf) < version or (due_version and not (reported or is_evicted)):
+                yield f"reports version {reported}, not {version} or a later one"
+        elif reported != version and (reported or version in received):
+            yield f"reports version {reported}, not {version}"
 
 
 def _create_version_bound(
     transitions: Sequence[Transition], history: Sequence[Event]
 ) -> Callable[[LabelSave], int | None]:
-    """Return a function from a save to the first version of a later round that has its site."""
-    reads = sorted(
-        (read.start_time, read.round_index)
-        for read in select_events(history, RoundRead)
+    """Return a function from a save to the first version of a round that began after it."""
+    reads = sorted(select_events(history, RoundRead), key=lambda read: read.start_time)
+    # A rolled-back alliance store reports old rounds.
+    indexes = itertools.accumulate((read.round_index for read in reads), max)
+    running = [
+        (read.start_time, index)
+        for read, index in zip(reads, indexes, strict=True)
         if read.state == "running"
-    )
+    ]
     publications = [item for item in transitions if item.published_version]
 
     def find_due_version(save: LabelSave) -> int | None:
-        read_index = bisect.bisect_right(reads, save.end_time, key=lambda read: read[0])
-        if read_index == len(reads):
+        read_index = bisect.bisect_right(running, save.end_time, key=lambda read: read[0])
+        if read_index == len(running):
             return None
-        running_round = reads[read_index][1]
+        running_round = running[read_index][1]
         index = bisect.bisect_right(publications, running_round, key=lambda item: item.round_index)
-        is_due = index < len(publications) and save.site in publications[index].site_names
-        return publications[index].published_version if is_due else None
+        return publications[index].published_version if index < len(publications) else None
 
     return find_due_version
 

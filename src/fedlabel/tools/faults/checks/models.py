@@ -2,12 +2,11 @@
 
 from collections.abc import Iterator, Sequence
 
-import numpy as np
-
 from fedlabel.core import codec
+from fedlabel.core.entries import Commit, Step
+from fedlabel.core.refusals import RefusalError
+from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import export_classifier
-from fedlabel.services.protocol.entries import Closing
-from fedlabel.services.protocol.plugins import compute_learner_changes
 from fedlabel.tools.faults.checks.ordering import find_regressions
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence
@@ -33,8 +32,7 @@ def _check_lineages(transitions: Sequence[Transition], reads: Sequence[ModelRead
     included_sites: set[str] = set()
     expected: dict[int, tuple[tuple[int, ...], set[str]]] = {0: ((), set())}
     for transition in transitions:
-        action = transition.entry.action
-        if isinstance(action, Closing) and action.state == "committed":
+        if isinstance(transition.entry.action, Commit):
             included_rounds.append(transition.round_index)
             included_sites.update(transition.site_names)
         if version := transition.published_version:
@@ -48,9 +46,9 @@ def _check_round_outcomes(
     transitions: Sequence[Transition], reads: Sequence[RoundRead]
 ) -> Iterator[str]:
     outcomes = {
-        transition.round_index: action.state
-        for transition in transitions
-        if isinstance(action := transition.entry.action, Closing)
+        item.round_index: "committed" if isinstance(item.entry.action, Commit) else "aborted"
+        for item in transitions
+        if not isinstance(item.entry.action, Step)
     }
     for read in reads:
         if read.state not in ("running", outcomes.get(read.round_index)):
@@ -58,17 +56,20 @@ def _check_round_outcomes(
 
 
 def _check_classifiers(evidence: Evidence, transitions: Sequence[Transition]) -> Iterator[str]:
+    skipped = {
+        name: site.list_skipped_indexes(len(transitions)) for name, site in evidence.sites.items()
+    }
     for transition in transitions:
         entry = transition.entry
-        changes = compute_learner_changes(transition.before, entry)
-        if changes.keys() != entry.learner_changes.keys() or not all(
-            np.allclose(array, entry.learner_changes[name]) for name, array in changes.items()
-        ):
-            yield f"the model in entry {entry.index} does not follow from the opened sum"
+        try:
+            if isinstance(entry.action, Step):
+                verify_plan(transition.before, transition.during, entry)
+        except RefusalError as error:
+            yield str(error)
         if version := transition.published_version:
             digest = codec.compute_digest(export_classifier(transition.after))
             for name, site in evidence.sites.items():
                 stored = site.classifier_digests.get(version)
-                is_due = name in transition.site_names and not site.may_lack_entry(entry.index)
-                if stored != digest and (stored or is_due):
+                is_due = name in transition.site_names and entry.index not in skipped[name]
+                if stored != {digest} and (stored or is_due):
                     yield f"version {version} at {name} is not the model that the log publishes"

@@ -3,16 +3,21 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from fedlabel.core.entries import Entry
-from fedlabel.core.state import PublicState
-from fedlabel.services.protocol.state import apply_entry
+from fedlabel.core.entries import Commit, Entry
+from fedlabel.core.messages import Proposal
+from fedlabel.core.state import PublicState, apply_action, apply_results
 
 
 class Transition(NamedTuple):
     before: PublicState
     entry: Entry
+    during: PublicState
+    """The state in which the entry's action runs."""
     after: PublicState
-    round_index: int
+
+    @property
+    def round_index(self) -> int:
+        return self.after.round_index
 
     @property
     def site_names(self) -> tuple[str, ...]:
@@ -23,11 +28,14 @@ class Transition(NamedTuple):
         version = self.after.lineage.version
         return version if version != self.before.lineage.version else None
 
+    @property
+    def releases_picks(self) -> bool:
+        return isinstance(self.entry.action, Commit) and bool(self.during.get_round().released)
 
-def replay_entries(entries: Iterable[Entry]) -> Iterator[Transition]:
-    state, round_index = PublicState(), -1
-    for entry in entries:
-        if entry.opening:
-            round_index = entry.opening.round_index
-        before, state = state, apply_entry(state, entry)
-        yield Transition(before, entry, state, round_index)
+
+def replay_entries(proposals: Iterable[Proposal]) -> Iterator[Transition]:
+    state = PublicState()
+    for proposal in proposals:
+        before, during = state, apply_results(state, proposal.entry)
+        state = apply_action(during, proposal.entry, proposal.digest)
+        yield Transition(before, proposal.entry, during, state)

@@ -1,99 +1,117 @@
 """Recomputes every opened training sum from the labels and the noise in the sites' records.
 
-It keeps its own table of active labels and shares only the learner's arithmetic with the sites.
+It keeps its own table of active labels, takes their features from what the experts were shown, and
+shares only the learner's arithmetic with the sites.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
 
 import numpy as np
 
-from fedlabel.core.accounting import MAX_STEP_CHARGE, Purpose, charge_to_rho, compute_budgets
+from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.contribution import sum_contributions
+from fedlabel.core.entries import Abort
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import format_assignment_id
-from fedlabel.services.site.records import AdoptionRecord, EntryRecord
+from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence
+from fedlabel.tools.faults.history import Claim, Event, select_events
 
 
 @dataclass
-class TrainedLabel:
-    features: np.ndarray
+class _ActiveLabel:
     label: int
-    age: int = 0
-    charge: int = 0
-    first_version: int | None = None
-    """The first version after an opened sum to which the label added a non-zero vector."""
+    version: int
+    remaining_charge: int
+
+
+def _convert_accounts(accounts: LabelAccounts) -> dict[str, _ActiveLabel]:
+    columns = accounts.units, accounts.labels, accounts.versions, accounts.limits - accounts.charges
+    rows = zip(*(column.tolist() for column in columns), strict=True)
+    return {format_assignment_id(unit): _ActiveLabel(*values) for unit, *values in rows}
 
 
 class TrainingReplay:
-    def __init__(self, evidence: Evidence) -> None:
-        self.labels: dict[tuple[str, str], TrainedLabel] = {}
-        """By site name and assignment id. Complete once `check_sums` has been exhausted."""
-        self._records = {name: site.index_entry_records() for name, site in evidence.sites.items()}
-        self._active: dict[str, list[TrainedLabel]] = {name: [] for name in evidence.sites}
-        self._reset_indexes = {
-            (name, record.public_state.next_index)
-            for name, site in evidence.sites.items()
-            for record in site.records
-            if isinstance(record, AdoptionRecord)
-            and record.public_state
-            and not record.keeps_labels
+    def __init__(self, transitions: Sequence[Transition], history: Sequence[Event]) -> None:
+        self.trained_versions = defaultdict[tuple[str, str, int | None], set[int]](set)
+        """By site, assignment id and class: the versions in whose sums it had a non-zero vector."""
+        self._transitions = transitions
+        self._features = {
+            (claim.site, claim.assignment_id): claim.features
+            for claim in select_events(history, Claim)
         }
-        """Where a restored site dropped its active labels, whose spend it no longer knew."""
+        self._site_sums = defaultdict[int, list[np.ndarray]](list)
+        self._active: dict[str, _ActiveLabel] = {}
 
-    def check_sums(self, transitions: Sequence[Transition]) -> Iterator[str]:
-        for step, result in pairwise(transitions):
-            for name in self._active:
-                if (name, step.entry.index) in self._reset_indexes:
-                    self._active[name] = []
-            if isinstance(query := step.after.pending_query, LabelQuery):
-                yield from self._check_sum(step, query, result.entry.total)
+    def check_sums(self, evidence: Evidence) -> Iterator[str]:
+        for name, site in evidence.sites.items():
+            self._active = {}
+            for record in site.iterate_records():
+                self._apply_record(name, record)
+        for item in self._transitions:
+            index, opened = item.entry.index - 1, item.entry.total
+            is_opened = isinstance(item.before.pending_query, LabelQuery) and len(opened) > 0
+            if is_opened and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
+                yield f"the training sum of entry {index} is not that of the recorded labels"
 
-    def _check_sum(self, step: Transition, query: LabelQuery, opened: np.ndarray) -> Iterator[str]:
-        total = np.zeros(query.length, np.int64)
-        for name, records in self._records.items():
-            record = records.get(step.entry.index)
-            if record and record.contribution:
-                yield from self._add_labels(name, record)
-                total += self._sum_labels(name, step.after, query, len(opened) > 0) + record.noise
-        if len(opened) and not np.array_equal(total, opened):
-            yield f"the training sum of entry {step.entry.index} is not that of the recorded labels"
-
-    def _add_labels(self, name: str, record: EntryRecord) -> Iterator[str]:
-        if not (record.contribution and (new := record.contribution.new_labels)):
+    def _apply_record(self, name: str, record: SiteRecord) -> None:
+        if isinstance(record, SnapshotRecord):
+            self._active = _convert_accounts(record.ledger.labels)
+        if not isinstance(record, EntryRecord):
             return
-        for unit, features, label in zip(new.units, new.features, new.labels, strict=True):
-            key = name, format_assignment_id(int(unit))
-            if key in self.labels:
-                yield f"{name} added the label of assignment {key[1]} to training twice"
-            self.labels[key] = TrainedLabel(features, int(label))
-            self._active[name].append(self.labels[key])
+        index = record.proposal.entry.index
+        step = self._transitions[min(index, len(self._transitions) - 1)]
+        if step.after.head_digest != record.proposal.digest:
+            return
+        if step.published_version:
+            first_version = step.during.get_round().first_retained_version
+            self._active = {
+                k: row for k, row in self._active.items() if row.version >= first_version
+            }
+        if isinstance(query := step.after.pending_query, LabelQuery) and record.contribution:
+            self._add_labels(record.contribution.new_labels or LabelAccounts())
+            vector, paid_ids = self._sum_labels(name, step.during, query)
+            if record.message is not None:
+                self._site_sums[index].append(vector + record.noise)
+                self._mark_trained(name, paid_ids, step)
+
+    def _add_labels(self, accounts: LabelAccounts) -> None:
+        for assignment_id, row in _convert_accounts(accounts).items():
+            row.remaining_charge = self._active.get(assignment_id, row).remaining_charge
+            self._active[assignment_id] = row
+
+    def _mark_trained(self, name: str, assignment_ids: list[str], step: Transition) -> None:
+        """An abort discards the pending sum, and also the effect of the last opened one."""
+        later = self._transitions[step.entry.index + 1 : step.entry.index + 3]
+        if not any(isinstance(item.entry.action, Abort) for item in later):
+            for assignment_id in assignment_ids:
+                key = name, assignment_id, self._active[assignment_id].label
+                self.trained_versions[key].add(step.during.lineage.version + 1)
 
     def _sum_labels(
-        self, name: str, state: PublicState, query: LabelQuery, is_opened: bool
-    ) -> np.ndarray:
-        federation, rows = state.get_federation(), self._active[name]
-        budget = compute_budgets(federation.privacy)[Purpose.TRAINING]
-        remaining = np.array([budget - row.charge for row in rows], np.int64)
-        features = np.array([row.features for row in rows], np.float32)
+        self, name: str, state: PublicState, query: LabelQuery
+    ) -> tuple[np.ndarray, list[str]]:
+        """Return the site's exact vector, and the labels that have a non-zero part in it."""
+        federation = state.get_federation()
+        assignment_ids = sorted(key for key in self._active if (name, key) in self._features)
+        rows = [self._active[key] for key in assignment_ids]
+        remaining = np.array([max(0, row.remaining_charge) for row in rows], np.int64)
+        features = np.array([self._features[name, key] for key in assignment_ids], np.float32)
         batch = LabelBatch(
             features=features.reshape(len(rows), federation.feature_count),
             labels=np.array([row.label for row in rows], np.int64),
-            ages=np.array([row.age for row in rows], np.int64),
+            versions=np.array([row.version for row in rows], np.int64),
             remaining_rho=remaining * charge_to_rho(1),
         )
         blocks = get_learner(federation).compute_label_vectors(state.learner, query, batch)
-        vector, charges = sum_contributions(blocks, np.minimum(remaining, MAX_STEP_CHARGE))
+        vector, charges = sum_contributions(blocks, np.minimum(remaining, query.charge))
         for row, charge in zip(rows, charges.tolist(), strict=True):
-            row.age += 1
-            row.charge += charge
-            if charge and is_opened and row.first_version is None:
-                row.first_version = state.lineage.version + 1
-        self._active[name] = [row for row in rows if row.age < query.max_age]
-        return vector
+            row.remaining_charge -= charge
+        return vector, [assignment_ids[index] for index in np.flatnonzero(charges)]

@@ -9,17 +9,14 @@ from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_allianc
 from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
 from fedlabel.operations.deployment.membership import add_member, remove_member
 from fedlabel.services.site.restore import mark_restored
-from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
-from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
-from fedlabel.tools.faults.history import RosterChange, SiteRestore
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, collect_evidence
+from fedlabel.tools.faults.history import PrivacyRead, RosterChange, SiteRestore
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
 from fedlabel.tools.faults.schedules.variants import Variant
 from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessSite
 
-_OPERATOR_REACTION_SECONDS = 60
-_POLL_SECONDS = 1
 _MAX_DELAY_SECONDS = (0.1, 0.5, 2.0)
 """A round takes from 0.2 s to several seconds, so each delay first draws its scale."""
 
@@ -53,6 +50,15 @@ class Operator:
             await self._remove_site(site_name, is_evicted=operation == "evict")
         await round_task
 
+    async def collect_evidence(self) -> Evidence:
+        sites, now = self._alliance.sites, asyncio.get_running_loop().time()
+        for name, site in sites.items():
+            self.evidence.sites[name].generations[-1].add_segments(site.pool.segments)
+            report = await site.create_participant().get_privacy_report()
+            self._nodes.history.append(PrivacyRead(now, now, name, report.epsilon_spent, True))
+        stores = {name: site.store for name, site in sites.items()}
+        return await collect_evidence(self._alliance.store, stores, self.evidence)
+
     async def _wait_random_delay(self) -> None:
         await asyncio.sleep(self._random.uniform(0, self._random.choice(_MAX_DELAY_SECONDS)))
 
@@ -85,22 +91,12 @@ class Operator:
         backup_time, backup = self._random.choice(backups)
         self._nodes.restart_organization(site.name)
         self._nodes.history.append(SiteRestore(backup_time, loop.time(), site.name))
-        await self.evidence.sites[site.name].record_restore(site.store, backup)
+        self.evidence.sites[site.name].generations[-1].add_segments(site.pool.segments)
+        await self.evidence.sites[site.name].read_store(site.store)
         await delete_prefix(site.store, "")
         await write_in_order(site.store, [item async for item in iterate_items(backup, "")])
         await mark_restored(site.store, await site.pool.get_sequence(), self._alliance.time)
-        self._nodes.start_task(self._reinstall_federation(site))
-
-    async def _reinstall_federation(self, site: InProcessSite) -> None:
-        """As in the runbook: approve the federation in force again, if the backup preceded it."""
-        await asyncio.sleep(_OPERATOR_REACTION_SECONDS)
-        state = await open_site_log(site.store).refresh()
-        in_force, installed = state.public.federation, self._alliance.federation
-        if in_force and set(in_force.site_names) - set(installed.site_names):
-            site.federation = in_force
-            while not (await open_site_log(site.store).refresh()).is_federation_approved:
-                await asyncio.sleep(_POLL_SECONDS)
-            site.federation = None
+        await self.evidence.sites[site.name].start_generation(site.store)
 
     async def _rebuild_alliance_store(self) -> None:
         alliance = self._alliance
@@ -109,10 +105,10 @@ class Operator:
             for name, site in alliance.sites.items()
             if name not in alliance.federation.evicted_sites
         ]
-        if entry_count := max(item.state.next_index for item in checkpoints):
+        if any(item.state.next_index for item in checkpoints):
             for organization in [COORDINATOR_NAME, *(item.site for item in checkpoints)]:
                 self._nodes.restart_organization(organization)
-            await self.evidence.read_logs(alliance.store, {})
-            del self.evidence.entries[entry_count:]
+            await self.evidence.read_alliance_log(alliance.store)
             await delete_prefix(alliance.store, "")
             await rebuild_alliance_store(alliance.store, alliance.federation, checkpoints)
+            await self.evidence.read_alliance_log(alliance.store, was_rebuilt=True)

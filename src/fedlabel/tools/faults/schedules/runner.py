@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from fedlabel.errors import FedlabelError
 from fedlabel.tools.faults.checker import check_promises
-from fedlabel.tools.faults.evidence import collect_evidence
 from fedlabel.tools.faults.history import LabelSave, select_events
 from fedlabel.tools.faults.schedules.injection import FaultKind, Schedule
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
@@ -94,8 +93,7 @@ async def _simulate_schedule(schedule: Schedule) -> ScheduleResult:
     except* (TimeoutError, FedlabelError) as errors:
         violations = [f"the workload did not finish: {error!r}" for error in errors.exceptions]
     else:
-        stores = {name: site.store for name, site in alliance.sites.items()}
-        evidence = await collect_evidence(alliance.store, stores, operator.evidence)
+        evidence = await operator.collect_evidence()
         violations = [
             f"{item.promise}: {item.message}" for item in check_promises(evidence, nodes.history)
         ]
@@ -119,10 +117,10 @@ async def _run_workload(
                 workload.upload_frames(name, INITIAL_FRAME_COUNTS.get(name, _JOINING_FRAME_COUNT))
                 for index in range(_EXPERTS_PER_SITE):
                     tasks.create_task(workload.run_expert(name, f"expert-{index}", stop_event))
-            # The last round has no operation, so that every site catches up.
-            if variant.operations and round_index < variant.round_count - 1:
+            # The last two rounds have no operation, so that every label gets its version.
+            if variant.operations and round_index < variant.round_count - 2:
                 await operator.run_operation(tasks.create_task(workload.run_round()))
             else:
                 await workload.run_round()
-            nodes.alliance.time += variant.round_seconds
+            await workload.wait_for_next_round(must_finish=round_index >= variant.round_count - 3)
         stop_event.set()

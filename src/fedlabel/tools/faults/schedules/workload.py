@@ -9,10 +9,12 @@ import numpy as np
 import pyarrow as pa
 
 from fedlabel.core.lineage import Lineage
-from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
+from fedlabel.errors import ConflictError, FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.assignments import QUEUE_PREFIX
 from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.progress import compute_max_idle_count, record_idle_claim
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.tools.faults.history import (
     Claim,
@@ -29,7 +31,8 @@ from fedlabel.tools.simulation.in_process import COORDINATOR_NAME
 
 _RETRY_SECONDS = 0.1
 _POLL_SECONDS = 0.15
-_UPLOAD_INTERVAL_SECONDS = 0.7
+_UPLOAD_INTERVAL_SECONDS = 2.0
+_WORK_PERIOD_HOURS = 12
 
 T = TypeVar("T")
 
@@ -85,10 +88,30 @@ class Workload:
                 lambda node: RoundRegistry(node).get_round(round_index)
             )
 
+    async def wait_for_next_round(self, must_finish: bool) -> None:
+        """Let the calendar pass. Usually the experts finish their queues and their idle slots."""
+        alliance, variant = self._nodes.alliance, self._variant
+        start_time, is_finished = alliance.time, must_finish or self._generator.random() < 0.8
+        slot_count = compute_max_idle_count(alliance.federation.privacy)
+        for hour in range(0, variant.round_seconds // 3600, _WORK_PERIOD_HOURS):
+            alliance.time = start_time + 3600 * hour
+            for name, site in list(alliance.sites.items()):
+                if is_finished and variant.is_staffed(name, alliance.time):
+                    while await site.store.count_keys(QUEUE_PREFIX):
+                        await asyncio.sleep(_POLL_SECONDS)
+                    for offset in np.linspace(0, 3600 * _WORK_PERIOD_HOURS - 1, slot_count):
+                        await record_idle_claim(site.store, alliance.time + float(offset))
+        alliance.time = start_time + variant.round_seconds
+
     async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
         while not stop_event.is_set():
             if self._variant.is_staffed(site_name, self._nodes.alliance.time):
-                await self._label_frame(site_name, expert)
+                try:
+                    await self._label_frame(site_name, expert)
+                except ConflictError:
+                    if site_name in self._nodes.alliance.federation.site_names:
+                        raise
+                    return  # The site has had its last round.
             await asyncio.sleep(self._nodes.injector.random.uniform(0, 2 * _POLL_SECONDS))
 
     async def run_model_reader(self) -> None:

@@ -1,0 +1,118 @@
+"""The files of a fault run: a local cluster in which each organization is operated on its own."""
+
+import contextlib
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.errors import InvalidInputError
+from fedlabel.operations.cluster.builder import ClusterBuilder
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import ClusterSpec, SiteSpec, write_description
+from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME, Service
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.files import write_file, write_private_json, write_toml
+from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight
+from fedlabel.tools.faults.history import SentMessage
+from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
+
+# 12 manual rounds use up a day's budget: most rounds pick frames, and most days reach the limit.
+_ROUND_SECONDS = 7200
+_DAILY_LABEL_BUDGET = 600
+_JOINING_EXPERT_COUNT = 12
+
+
+def list_configs(cluster: LocalCluster, site: str | None) -> list[NodeConfig]:
+    """Return the nodes of `site`, or of the coordinator if it is `None`."""
+    return [config for config in cluster.configs.values() if config.site == site]
+
+
+def get_organization(cluster: LocalCluster, site: str | None) -> Organization:
+    return Organization(list_configs(cluster, site)[0].tls.ca_file.parent)
+
+
+def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
+    """Give the organization its own federation file and client.json, as in a deployment."""
+    organization = get_organization(cluster, site)
+    write_file(organization.federation_file, cluster.federation_file.read_bytes())
+    for config in list_configs(cluster, site):
+        cluster.update_config(replace(config, federation_file=organization.federation_file))
+    service = cluster.description.get_site(site) if site else cluster.description.coordinator
+    settings = Service(service.urls, service.operator_token, ca_file=organization.ca_file.name)
+    write_private_json(organization.directory / CLIENT_FILE_NAME, settings)
+
+
+def _create_cluster(
+    directory: Path, site_count: int, expert_count: int, worker_count: int
+) -> LocalCluster:
+    """Write a cluster of very uneven sites, each with at least two experts, behind proxies."""
+    names = [f"site_{index}" for index in range(site_count)]
+    weights = list(map(get_site_weight, names))
+    spare_count = max(0, expert_count - 2 * site_count)
+    counts = [2 + int(spare_count * weight / sum(weights)) for weight in weights]
+    counts[0] += max(0, expert_count - sum(counts))
+    sites = [
+        SiteSpec(name, worker_count=worker_count + (name == names[0]), expert_count=count)
+        for name, count in zip(names, counts, strict=True)
+    ]
+    timing = TimingSettings(round_seconds=_ROUND_SECONDS, manual_rounds=True)
+    overrides = {"timing": timing, "daily_label_budget": _DAILY_LABEL_BUDGET}
+    cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
+    for site in [None, *names]:
+        _separate_organization(cluster, site)
+    move_listeners(cluster)
+    return cluster
+
+
+def open_cluster(
+    directory: Path, site_count: int, expert_count: int, worker_count: int = 2
+) -> LocalCluster:
+    """Create a cluster, or open that of an earlier run. Faults erase data, so no other is used."""
+    if sys.platform != "linux":
+        raise InvalidInputError(f"fault runs need Linux, not {sys.platform}")
+    if (directory / PORT_FILE_NAME).exists():
+        return LocalCluster(directory)
+    if any(directory.glob("*")):
+        raise InvalidInputError(f"{directory} must be empty, or hold an earlier fault run")
+    return _create_cluster(directory, site_count, expert_count, worker_count)
+
+
+def create_site(cluster: LocalCluster) -> str:
+    """Write the files of a site that is not yet a member, and return its name."""
+    index = len(list(cluster.directory.glob("site_*")))
+    builder = ClusterBuilder(cluster.directory, ClusterSpec(CLASSES, FEATURE_COUNT))
+    spec = SiteSpec(f"site_{index}", expert_count=_JOINING_EXPERT_COUNT)
+    member, description = builder.create_site(index, spec)
+    sites = [*cluster.description.sites, description]
+    write_description(cluster.directory, replace(cluster.description, sites=sites))
+    cluster.reload_files()
+    _separate_organization(cluster, spec.name)
+    organization = get_organization(cluster, spec.name)
+    write_toml(organization.get_public_file(spec.name), member)
+    organization.complete_creation()
+    return spec.name
+
+
+def delete_site(cluster: LocalCluster, name: str) -> None:
+    """Take a stopped site out of the cluster, and keep its logs."""
+    directory = get_organization(cluster, name).directory
+    (directory / "nodes").rename(directory / "former-nodes")
+    sites = [site for site in cluster.description.sites if site.name != name]
+    write_description(cluster.directory, replace(cluster.description, sites=sites))
+    cluster.reload_files()
+
+
+def read_sent_messages(cluster: LocalCluster, site: str) -> Iterator[SentMessage]:
+    for config in list_configs(cluster, site):
+        for path in config.data_directory.glob(f"{OUTBOUND_LOG_NAME}*"):
+            for line in path.read_bytes().splitlines():
+                with contextlib.suppress(msgspec.DecodeError):  # A power loss tears the last line.
+                    record = msgspec.json.decode(line, type=OutboundRecord)
+                    if record.kind == "vector":
+                        yield SentMessage(site, record.next_index - 1, record.vector_digest)

@@ -1,0 +1,171 @@
+"""Backups, restores of a site, and rebuilds of the alliance store, as in the runbook."""
+
+import contextlib
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from fedlabel.storage.node.config import STORE_ROLES, Role
+from fedlabel.tools.faults.frames import create_upload, parse_site_index
+from fedlabel.tools.faults.history import SiteRestore
+from fedlabel.tools.faults.injection import copy_disks, erase_disks
+from fedlabel.tools.faults.layout import get_organization
+from fedlabel.tools.faults.procedures.commands import Operator
+from fedlabel.tools.faults.testbed import Testbed
+
+_MAX_BACKUP_AGE_SECONDS = 12.0
+_RETAINED_BACKUP_COUNT = 2
+_EXPOSURE_SECONDS = 3.0
+"""How long servers run on a damaged store before the operator notices."""
+
+
+def _list_servers(testbed: Testbed, site: str | None) -> list[str]:
+    return testbed.list_nodes(site, Role.SITE_SERVER, Role.COORDINATOR)
+
+
+@contextlib.contextmanager
+def _stop_servers(testbed: Testbed, site: str | None) -> Iterator[None]:
+    servers = _list_servers(testbed, site)
+    testbed.cluster.kill(servers)
+    with testbed.network.close_listeners(servers):
+        yield
+    testbed.cluster.start(servers)
+
+
+def _lose_disks(testbed: Testbed, nodes: list[str], is_rollback: bool = False) -> None:
+    testbed.cluster.kill(nodes)
+    erase_disks(testbed.create_target(nodes), is_rollback)
+    servers = _list_servers(testbed, testbed.cluster.configs[nodes[0]].site)
+    testbed.cluster.start(name for name in nodes if name not in servers)
+
+
+def _age_backup(testbed: Testbed) -> None:
+    time.sleep(testbed.random.uniform(0, testbed.random.choice([1, _MAX_BACKUP_AGE_SECONDS])))
+
+
+def _create_backup(operator: Operator, site: str, *options: str) -> tuple[Path, float]:
+    """Update the backup of the store's current generation. Return its directory and start time."""
+    testbed, backups = operator.testbed, operator.backups.setdefault(site, {})
+    generation_count = len(testbed.collector.get_site(site).generations)
+    directory = get_organization(testbed.cluster, site).directory / f"backup-{generation_count}"
+    backups[directory] = time.time()
+    operator.run_command(site, "backup", directory, *options)
+    for old_directory in list(backups)[:-_RETAINED_BACKUP_COUNT]:
+        del backups[old_directory]
+        shutil.rmtree(old_directory)
+    return directory, backups[directory]
+
+
+def _choose_backup(operator: Operator, site: str) -> tuple[Path, float]:
+    """Return a new backup after some more work, or else an old one."""
+    generator, backups = operator.testbed.random, list(operator.backups.get(site, {}).items())
+    if backups and generator.random() < 0.3:
+        return generator.choice(backups)
+    backup = _create_backup(operator, site)
+    _age_backup(operator.testbed)
+    return backup
+
+
+def _restore_backup(operator: Operator, site: str, directory: Path, *options: str) -> None:
+    operator.run_command(site, "restore", directory, *options)
+    operator.testbed.collector.start_generation(site)
+    operator.testbed.collector.read_pool(site)
+
+
+def _resume_uploads(operator: Operator, site: str, backup_time: float) -> None:
+    end_times = operator.testbed.workload.sites[site].upload_end_times
+    with tempfile.TemporaryDirectory(dir=operator.testbed.cluster.directory) as directory:
+        batch_ids = [key for key, end_time in list(end_times.items()) if end_time >= backup_time]
+        for batch_id in batch_ids:
+            content = create_upload(parse_site_index(site), batch_id)
+            Path(directory, f"batch{batch_id}.parquet").write_bytes(content)
+        operator.run_command(site, "resume-uploads", directory if batch_ids else "--no-files")
+
+
+def back_up_site(operator: Operator) -> str:
+    site = operator.testbed.choose_site()
+    _create_backup(operator, site)
+    return site
+
+
+def restore_site(operator: Operator, lost_roles: Sequence[Role]) -> str:
+    """Erase the disks of a site's nodes with `lost_roles`, and restore a backup."""
+    testbed = operator.testbed
+    site, are_workers_lost = testbed.choose_site(), Role.WORKER in lost_roles
+    directory, backup_time = _choose_backup(operator, site)
+    with testbed.allow_refusals(site):
+        with _stop_servers(testbed, site):
+            testbed.collector.read_pool(site)
+            testbed.collector.read_site_store(site)
+            if Role.SITE_SERVER in lost_roles:
+                testbed.record_sent_messages(site)
+            if lost_roles:
+                _lose_disks(testbed, testbed.list_nodes(site, *lost_roles))
+            options = [] if are_workers_lost else ["--workers-intact"]
+            _restore_backup(operator, site, directory, *options)
+            testbed.history.append_event(SiteRestore(backup_time, time.time(), site))
+        if are_workers_lost:
+            _resume_uploads(operator, site, backup_time)
+    return site
+
+
+def roll_back_site_store(operator: Operator) -> str:
+    """Return all three store disks to a snapshot, run the servers on them, and then recover."""
+    testbed = operator.testbed
+    site = testbed.choose_site()
+    members, snapshot_time = testbed.list_nodes(site, *STORE_ROLES), time.time()
+    copy_disks(testbed.create_target(members))
+    _age_backup(testbed)
+    with testbed.allow_refusals(site):
+        with _stop_servers(testbed, site):
+            testbed.collector.read_pool(site)
+            testbed.collector.read_site_store(site)
+            _lose_disks(testbed, members, is_rollback=True)
+            testbed.collector.start_generation(site)
+            testbed.history.append_event(SiteRestore(snapshot_time, time.time(), site))
+        time.sleep(_EXPOSURE_SECONDS)
+        with _stop_servers(testbed, site):
+            testbed.collector.read_site_store(site)
+            directory, _ = _create_backup(operator, site, "--skip-lost-shards")
+            _restore_backup(operator, site, directory, "--workers-intact")
+    return site
+
+
+def rebuild_alliance_store(operator: Operator, is_rollback: bool) -> None:
+    testbed = operator.testbed
+    members = testbed.list_nodes(None, *STORE_ROLES)
+    if is_rollback:
+        copy_disks(testbed.create_target(members))
+        _age_backup(testbed)
+    with testbed.allow_refusals(None):
+        with _stop_servers(testbed, None):
+            testbed.collector.read_alliance_log()
+            _lose_disks(testbed, members, is_rollback)
+        time.sleep(_EXPOSURE_SECONDS)
+        if not _is_log_diverged(testbed):
+            testbed.collector.read_alliance_log(was_rebuilt=True)
+            return  # No site had an entry that the snapshot lacks.
+        with _stop_servers(testbed, None):
+            directory = testbed.cluster.directory
+            files = {site: directory / f"checkpoint-{site}" for site in testbed.workload.sites}
+            for site, path in files.items():
+                with _stop_servers(testbed, site):
+                    operator.run_command(site, "alliance checkpoint", path)
+            operator.run_command(None, "alliance rebuild", *files.values())
+            testbed.collector.read_alliance_log(was_rebuilt=True)
+
+
+def _is_log_diverged(testbed: Testbed) -> bool:
+    """Wait until the status shows the runbook's symptom, or a new round commits."""
+    workload, round_index = testbed.workload, testbed.workload.committed_round_index
+
+    def has_symptom() -> bool:
+        return "diverged_log" in testbed.fetch_waiting_reasons().values()
+
+    testbed.wait_until(
+        "a round commits, or waits with diverged_log",
+        lambda: workload.committed_round_index > round_index or has_symptom(),
+    )
+    return workload.committed_round_index == round_index
