@@ -39,7 +39,7 @@ def create_federation(tmp_path, monkeypatch):
 def test_new_federation_has_declared_values_and_deployment_delays():
     federation = read_federation(FEDERATION_FILE)
     assert federation.classes == ("normal", "hot spot")
-    assert federation.members[0].shifts == (Shift(22.5, 8, 3),)
+    assert federation.members[0].shifts == (Shift(None, 8, 3, start_hour=22.5),)
     assert federation.members[0].daily_label_capacity == 90
     assert federation.coordinator.urls[0] == "https://coordinator.example:8442"
     assert (federation.timing.pool_reply_seconds, federation.timing.step_reply_seconds) == (10, 0.5)

@@ -13,6 +13,7 @@ import signal
 import subprocess
 import sys
 import warnings
+from pathlib import Path
 
 import pyarrow.parquet
 import pytest
@@ -49,6 +50,16 @@ context = ssl.create_default_context(cafile=ca_file)
 context.load_cert_chain(identity_file)
 with context.wrap_socket(socket.create_connection((host, port)), server_hostname=host) as peer:
     print(ssl.DER_cert_to_PEM_cert(peer.getpeercert(binary_form=True)), end="")
+"""
+EXPERT_SCRIPT = """
+import contextlib, sys, time
+from fedlabel import Client
+from fedlabel.errors import FedlabelError
+ca_file, token, *urls = sys.argv[1:]
+while not time.sleep(0.5):
+    with contextlib.suppress(FedlabelError), Client(urls, token, ca_file) as client:
+        while claim := client.claim_assignment():
+            client.save_label(claim["assignment_id"], "normal")
 """
 
 
@@ -134,6 +145,13 @@ class Trial:
             )
             self._servers[name, index] = self._cleanup.enter_context(command)
 
+    def start_expert(self, name):
+        token = self.run_guide_command(name, "expert add")["token"]
+        urls = json.loads((self.get_home(name) / name / "client.json").read_text())["urls"]
+        options = self._get_options(name, program=[sys.executable, "-c", EXPERT_SCRIPT])
+        options["log_file"] = self.get_home(name) / "expert.log"
+        self._cleanup.enter_context(start_command(f"{name}/ca.pem", token, *urls, **options))
+
     def stop_host(self, name, host_index):
         self._servers[name, host_index].terminate()
         assert self._servers[name, host_index].wait() == 0
@@ -154,10 +172,12 @@ class Trial:
 
         wait_until(are_workers_reachable, ROUND_TIMEOUT_SECONDS)
 
-    def wait_for_model(self, site, members, after_version=0):
+    def wait_for_model(self, site, members, after_version=0, is_manual=True):
         """Return the lineage of a version after `after_version` whose roster is `members`."""
 
         def find_model():
+            if is_manual:
+                self.run_command("alliance", "rounds", "start", "--directory", "alliance")
             options = self._get_options(site)
             arguments = ["model", "export", "model.onnx", "--directory", site, "--json"]
             result = subprocess.run(
@@ -195,10 +215,13 @@ def set_up_federation(trial):
     assert (timing["round_seconds"], timing["manual_rounds"]) == (2, False)
     for name in ["alliance", *FOUNDERS]:
         trial.start_servers(name)
-    trial.wait_for_model("north", FOUNDERS)
+    trial.wait_for_model("north", FOUNDERS, is_manual=False)
+    # A scheduled round would publish the next version only after the experts' working day.
+    path.write_text(path.read_text().replace("manual_rounds = false", "manual_rounds = true"))
+    trial.install_federation(["alliance", *FOUNDERS])
     for seed, name in enumerate(FOUNDERS):
         trial.wait_for_workers(name)
-        trial.run_guide_command(name, "expert add")
+        trial.start_expert(name)
         write_frames(trial.get_home(name) / "frames/first.parquet", 3000, seed)
         assert trial.run_guide_command(name, "ingest")["accepted_count"] == 3000
 
@@ -227,7 +250,7 @@ def change_members(trial):
 
 def wait_for_new_rounds(trial):
     version = trial.wait_for_model("north", FINAL_MEMBERS)["version"]
-    trial.wait_for_model("west", FINAL_MEMBERS, version + 1)
+    trial.wait_for_model("west", FINAL_MEMBERS, version)
 
 
 def renew_certificates(trial):
@@ -239,6 +262,23 @@ def renew_certificates(trial):
     assert trial.read_pids() == pids
     for config in Organization(trial.get_home("west") / "west").read_configs():
         assert trial.fetch_certificate("west", config) in config.tls.identity_file.read_text()
+
+
+def rotate_keys(trial):
+    """All keys change in one file, also at a site with three hosts. The data and the log stay."""
+    pids = trial.read_pids()
+    for name in ["alliance", "north", "west"]:
+        public_file = trial.run_guide_command(name, "keys rotate")["public_file"]
+        trial.copy_to_other_hosts(name)
+        trial.send_file(Path(public_file), "alliance")
+    other_files = ["west.member.toml", "--coordinator", "coordinator.toml"]
+    trial.run_guide_command("alliance", "federation update-keys", *other_files)
+    changes = trial.install_federation(["alliance", *FINAL_MEMBERS])
+    assert sum("ca_certificate" in text or "masking_key" in text for text in changes) == 5
+    restarted = {item for item in pids.items() if not re.search("/(south|east)/", str(item[0]))}
+    wait_until(lambda: restarted.isdisjoint(trial.read_pids().items()))
+    wait_for_new_rounds(trial)
+    trial.run_command("north", "audit", "--directory", "north")
 
 
 def replace_worker(trial):
@@ -263,6 +303,7 @@ def test_deployment_guide(trial):
     set_up_federation(trial)
     change_members(trial)
     renew_certificates(trial)
+    rotate_keys(trial)
     replace_worker(trial)
     kill_nodes(trial)
     trial.stop_host("west", 1)
