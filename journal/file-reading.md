@@ -43,6 +43,46 @@ passed at once. These did not:
 | Ids written as `1001.0`, which pandas does if one `group_id` is missing | One group became two units | The suffix is dropped if every sampled value of the column has it |
 | A `Total` row | Ingested as an extreme outlier | Rejected with a reason |
 | `set_index("frame_id").to_parquet()` with consecutive ids | "No column frame_id": pandas stores a range in the metadata | The range is expanded |
-| Freely named feature columns in another order | Features swapped | Not fixed: the federation file has no feature names. Numbered names are sorted, and the manual states the rule |
+| Freely named feature columns in another order | Features swapped | See [feature order](feature-order.md) |
 
 Accounting notation (`(3)`, `3-`) and full-width digits are rejected by row; cameras do not write them.
+
+## Metadata columns
+
+The first rule, "every numeric column is a feature", failed on ordinary files. One
+`ambient_temperature` column rejected every row. Worse, a labeling tool's export had exactly four
+numeric columns, which became the features of an unknown frame and the model's `feature_names`.
+
+| Option | Result |
+|---|---|
+| Only a list, numbered or declared columns | Safe, but a first CSV with free names no longer works in a local cluster. |
+| Take the first `feature_count` numeric columns | `f0,f1,f2,ambient` passes for four features. |
+| A list of known metadata names | Never complete: `left,top,width,height` passes. |
+| In `from-table`, always prefer numbered columns | Drops real features of tables such as `Time,V1..V28,Amount`. |
+| **Rank the evidence in the header, refuse a tie, and name the ignored columns** | Chosen. `docs/files.md` has the order. |
+
+A label file may introduce free names only at a site without frames. One case cannot be told from a
+real table: a local cluster's very first file, with exactly `feature_count` numeric metadata columns
+that are not named like ids.
+
+Numbers in `captured_at` were classified by magnitude alone, so 20200301083000 was milliseconds in the
+year 2610. Between 1990 and 2099, Unix time in each unit and compact dates of 8, 12, 14, 17 or 20 digits
+have disjoint ranges, so one function now serves CSV and Parquet. Two forms are still misread:
+`YYYYMMDDHH` is a valid Unix time in 2034, and `YYMMDD` looks like the seconds of an unset clock.
+
+Of 74 rewritten forms of one sample, none changed an accepted value in `ingest`, `labels import`,
+`predict` or `evaluate`. `from-table` made two classes of a composed and a decomposed accent. Names are
+now compared in NFC, and it prints each class with its row count, which also shows typing errors.
+
+## Small files that decode to gigabytes
+
+| File | Cause | Now |
+|---|---|---|
+| 20M labels in a gzip of about 1 MB | The row limit was checked after reading. | Rows and bytes are checked at each chunk. |
+| An ignored 80 kB text in each Parquet row | All columns were decoded. | Columns are chosen from the schema. |
+| The same text in `image_uri` | Chunks had a fixed row count, and the metadata gives only the dictionary-encoded size. | One row read as a dictionary gives the longest entry, which sets the chunk's row count. |
+| Millions of lines with a wrong field count | Arrow yields no batch for them, so their records piled up. | 100,000 between two chunks end the file. |
+| 1M empty lines under 200 columns | Arrow expands each to 200 cells. | A second stream counts each block's lines first. |
+
+The tests bound the growth of the servers' peak memory to 600 MiB. List lengths are estimated by their
+mean in a row group, so one huge list among many short ones is still decoded whole.

@@ -7,7 +7,6 @@ in the alliance store and in the largest site's store, and rounds are timed agai
 """
 
 import asyncio
-import contextlib
 import itertools
 import secrets
 import statistics
@@ -16,7 +15,10 @@ from collections.abc import Callable
 
 import click
 
+from benchmarks.latency.common import open_cluster, run_labeled_rounds
+from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.spec import create_site_specs
 from fedlabel.services.protocol import models
 from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX
 from fedlabel.storage.store import log
@@ -27,9 +29,7 @@ from fedlabel.storage.store.interface import (
     format_descending_key,
 )
 from fedlabel.tools.benchmark.resources import format_usage, measure_usage
-from fedlabel.tools.benchmark.rounds import RoundRunner
-from fedlabel.tools.benchmark.setup import BenchmarkSettings, open_cluster, open_stores
-from fedlabel.tools.benchmark.workload import Workload
+from fedlabel.tools.benchmark.setup import open_stores
 
 ROUNDS_PER_YEAR = 17_520
 LABELS_PER_YEAR = 365 * 2000
@@ -80,8 +80,8 @@ async def age_stores(alliance: Store, site: Store, years: float, label_share: fl
     )
 
 
-async def report_rounds(cluster: LocalCluster, runner: RoundRunner, round_count: int) -> None:
-    seconds = [await runner.run_round() for _ in range(round_count)]
+def report_rounds(cluster: LocalCluster, round_count: int) -> None:
+    seconds = run_labeled_rounds(cluster, round_count)
     print(f"Rounds: median {statistics.median(seconds):.3f} s, slowest {max(seconds):.3f} s")
     site_name = cluster.federation.site_names[0]
     for name, client in (
@@ -98,21 +98,17 @@ async def report_rounds(cluster: LocalCluster, runner: RoundRunner, round_count:
 @click.command()
 @click.option("--years", default=10.0)
 @click.option("--label-share", default=0.5, help="The largest site's share of all labels.")
-@click.option("--rounds", "round_count", default=48, help="Timed rounds, before and after.")
+@click.option("--rounds", "round_count", default=20, help="Timed rounds, before and after.")
 def main(years: float, label_share: float, round_count: int) -> None:
-    workload = Workload(1_000_000, site_count=3)
-    settings = BenchmarkSettings(round_count, has_reply_delays=False)
-
-    async def measure_cluster(cluster: LocalCluster) -> None:
-        async with open_stores(cluster) as (alliance, sites), contextlib.AsyncExitStack() as stack:
-            runner = RoundRunner(cluster, alliance, sites, stack, settings, lambda _: None)
-            await runner.measure_rounds(workload)
-            await report_rounds(cluster, runner, round_count)
+    async def age_cluster(cluster: LocalCluster) -> None:
+        async with open_stores(cluster) as (alliance, sites):
             await age_stores(alliance, next(iter(sites.values())), years, label_share)
-            await report_rounds(cluster, runner, round_count)
 
-    with open_cluster(workload, settings) as cluster:
-        asyncio.run(measure_cluster(cluster))
+    timing = TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0)
+    with open_cluster(create_site_specs(3), timing=timing) as cluster:
+        report_rounds(cluster, round_count)
+        asyncio.run(age_cluster(cluster))
+        report_rounds(cluster, round_count)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import tempfile
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -14,7 +15,7 @@ import pyarrow.parquet
 
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.storage.node.config import Role
-from fedlabel.tools.benchmark.workload import CLASSES, Workload, generate_batch
+from fedlabel.tools.benchmark.workload import CLASSES, Workload, generate_batch, get_true_class
 
 FEATURE_COUNT = 64
 SITE_FRAME_COUNT = 50_000
@@ -46,6 +47,20 @@ def open_cluster(
             write_frame_file(path, index * SITE_FRAME_COUNT, SITE_FRAME_COUNT)
             cluster.create_site_client(site.name).upload_frames(path)
         yield cluster
+
+
+def run_labeled_rounds(cluster: LocalCluster, round_count: int) -> list[float]:
+    """Return the seconds of each round. Simulated experts label all picks after it."""
+    coordinator, durations = cluster.create_coordinator_client(), []
+    experts = [cluster.create_site_client(name, 0) for name in cluster.federation.site_names]
+    for _ in range(round_count):
+        start_time = time.monotonic()
+        assert coordinator.run_round(timeout_seconds=120)["state"] == "committed"
+        durations.append(time.monotonic() - start_time)
+        for expert in experts:
+            while claim := expert.claim_assignment():
+                expert.save_label(claim["assignment_id"], get_true_class(claim["frame_id"]))
+    return durations
 
 
 def list_processes(cluster: LocalCluster, role: Role, site: str) -> list[psutil.Process]:

@@ -15,13 +15,12 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.latency.common import open_cluster, print_latency
+from benchmarks.latency.common import open_cluster, print_latency, run_labeled_rounds
 from benchmarks.latency.probe_learner import PROBE_QUERY
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
 from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
-from fedlabel.tools.benchmark.workload import get_true_class
 
 _MAX_REPLY_OVERHEAD_BYTES = 64
 TIMINGS = {
@@ -39,16 +38,6 @@ def register_probe_learner(directory: Path) -> None:
     )
     sys.path.append(str(directory))
     os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
-
-
-def run_rounds(cluster: LocalCluster, round_count: int) -> None:
-    coordinator = cluster.create_coordinator_client()
-    experts = [cluster.create_site_client(name, 0) for name in cluster.federation.site_names]
-    for _ in range(round_count):
-        assert coordinator.run_round(timeout_seconds=120)["state"] == "committed"
-        for expert in experts:
-            while claim := expert.claim_assignment():
-                expert.save_label(claim["assignment_id"], get_true_class(claim["frame_id"]))
 
 
 def read_sum_seconds(cluster: LocalCluster) -> list[float]:
@@ -73,7 +62,7 @@ def main() -> None:
             with open_cluster(
                 create_site_specs(options.sites), learner="probe", timing=timing
             ) as cluster:
-                run_rounds(cluster, options.rounds)
+                run_labeled_rounds(cluster, options.rounds)
                 print_latency(name, read_sum_seconds(cluster))
 
 

@@ -1,5 +1,7 @@
 """The commands of docs/images.md on rendered thermal images, with a small extractor."""
 
+import shutil
+
 import msgspec
 import pyarrow.csv
 import pytest
@@ -10,6 +12,7 @@ from fedlabel.errors import ConflictError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.deployment.membership import describe_changes
 from fedlabel.services.site.extractor_pin import ExtractorPin
+from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import read_federation
 from tests.support.api import send_request
 from tests.support.cluster import wait_until
@@ -95,6 +98,26 @@ def test_site_accepts_only_the_pinned_settings(directory):
         with pytest.raises(ConflictError, match=pinned["sha256"]):
             client.upload_frames(frames, extractor=settings)
     assert client.upload_frames(frames, extractor=pinned)["accepted_count"] == 1
+
+
+def test_images_that_a_restore_lost_are_not_accepted_again(directory):
+    cluster, site = (
+        LocalCluster(directory / "cluster"),
+        ("--directory", "cluster", "--site", "site_2"),
+    )
+    images = "images/lost", "--extractor", "dinov2-small/model.onnx", *site
+    run_command("backup", "backup", *site, cwd=directory)
+    write_packs(directory / "images/lost", 3, seed=4)
+    run_command("ingest", *images, cwd=directory)
+    nodes = cluster.find_nodes(site="site_2")
+    cluster.stop(nodes)
+    for name in nodes:
+        shutil.rmtree(cluster.configs[name].data_directory)
+    cluster.start([name for name in nodes if cluster.configs[name].role != Role.SITE_SERVER])
+    run_command("restore", "backup", *site, cwd=directory)
+    cluster.start(nodes)
+    run_command("resume-uploads", *images, cwd=directory)
+    assert run_json_command("ingest", *images, cwd=directory)["duplicate_count"] == 6
 
 
 def test_without_a_pin_only_a_local_cluster_takes_the_first_extractor(tmp_path):

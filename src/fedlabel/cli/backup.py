@@ -1,13 +1,15 @@
 """`fedlabel backup` and `fedlabel restore`."""
 
 import asyncio
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
 import click
 import msgspec
 
-from fedlabel.cli.input_files import TABLE_SUFFIXES, require_files
+from fedlabel.cli.extractor_options import ImageOptions, image_options
+from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, require_files
 from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.site_servers import find_site_servers, save_operator_token, site_option
@@ -15,6 +17,9 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.create import create_backup
 from fedlabel.operations.backup.restore import restore_site
 from fedlabel.operations.backup.resume import resume_uploads
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.tables.frames import FrameBatch
 
 
 def _format_time(unix_time: float) -> str:
@@ -81,6 +86,19 @@ def restore(
     print_result(document, "\n".join([*lines, "Start the site servers."]), as_json)
 
 
+def _read_images(
+    config: NodeConfig, paths: tuple[Path, ...], files: list[Path], images: ImageOptions
+) -> Iterator[FrameBatch]:
+    federation = watch_federation(config)()
+    reader = images.create_reader(
+        paths, federation.extractor, federation.feature_count, config.image_directory
+    )
+    for _, batch, failures in reader.read_batches(files):
+        for path, reason in failures.items():
+            raise InvalidInputError(f"{click.format_filename(path)}: {reason}")
+        yield batch
+
+
 @click.command("resume-uploads")
 @click.argument("paths", type=click.Path(exists=True, path_type=Path), nargs=-1)
 @click.option(
@@ -94,6 +112,7 @@ def restore(
     is_flag=True,
     help="Confirm that no frame or group that the site lost will ever be sent to it again.",
 )
+@image_options(default_root="the site's image directory")
 @organization_option
 @site_option
 @json_option
@@ -101,6 +120,7 @@ def resume(
     paths: tuple[Path, ...],
     labels: tuple[Path, ...],
     no_files: bool,
+    images: ImageOptions | None,
     directory: Path,
     site: str | None,
     as_json: bool,
@@ -110,10 +130,11 @@ def resume(
     Their groups may have reached an expert or spent privacy, so they are never used again. Older
     files do no harm, but leave out those that the site has never received.
     """
-    frame_files = require_files(paths, TABLE_SUFFIXES) if paths else []
-    if no_files == bool(frame_files or labels):
+    files = require_files(paths, IMAGE_SUFFIXES if images else TABLE_SUFFIXES) if paths else []
+    if no_files == bool(files or labels):
         raise InvalidInputError("give either the files uploaded since the backup or --no-files")
     config = find_site_servers(directory, site)[0]
-    row_count = asyncio.run(resume_uploads(config, frame_files, labels))
+    image_batches = _read_images(config, paths, files, images) if images else ()
+    row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, image_batches))
     text = f"Retired the groups of {row_count:,} frames. {config.site} accepts uploads again."
     print_result({"retired_frame_count": row_count}, text, as_json)

@@ -1,6 +1,7 @@
 """Ends the suspension of uploads that follows a restore without intact workers."""
 
-from collections.abc import Iterator, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,7 +20,10 @@ from fedlabel.storage.tables.labeled import read_table
 
 
 async def resume_uploads(
-    config: NodeConfig, frame_files: Sequence[Path] = (), label_files: Sequence[Path] = ()
+    config: NodeConfig,
+    frame_files: Sequence[Path] = (),
+    label_files: Sequence[Path] = (),
+    image_batches: Iterable[FrameBatch] = (),
 ) -> int:
     """Retire the units in the files, accept uploads again, and return the number of rows read.
 
@@ -32,7 +36,8 @@ async def resume_uploads(
         pool = PoolRebuilder(store, links, SegmentStorage(config.data_directory))
         if (await pool.manifests.read()).suspended_at is None:
             raise ConflictError(f"uploads at {config.site} are not suspended")
-        for batch in _read_files(order, federation.feature_count, frame_files, label_files):
+        file_batches = _read_files(order, federation.feature_count, frame_files, label_files)
+        for batch in itertools.chain(file_batches, image_batches):
             hashes = Upload(batch, shard_count=1).probe
             await pool.add_oldest_hashes(hashes, federation.feature_count)
             row_count += len(batch)
