@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
+from fedlabel.core.entries import Commit
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.services.site.progress import cancel_unclaimed_picks
@@ -58,7 +59,7 @@ async def test_failed_tests_open_fresh_uniform_values_and_reuse_one_wait():
         for planned, opened in itertools.pairwise(entries)
         if isinstance(getattr(planned.action, "query", None), BarrierQuery)
     ]
-    assert len(set(totals)) == 8
+    assert len(set(totals)) == len(totals) == 4
     assert min(map(abs, totals)) > 2**48
     paid = [record.contribution for record in await read_site_records(alliance.sites["a"])]
     assert len({item.wait_slot_count for item in paid if item and item.wait_slot_count}) == 1
@@ -72,9 +73,9 @@ async def test_barrier_is_tested_only_at_the_deadline_and_at_coarse_later_times(
     while alliance.time < deadline:
         await alliance.run_next_round()
     assert await count_queries(alliance, BarrierQuery) == 0
-    while alliance.time < 2 * deadline - MIDNIGHT:
+    while alliance.time < MIDNIGHT + 3 * (deadline - MIDNIGHT):
         assert not (await alliance.run_next_round()).releases_picks
-    assert 2 <= await count_queries(alliance, BarrierQuery) <= 3
+    assert await count_queries(alliance, BarrierQuery) == 2
 
 
 async def test_empty_queue_is_not_finished_until_experts_have_polled_it():
@@ -99,6 +100,20 @@ async def test_delayed_test_is_answered_as_of_its_public_time():
     await alliance.finish_queues("c")
     alliance.intercept = None
     assert (await blocked_round).model_version is None
+
+
+async def test_site_that_receives_its_picks_late_is_unfinished_whatever_its_queue():
+    alliance = create_alliance(is_scheduled=True)
+
+    async def delay_commit(site, request):
+        is_commit = any(isinstance(item.entry.action, Commit) for item in request.proposals)
+        site.clock_offset_seconds = 1200 * (is_commit and site.name == "c")
+        return await site.participant.handle(request)
+
+    alliance.intercept = delay_commit
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    assert [(await alliance.run_next_round()).model_version for _ in range(2)] == [None, 2]
 
 
 async def test_delayed_label_step_leaves_out_a_later_import():

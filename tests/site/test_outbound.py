@@ -63,4 +63,4 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
     monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
     alliance.intercept = intercept
     await alliance.run_next_round()
-    assert (set(intervals) == {10}) == is_scheduled
+    assert (set(intervals) == {5}) == is_scheduled

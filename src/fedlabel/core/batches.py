@@ -7,7 +7,6 @@ from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import Forecast
 
-_MAX_TEST_INTERVAL_SECONDS = 4 * 3600
 _MAX_EARLY_SECONDS = 60
 """A round that starts this much before a test's time runs it, so that jitter costs no round."""
 _RETAINED_DAY_COUNT = 400
@@ -34,19 +33,16 @@ class Batch(msgspec.Struct, frozen=True):
     def find_due_test(
         self, time: int, is_round_timed: bool, timing: TimingSettings
     ) -> BarrierQuery | None:
-        """Return the only test that a round at `time` may run: that of the last public time."""
+        """Return the only test that a round at `time` may run."""
         if not (self.is_timed and is_round_timed):
             return BarrierQuery(time, is_timed=False)
-        late_seconds = time + min(_MAX_EARLY_SECONDS, timing.round_seconds // 2)
-        late_seconds -= self.next_test_time
-        if late_seconds < 0:
-            return None
-        skipped_seconds = late_seconds - late_seconds % self._compute_test_interval(timing)
-        return BarrierQuery(self.next_test_time + skipped_seconds, is_timed=True)
+        is_due = time + min(_MAX_EARLY_SECONDS, timing.round_seconds // 2) >= self.next_test_time
+        return BarrierQuery(self.next_test_time, is_timed=True) if is_due else None
 
-    def apply_test(self, query: BarrierQuery, total: int, timing: TimingSettings) -> "Batch":
-        next_time = max(self.deadline, query.test_time + self._compute_test_interval(timing))
-        return replace(self, is_closed=not total, is_late=bool(total), next_test_time=next_time)
+    def apply_test(self, total: int, next_test_time: int) -> "Batch":
+        return replace(
+            self, is_closed=not total, is_late=bool(total), next_test_time=next_test_time
+        )
 
     def shift_times(self, seconds: int) -> "Batch":
         """Follow a correction of all clocks."""
@@ -57,10 +53,6 @@ class Batch(msgspec.Struct, frozen=True):
             next_test_time=self.next_test_time + seconds,
             releases=tuple(replace(item, time=item.time + seconds) for item in self.releases),
         )
-
-    def _compute_test_interval(self, timing: TimingSettings) -> int:
-        seconds = min((self.deadline - self.opened_at) // 2, _MAX_TEST_INTERVAL_SECONDS)
-        return max(1, seconds // timing.round_seconds) * timing.round_seconds
 
 
 class OpenedCount(msgspec.Struct, frozen=True):

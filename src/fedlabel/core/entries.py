@@ -18,7 +18,7 @@ class Step(msgspec.Struct, frozen=True, tag="step"):
 
     query: Query
     next_deadline: int = 0
-    """In the last step of a training round: the deadline of the batch that it opens."""
+    """The next test of the barrier, if this step is a test or the last of a training round."""
 
 
 class Commit(msgspec.Struct, frozen=True, tag="commit"):

@@ -106,7 +106,8 @@ class Ledger(msgspec.Struct, frozen=True):
             return self.raise_max_charge(Purpose.STATISTICS, cohorts.charges.max())
         if isinstance(query, LabelQuery):
             labels = self.labels.add_labels(paid.new_labels) if paid.new_labels else self.labels
-            return self.set_labels(public, labels.add_charges(paid.units, paid.charges))
+            ledger = self.set_labels(public, labels.add_charges(paid.units, paid.charges))
+            return ledger._exclude_imports(paid.new_labels.units) if paid.new_labels else ledger
         if isinstance(query, BarrierQuery) and paid.wait_slot_count is not None:
             wait = public.batch.first_round_index, paid.wait_slot_count
             return replace(self, wait_slot_count=wait)
@@ -144,6 +145,10 @@ class Ledger(msgspec.Struct, frozen=True):
         if charge <= self.max_charges.get(purpose, 0):
             return self
         return replace(self, max_charges=self.max_charges | {purpose: int(charge)})
+
+    def _exclude_imports(self, labeled_units: np.ndarray) -> "Ledger":
+        units = labeled_units[~self.units.get_values(self.units.is_assigned, labeled_units)]
+        return replace(self, imported_units=np.union1d(self.imported_units, units))
 
     def _charge_tails(self, public: PublicState, paid: Contribution) -> "Ledger":
         if not len(paid.units):

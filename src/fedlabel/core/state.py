@@ -168,7 +168,7 @@ def _apply_total(state: PublicState, query: Query, total: np.ndarray, day: int) 
     if isinstance(query, LearnerQuery):
         current = replace(current, learner_query_count=current.learner_query_count + 1)
     elif isinstance(query, BarrierQuery):
-        state = replace(state, batch=state.batch.apply_test(query, total.item(), federation.timing))
+        state = replace(state, batch=state.batch.apply_test(total.item(), current.next_deadline))
     elif isinstance(query, ReservationQuery):
         bound = total.item() + budget.carried_bound
         is_released = day == budget.day and bound <= federation.daily_label_budget

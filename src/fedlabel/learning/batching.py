@@ -9,7 +9,7 @@ import numpy as np
 
 from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation, Member
-from fedlabel.core.mechanisms.barrier import compute_wait_moments
+from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.learning import pacing
 from fedlabel.learning.calendars import compute_working_days, get_daily_capacity
 from fedlabel.learning.interface import PickLimits
@@ -26,6 +26,8 @@ It grows with the square root of the duration. With it, 8 experts finish 3 batch
 """
 _ROUND_DURATION_SHARE = 0.125
 """With its reply delays, a scheduled round releases its picks this far into its period."""
+_MIN_WORKING_TIME_SHARE = 0.95
+"""A slow round may take the rest. That is a fifth of the margin against lateness."""
 _MIN_ADDITION_SHARE = 0.1
 """Each addition to a batch costs a private count, so smaller ones are skipped."""
 
@@ -50,14 +52,25 @@ def compute_max_shares(federation: Federation) -> np.ndarray:
     return np.asarray(compute_site_shares(federation) * (1 - exclusive_share) + exclusive_share)
 
 
+def _get_release_time(federation: Federation, round_time: int) -> float:
+    timing = federation.timing
+    return round_time + (not timing.manual_rounds) * _ROUND_DURATION_SHARE * timing.round_seconds
+
+
+def _list_round_times(federation: Federation, start_time: int) -> np.ndarray:
+    """Return the times of the rounds that could end a batch: the next 48, and then 48 a day."""
+    period = federation.timing.round_seconds
+    day_round_count = SECONDS_PER_DAY // period
+    step = max(1, day_round_count // 48)
+    coarse_counts = np.arange(step, _MAX_BATCH_DAYS * day_round_count, step)
+    return start_time + period * np.union1d(np.arange(1, min(48, step + 1)), coarse_counts)
+
+
 def _compute_capacities(
     federation: Federation, round_time: int, deadlines: np.ndarray
 ) -> np.ndarray:
     """Return the expected picks that each site can take, as `[deadline_count, site_count]`."""
-    timing = federation.timing
-    start_time = round_time + (not timing.manual_rounds) * (
-        _ROUND_DURATION_SHARE * timing.round_seconds
-    )
+    start_time = _get_release_time(federation, round_time)
     label_counts = np.column_stack(
         [
             get_daily_capacity(member) * compute_working_days(member, start_time, deadlines)
@@ -88,9 +101,7 @@ def plan_deadline(federation: Federation, round_time: int) -> int:
     day_round_count = SECONDS_PER_DAY // period
     if not list_staffed_members(federation):
         return round_time + day_round_count * period
-    step = max(1, day_round_count // 48)
-    coarse_counts = np.arange(step, _MAX_BATCH_DAYS * day_round_count, step)
-    deadlines = round_time + period * np.union1d(np.arange(1, min(48, step + 1)), coarse_counts)
+    deadlines = _list_round_times(federation, round_time)
     capacities = _compute_capacities(federation, round_time, deadlines)
     progress = _compute_progress(federation, round_time, deadlines)
     budgets = federation.daily_label_budget * progress
@@ -100,6 +111,43 @@ def plan_deadline(federation: Federation, round_time: int) -> int:
     if not utilities.any():
         return round_time + day_round_count * period
     return int(deadlines[np.argmax(utilities >= (1 - 1e-6) * utilities.max())])
+
+
+def _find_end_time(
+    federation: Federation, member: Member, start_time: int, working_days: float
+) -> int:
+    """Return the first round by which `member` has had `working_days` since `start_time`."""
+    times = _list_round_times(federation, start_time)
+    index = compute_working_days(member, start_time, times).searchsorted(working_days - 1e-6)
+    return int(times[min(int(index), len(times) - 1)])
+
+
+def plan_next_test(federation: Federation, batch: Batch, test: BarrierQuery) -> int:
+    """Return the time by which each site's working time on `batch` doubles, or grows by a day.
+
+    With finer tests, the time at which a late batch closes would show the late site's load.
+    """
+    times = [test.test_time + federation.timing.round_seconds]
+    for member in list_staffed_members(federation) if test.is_timed else ():
+        (days,) = compute_working_days(member, batch.opened_at, np.array([test.test_time]))
+        times.append(_find_end_time(federation, member, test.test_time, min(1, days)))
+    return max(times)
+
+
+def find_delayed_deadline(
+    federation: Federation, member: Member, batch: Batch, receipt_time: int
+) -> int | None:
+    """Return when a site that received the last release late has had its planned working time."""
+    planned_time, deadlines = (
+        _get_release_time(federation, batch.releases[-1].time),
+        [batch.deadline],
+    )
+    planned, actual = (
+        compute_working_days(member, time, np.array(deadlines)).item()
+        for time in (planned_time, receipt_time)
+    )
+    is_late = actual < _MIN_WORKING_TIME_SHARE * planned
+    return _find_end_time(federation, member, receipt_time, planned) if is_late else None
 
 
 @functools.lru_cache(maxsize=4)

@@ -29,7 +29,7 @@ _MAX_CONSECUTIVE_REFUSALS = 4
 """A refused pick pays for its count, so this many refusals end the day's selection."""
 _MARGIN_STDS = 1.5
 """Between the expected total and the budget. A refusal costs one round."""
-_SAFE_MARGIN_STDS = 2.5
+_SAFE_MARGIN_STDS = 2.0
 """The same where larger noise, which costs less privacy, leaves room for it."""
 _OVERSHOOT_SHARE = 0.15
 """Such noise also leaves room for a plan that is this much larger than expected."""

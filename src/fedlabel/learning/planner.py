@@ -98,7 +98,7 @@ def _compute_learner_changes(state: PublicState, entry: Entry) -> LearnerState:
 
 def _plan_step(state: PublicState) -> Step:
     if test := state.get_round().due_test:
-        return Step(test)
+        return Step(test, batching.plan_next_test(state.get_federation(), state.batch, test))
     context = create_context(state)
     if query := get_learner(state.get_federation()).plan_query(state.learner, context):
         return Step(query)

@@ -230,7 +230,10 @@ class Participant:
         if isinstance(proposal.entry.action, Commit):
             await write_round_outputs(self._store, self._models, prepared, next_state.public)
             if public.get_round().released:
-                writes = create_release_writes(public.get_federation(), self.name)
+                time = int(self._clock())
+                writes = await create_release_writes(
+                    self._store, next_state.public, self.name, time
+                )
         return await self._append_record(state, record, writes, next_state)
 
     async def _append_record(

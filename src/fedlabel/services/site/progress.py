@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.batches import Batch
-from fedlabel.core.federation import Federation, PrivacySettings
+from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery, QueueProgress, compute_wait_moments
+from fedlabel.core.state import PublicState
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
+from fedlabel.learning.batching import find_delayed_deadline
 from fedlabel.learning.calendars import compute_slot_seconds
 from fedlabel.services.site.assignments import (
     CLAIM_PREFIX,
@@ -28,6 +30,12 @@ _MAX_WAIT_STDS = 8
 class _IdleSlots(msgspec.Struct, frozen=True):
     slot_seconds: float
     max_count: int
+    received_at: int
+    delay_seconds: int
+    """If picks arrived late, the site is unfinished until this long after the deadline.
+
+    Otherwise the coordinator could measure a queue by shortening the time for it.
+    """
     times: tuple[float, ...] = ()
     """Of the first claim of each slot that found the queue empty, since the last release."""
 
@@ -38,12 +46,22 @@ def compute_max_idle_count(settings: PrivacySettings) -> int:
     return math.ceil(mean + _MAX_WAIT_STDS * std)
 
 
-def create_release_writes(federation: Federation, site_name: str) -> dict[str, bytes | None]:
+async def create_release_writes(
+    store: Store, public: PublicState, site_name: str, time: int
+) -> dict[str, bytes | None]:
     """Restart the wait. Every release does that, also if this site has none of its picks."""
+    federation = public.get_federation()
     member = federation.get_member(site_name)
     if not member.has_experts:
         return {_IDLE_KEY: None}
-    slots = _IdleSlots(compute_slot_seconds(member), compute_max_idle_count(federation.privacy))
+    deadline = public.batch.is_timed and find_delayed_deadline(
+        federation, member, public.batch, time
+    )
+    delay_seconds = deadline - public.batch.deadline if deadline else 0
+    if len(public.batch.releases) > 1 and (item := await store.get(_IDLE_KEY)):
+        delay_seconds = max(delay_seconds, codec.decode(item.value, _IdleSlots).delay_seconds)
+    max_count = compute_max_idle_count(federation.privacy)
+    slots = _IdleSlots(compute_slot_seconds(member), max_count, time, delay_seconds)
     return {_IDLE_KEY: codec.encode(slots)}
 
 
@@ -67,6 +85,9 @@ async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> Queue
     if item is None:
         return QueueProgress(open_count, math.inf)
     slots = codec.decode(item.value, _IdleSlots)
+    # A receipt after the test has no idle slots before it, unless a clock was wrong.
+    if slots.received_at <= test.test_time < batch.deadline + slots.delay_seconds:
+        return QueueProgress(open_count, -math.inf)
     count = sum(time <= test.test_time for time in slots.times)
     return QueueProgress(open_count, count if count < slots.max_count else math.inf)
 

@@ -13,8 +13,8 @@ from fedlabel.services.site.pool_sums import PoolQuery
 
 _STORE_STEP_FACTOR = 4
 """Steps that read labels, and the writes at the end of a round, take longer than the others."""
-_SCHEDULED_INTERVALS_PER_ROUND = 180
-"""Nobody waits for a scheduled round, so each of its replies takes 10 s of the 30 minutes."""
+_SCHEDULED_INTERVALS_PER_ROUND = 360
+"""Nobody waits for a scheduled round, so each of its replies takes 5 s of the 30 minutes."""
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 _MAX_JITTER_SHARE = 0.1
