@@ -38,6 +38,7 @@ from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.node.heap import retain_freed_memory
 from fedlabel.storage.node.masking_keys import watch_masking_keys
 from fedlabel.storage.node.tls import create_api_server_context
 from fedlabel.storage.store.etcd import EtcdStore, open_store
@@ -73,6 +74,7 @@ async def run_site_server(config: NodeConfig) -> None:
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+        retain_freed_memory()
         identity = SiteIdentity(
             config.site, get_masking_key, ExactNoise(), is_simulation=config.is_local_cluster
         )

@@ -5,6 +5,15 @@ import ctypes
 from collections.abc import Callable
 
 _IDLE_SECONDS = 3.0
+_RETAINED_BYTES = 32 * 2**20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def retain_freed_memory() -> None:
+    """Keep NumPy's temporary arrays in glibc's heap, instead of faulting them in each time."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, _RETAINED_BYTES // 2)
+        mallopt(_M_TRIM_THRESHOLD, _RETAINED_BYTES)
 
 
 def trim_heap() -> None:

@@ -16,6 +16,7 @@ from fedlabel.storage.pool.quantization import MAX_MAGNITUDE, QuantizedFrames, q
 from fedlabel.storage.pool.simd import (
     BLOCK_ROWS,
     LANE_COUNT,
+    PREFIX_LANE_COUNT,
     TILE_OUTPUTS,
     broadcast_element,
     broadcast_scalar,
@@ -26,6 +27,8 @@ _CHUNK_ROWS = 16 * BLOCK_ROWS
 """Frame scores exist only for this many rows at a time, in the L1 cache."""
 _CACHE_LINE_ELEMENTS = 16
 _PREFETCH_ROWS = 2 * BLOCK_ROWS
+_MIN_OUTPUT = np.float32(-1000 * MAX_MAGNITUDE)
+"""Below every output, and finite, so that even a frame encoded as NaN gets a finite score."""
 _SCALE, _LAST_WEIGHT, _BIAS, _FACTOR_COUNT = range(4)
 
 
@@ -37,6 +40,8 @@ class CompiledScorer(NamedTuple):
     """`[output, _FACTOR_COUNT]`."""
     score_gains: np.ndarray
     score_offsets: np.ndarray
+    converts_outputs: bool
+    """False if all gains are 1 and all offsets 0."""
     reads_codes: bool
     """False if only the last column has weights. All frames then use the first block's codes."""
 
@@ -55,7 +60,8 @@ class RunScores(NamedTuple):
 
 _FLOATS = float32[::1]
 _SCORER_TYPE = types.NamedTuple(
-    [int32[:, :, ::1], float32[:, ::1], _FLOATS, _FLOATS, types.boolean], CompiledScorer
+    [int32[:, :, ::1], float32[:, ::1], _FLOATS, _FLOATS, types.boolean, types.boolean],
+    CompiledScorer,
 )
 _INPUT_TYPES = _SCORER_TYPE, declare_input(int32, 3), declare_input(float32, 3)
 
@@ -84,7 +90,10 @@ def compile_scorer(scorer: Scorer) -> CompiledScorer:
     factors = np.tile(np.array([0, 0, -np.inf], np.float32), (len(codes) * TILE_OUTPUTS, 1))
     factors[: len(scales)] = np.column_stack([scales, scorer.weights[-1], scorer.biases])
     gains, offsets = np.array([scorer.score_gains, scorer.score_offsets], np.float32)
-    return CompiledScorer(codes, factors, gains, offsets, bool(scorer.weights[:-1].any()))
+    converts_outputs = bool((gains != 1).any() or offsets.any())
+    return CompiledScorer(
+        codes, factors, gains, offsets, converts_outputs, bool(scorer.weights[:-1].any())
+    )
 
 
 @inline_function
@@ -120,7 +129,7 @@ def _score_blocks(
         block_row = first_row + index - lane
         code_index, factor_index = block_row * row_size + lane, 2 * block_row + lane
         ahead = (first_row + index + _PREFETCH_ROWS) * row_size
-        maxima, best = broadcast_scalar(np.float32(-np.inf)), broadcast_scalar(np.int32(0))
+        maxima, best = broadcast_scalar(_MIN_OUTPUT), broadcast_scalar(np.int32(0))
         for tile in range(tile_count):
             # Each tile prefetches a share of a later block, so that memory and arithmetic overlap.
             for _ in range(lines_per_tile):
@@ -137,13 +146,10 @@ def _score_blocks(
                 output += 1
         simd.store_vector(strata, index, best)
         simd.store_vector(scores, index, maxima)
-
-
-@inline_function
-def _convert_output(scorer: CompiledScorer, stratum: np.int32, output: np.float32) -> Any:
-    # An unsigned index needs no check for a negative value.
-    index = np.uint32(stratum)
-    return output * scorer.score_gains[index] + scorer.score_offsets[index]
+    for index in range(len(scores) * scorer.converts_outputs):
+        # An unsigned index needs no check for a negative value.
+        stratum = np.uint32(strata[index])
+        scores[index] = scores[index] * scorer.score_gains[stratum] + scorer.score_offsets[stratum]
 
 
 @compile_kernel(*_INPUT_TYPES, uint8[::1], _FLOATS)
@@ -158,8 +164,8 @@ def _score_frames(
     for row in range(0, len(frame_scores), _CHUNK_ROWS):
         _score_blocks(scorer, codes, factors, row, strata, outputs[: len(codes) * BLOCK_ROWS - row])
         for index in range(min(_CHUNK_ROWS, len(frame_scores) - row)):
-            frame_strata[row + index] = strata[index]
-            frame_scores[row + index] = _convert_output(scorer, strata[index], outputs[index])
+            frame_strata[np.uint64(row + index)] = strata[index]
+            frame_scores[np.uint64(row + index)] = outputs[index]
 
 
 @compile_kernel(
@@ -174,23 +180,22 @@ def _score_groups(
     run_offsets: np.ndarray,
     result: RunScores,
 ) -> None:
-    strata, outputs = np.empty(_CHUNK_ROWS, np.int32), np.empty(_CHUNK_ROWS, np.float32)
+    strata = np.empty(_CHUNK_ROWS, np.int32)
+    scores = np.zeros(_CHUNK_ROWS + PREFIX_LANE_COUNT, np.float32)
     row, first_row = 0, -_CHUNK_ROWS
     for run, end_row in enumerate(run_offsets[1:]):
         best_score = np.float32(-np.inf)
         while row < end_row:
             if row == first_row + _CHUNK_ROWS:
-                first_row, chunk = row, outputs[: len(codes) * BLOCK_ROWS - row]
-                _score_blocks(scorer, codes, factors, row, strata, chunk)
-            stop, best_index = min(end_row - first_row, _CHUNK_ROWS), np.uint64(_CHUNK_ROWS)
-            for index in range(np.uint64(row - first_row), np.uint64(stop)):
-                score = _convert_output(scorer, strata[index], outputs[index])
-                best_index = np.uint64(index) if score > best_score else best_index
-                best_score = max(best_score, score)
-            if best_index < _CHUNK_ROWS:
-                result.strata[run], result.scores[run] = strata[best_index], best_score
-                result.rows[run] = first_row + np.int64(best_index)
-            row = first_row + stop
+                first_row, length = row, min(_CHUNK_ROWS, len(codes) * BLOCK_ROWS - row)
+                _score_blocks(scorer, codes, factors, row, strata, scores[:length])
+            index = row - first_row
+            length = min(end_row - row, _CHUNK_ROWS - index, PREFIX_LANE_COUNT)
+            index += simd.find_prefix_argmax(scores, index, length)
+            if scores[index] > best_score:
+                best_score = result.scores[run] = scores[index]
+                result.strata[run], result.rows[run] = strata[index], first_row + index
+            row += length
 
 
 def score_runs(

@@ -28,6 +28,7 @@ LANE_COUNT = {"avx512vnni": 64, "avx2": 32, "portable": 16}[INSTRUCTION_SET]
 TILE_OUTPUTS = 4 if INSTRUCTION_SET == "avx512vnni" else 2
 """The accumulators of a tile take half of the registers."""
 EDGE_LANE_COUNT = 16
+PREFIX_LANE_COUNT = 32
 BLOCK_ROWS = 64
 SPAN_QUADS = 16
 
@@ -162,6 +163,20 @@ def count_reached_edges(builder: Any, data: Any, index: Any, value: Any) -> Any:
     edges = builder.load(_emit_address(builder, data, index, EDGE_LANE_COUNT), align=4)
     mask = builder.fcmp_ordered("<=", edges, _emit_broadcast(builder, value, EDGE_LANE_COUNT))
     return builder.ctpop(builder.bitcast(mask, _I16))
+
+
+@_define_operation(lambda *_: types.uint32)
+def find_prefix_argmax(builder: Any, data: Any, index: Any, length: Any) -> Any:
+    """Read `PREFIX_LANE_COUNT` floats from `index`. Return the argmax of the first `length`."""
+    count = PREFIX_LANE_COUNT
+    values = builder.load(_emit_address(builder, data, index, count), align=4)
+    limits = _emit_broadcast(builder, builder.trunc(length, _I32), count)
+    mask = builder.icmp_signed("<", _create_constant(_I32, range(count)), limits)
+    values = builder.select(mask, values, _create_constant(ir.FloatType(), [-np.inf] * count))
+    maximum = _call_llvm(builder, f"llvm.vector.reduce.fmax.v{count}f32", ir.FloatType(), values)
+    maximum.fastmath.add("nnan")
+    is_maximum = builder.fcmp_ordered("==", values, _emit_broadcast(builder, maximum, count))
+    return builder.cttz(builder.bitcast(is_maximum, _I32), cgutils.false_bit)
 
 
 def create_accumulators(half_sums: np.ndarray) -> np.ndarray:

@@ -114,8 +114,8 @@ async def _load_site(
     async def install_shard(index: int, paths: list[Path]) -> list[SegmentEntry]:
         replicas = manifest.shards[index].replicas
         directories = [cluster.configs[name].data_directory for name in replicas]
-        # Outputs of 30% to 60% of the maximum are too large for further merges.
-        count = math.ceil(sum(path.stat().st_size for path in paths) / (0.6 * MAX_MERGED_BYTES))
+        # Outputs of over half the maximum are too large for further merges.
+        count = math.ceil(sum(path.stat().st_size for path in paths) / MAX_MERGED_BYTES)
         return await asyncio.gather(
             *(
                 submit(

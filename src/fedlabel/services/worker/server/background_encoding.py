@@ -18,7 +18,7 @@ _SCORER_FILE_NAME = "scorer"
 _NICENESS = 10
 
 
-def _lower_thread_priority() -> None:
+def lower_thread_priority() -> None:
     """Only on Linux is the niceness an attribute of the thread."""
     if sys.platform == "linux":
         os.nice(_NICENESS)
@@ -35,7 +35,7 @@ class BackgroundEncoder:
         self._storage = storage
         self._cache = cache
         self._path = cache_directory / _SCORER_FILE_NAME
-        self._executor = ThreadPoolExecutor(1, "encode", _lower_thread_priority)
+        self._executor = ThreadPoolExecutor(1, "encode", lower_thread_priority)
         self._applied_scorer: Scorer | None = None
         self._encoded_names: set[str] = set()
         self.scorer: Scorer | None = None

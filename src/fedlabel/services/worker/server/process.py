@@ -11,7 +11,10 @@ from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker import messages, transport
 from fedlabel.services.worker.manifest import SegmentEntry, describe_segment
-from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
+from fedlabel.services.worker.server.background_encoding import (
+    BackgroundEncoder,
+    lower_thread_priority,
+)
 from fedlabel.services.worker.server.queries import QueryRunner
 from fedlabel.services.worker.server.replica import Replica
 from fedlabel.services.worker.storage import FileName, SegmentStorage, parse_file_name
@@ -64,7 +67,7 @@ class _WorkerApi:
         self._watermarks = WatermarkStore(config.data_directory)
         self._accounts = AccountFile(config)
         # Every thread that merges would retain a large malloc arena.
-        self._merger = ThreadPoolExecutor(1, "merge")
+        self._merger = ThreadPoolExecutor(1, "merge", lower_thread_priority)
         self._writers = ThreadPoolExecutor(WRITER_THREAD_COUNT, "write")
         self._trimmer = IdleTrimmer()
 
