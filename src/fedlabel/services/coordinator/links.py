@@ -18,8 +18,10 @@ from fedlabel.core.messages import (
     Reply,
     Request,
     SiteMessage,
+    SyncRequest,
     VersionConfirmation,
 )
+from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
 from fedlabel.errors import ForbiddenError, FormatError, UnavailableError
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.link_messages import (
@@ -30,6 +32,7 @@ from fedlabel.services.web.link_messages import (
     iterate_messages,
 )
 from fedlabel.services.web.stalls import OVERDUE_SECONDS, select_stalls
+from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.tls import identify_site
 
 MAX_CONNECTIONS_PER_SITE = 32
@@ -125,7 +128,9 @@ class WebSocketSiteLink:
         is_paused: Callable[[], bool],
         get_waiting_reasons: Callable[[], Mapping[str, str]],
         check_site: Callable[[str], Coroutine[None, None, None]],
+        clock: Clock = time.time,
     ) -> None:
+        self._clock = clock
         self._get_members = get_members
         self._latest_version = CoalescedRead(read_latest_version)
         self._is_paused = is_paused
@@ -184,7 +189,7 @@ class WebSocketSiteLink:
                     if reply is not None and reply.status == "failed":
                         error_replies[connection] = reply
                     elif reply is not None and reply.status != "unavailable":
-                        self._preferred_servers[site_name] = connection.server_name
+                        self._update_preference(connection, request, reply)
                         for other in self._rank_connections(site_name):
                             other.is_unavailable = False
                         return reply
@@ -192,6 +197,14 @@ class WebSocketSiteLink:
         finally:
             for task in attempts:
                 task.cancel()
+
+    def _update_preference(self, connection: _Connection, request: Request, reply: Reply) -> None:
+        """The prepare phase waits until all clocks agree, so it retries with another server's."""
+        is_prepare = isinstance(request, SyncRequest) and request.opening is not None
+        if is_prepare and abs(reply.time - self._clock()) > MAX_CLOCK_SKEW_SECONDS:
+            others = self._rank_connections(connection.site_name, [connection])
+            connection = others[0] if others else connection
+        self._preferred_servers[connection.site_name] = connection.server_name
 
     def _rank_connections(
         self, site_name: str, excluded: Collection[_Connection] = ()

@@ -35,18 +35,19 @@ class _Coordinator:
         self._store = store
         self._get_federation = get_federation = watch_federation(config)
         rounds, models = RoundRegistry(store), ModelRegistry(store)
+        clock = create_clock(config.clock_file)
         self._link = WebSocketSiteLink(
             self._get_members,
             VersionReader(rounds, models).read_latest_version,
             lambda: self._scheduler.is_paused,
             lambda: self._driver.waiting_reasons,
             lambda site_name: self._driver.check_site(site_name),
+            clock,
         )
         link: SiteLink = self._link
         if transcript is not None:
             link = RecordingLink(link, lambda line: transcript.write(line + "\n"))
         self._driver: RoundDriver = RoundDriver(get_federation, store, link)
-        clock = create_clock(config.clock_file)
         self._scheduler: Scheduler = Scheduler(get_federation, rounds, clock, self._driver.wake)
         api = CoordinatorApi(
             config, get_federation, rounds, models, self._driver, self._scheduler, self._link

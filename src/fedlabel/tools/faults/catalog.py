@@ -98,12 +98,13 @@ FAULT_KINDS = {
     "full-disk": FaultKind(_choose_node, injection.fill_disk, 2.0, requires_progress=True),
     "full-organization-disk": FaultKind(_choose_organization, injection.fill_disk),
     "corrupt-segments": FaultKind(_choose_worker, injection.corrupt_segments),
-    # The prepare phase waits until the sites' clocks agree.
-    "wrong-node-clock": FaultKind(_choose_server, injection.skew_clocks, 8.0),
-    "wrong-organization-clock": FaultKind(_choose_organization, injection.skew_clocks, 8.0),
-    "wrong-coordinator-clock": FaultKind(
-        _choose_coordinator, injection.skew_clocks, requires_progress=True
+    "wrong-node-clock": FaultKind(
+        _create_node_chooser(Role.SITE_SERVER, Role.COORDINATOR),
+        injection.skew_clocks,
+        requires_progress=True,
     ),
+    # The prepare phase waits until each site has a server whose clock agrees with the others'.
+    "wrong-organization-clock": FaultKind(_choose_organization, injection.skew_clocks, 8.0),
     "midnight": FaultKind(_choose_site, injection.change_date),
     "new-year": FaultKind(_choose_site, partial(injection.change_date, is_new_year=True)),
     "simultaneous-ticks": FaultKind(
