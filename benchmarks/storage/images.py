@@ -24,7 +24,6 @@ from fedlabel.operations.cluster.local import LocalCluster
 
 SITES = ("site_0", "site_1", "site_2")
 DIRECTORIES = (*(Path("images", site) for site in SITES), Path("new-images"))
-PACKS_PER_DIRECTORY = 600
 
 
 def run_command(*arguments: object) -> dict:
@@ -46,8 +45,8 @@ def copy_solar_cells(data_directory: Path) -> dict[Path, str]:
     return labels
 
 
-def render_packs() -> dict[Path, str]:
-    parts = (write_packs(path, PACKS_PER_DIRECTORY, seed) for seed, path in enumerate(DIRECTORIES))
+def render_packs(pack_count: int) -> dict[Path, str]:
+    parts = (write_packs(path, pack_count, seed) for seed, path in enumerate(DIRECTORIES))
     return {path: str(label) for part in parts for path, label in part.items()}
 
 
@@ -82,7 +81,7 @@ def label_selected_frames(labels: dict[Path, str], round_count: int) -> int:
 
 
 def measure_workflow(options: argparse.Namespace) -> dict[str, object]:
-    labels = copy_solar_cells(options.elpv) if options.elpv else render_packs()
+    labels = copy_solar_cells(options.elpv) if options.elpv else render_packs(options.packs)
     test_directory, extractor = DIRECTORIES[-1], ("--extractor", options.extractor)
     held_out = {path: label for path, label in labels.items() if test_directory in path.parents}
     write_label_file(test_directory / "labels.csv", held_out, test_directory)
@@ -112,6 +111,7 @@ def main() -> None:
     parser.add_argument("extractor", type=resolve_path)
     parser.add_argument("--elpv", type=resolve_path)
     parser.add_argument("--value-range", nargs=2)
+    parser.add_argument("--packs", type=int, default=600, help="Rendered for each site.")
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--rounds", type=int, default=12)
     options = parser.parse_args()

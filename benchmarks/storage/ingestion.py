@@ -8,6 +8,7 @@ with the suffix `:command` runs `fedlabel ingest` instead of `Client.upload_fram
 """
 
 import argparse
+import contextlib
 import json
 import os
 import subprocess
@@ -27,6 +28,7 @@ import pyarrow.parquet
 
 from benchmarks.latency.common import FEATURE_COUNT, list_processes, open_cluster
 from fedlabel.core.federation import TimingSettings
+from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
 from fedlabel.storage.node.config import Role
@@ -107,6 +109,14 @@ def measure_upload(cluster: LocalCluster, upload: Callable[[], int], frame_count
     }
 
 
+def measure_transfer(cluster: LocalCluster) -> int:
+    """Time a body that the server receives whole, and then refuses by its first bytes."""
+    body, start_time = b"\x93NUMPY".ljust(200 * 10**6), time.perf_counter()
+    with cluster.create_site_client(SITE) as client, contextlib.suppress(InvalidInputError):
+        client.upload_frames(body)
+    return round(len(body) / 1e6 / (time.perf_counter() - start_time))
+
+
 def run_case(cluster: LocalCluster, case: str, first_frame: int, clip_length: int) -> None:
     layout, file_size, file_count = case.removesuffix(":command").split(":")
     frames = range(first_frame, first_frame + int(file_size) * int(file_count))
@@ -119,7 +129,10 @@ def run_case(cluster: LocalCluster, case: str, first_frame: int, clip_length: in
         )
     upload = upload_with_command if case.endswith(":command") else upload_with_client
     result = measure_upload(cluster, lambda: upload(cluster, paths), len(frames))
+    start_time = time.perf_counter()
     assert upload(cluster, paths[:1]) == 0, "a repeated file was not deduplicated"
+    result["duplicates_per_second"] = round(int(file_size) / (time.perf_counter() - start_time))
+    result["transfer_mb_per_second"] = measure_transfer(cluster)
     print(json.dumps({"case": case, **result}), flush=True)
     for path in paths:
         path.unlink()

@@ -45,8 +45,9 @@ class UploadApi:
         feature_names = self._services.get_federation().feature_names
         await self._services.store.verify_watermarks()
         result = await self._services.uploads.ingest_file(source, feature_names)
-        await self._counter.record_upload(result)
-        await self._services.store.verify_watermarks()
+        await asyncio.gather(
+            self._counter.record_upload(result), self._services.store.verify_watermarks()
+        )
         return result
 
 
