@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedlabel.client import Client
 from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.operations.cluster.local import LocalCluster
@@ -68,6 +69,16 @@ async def measure_cluster(
     async with open_stores(cluster) as stores, contextlib.AsyncExitStack() as stack:
         runner = _RoundRunner(cluster, *stores, stack, settings, report_progress)
         return await runner.measure_rounds(workload), runner.verifier.scorer
+
+
+def time_round(coordinator: Client, is_scheduled: bool) -> float:
+    start_time = time.perf_counter()
+    summary = coordinator.run_round(scheduled=is_scheduled, timeout_seconds=3600)
+    if summary["state"] != "committed":
+        raise FedlabelError(f"round {summary['round_index']} was aborted: {summary['note']}")
+    while not summary["is_delivered"]:
+        summary = coordinator.get_round(summary["round_index"])
+    return time.perf_counter() - start_time
 
 
 def _create_site_verifier(cluster: LocalCluster, site_name: str, store: Store) -> SiteVerifier:
@@ -207,7 +218,9 @@ class _RoundRunner:
         index = len(self._rounds)
         self._cluster.set_clock(ClockSetting(fixed_time=self._settings.get_round_time(index)))
         read_cpu_seconds = resources.start_cpu_timer(self._cluster)
-        timed_round = asyncio.create_task(asyncio.to_thread(self._time_round))
+        timed_round = asyncio.create_task(
+            asyncio.to_thread(time_round, self._coordinator, self._settings.is_scheduled)
+        )
         is_hit = kill_role and await self._kill_nodes(kill_role, timed_round)
         seconds, cpu_seconds = await timed_round, read_cpu_seconds()
         if is_hit:
@@ -246,15 +259,6 @@ class _RoundRunner:
             for poll_time in range(start, end, _POLL_SECONDS):
                 cluster.set_clock(ClockSetting(poll_time), cluster.find_nodes(Role.SITE_SERVER))
                 label_queues(self._experts[: len(self._stores)])
-
-    def _time_round(self) -> float:
-        start_time, is_scheduled = time.perf_counter(), self._settings.is_scheduled
-        summary = self._coordinator.run_round(scheduled=is_scheduled, timeout_seconds=3600)
-        if summary["state"] != "committed":
-            raise FedlabelError(f"round {summary['round_index']} was aborted: {summary['note']}")
-        while not summary["is_delivered"]:
-            summary = self._coordinator.get_round(summary["round_index"])
-        return time.perf_counter() - start_time
 
     async def _kill_nodes(self, role: Role, timed_round: asyncio.Task[float]) -> bool:
         """Kill a node of the largest site or of the alliance. Return whether the round still runs.

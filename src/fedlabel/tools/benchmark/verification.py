@@ -153,6 +153,10 @@ class RoundVerifier:
         self.scorer: Scorer | None = None
         """After the last round that was read."""
 
+    async def skip_past_rounds(self) -> None:
+        for site in self._sites:
+            site.state = await open_site_log(site.store).refresh()
+
     async def read_round(self, labeled_ids: list[str]) -> RoundLog:
         """Return the round since the last call, whose picks must be the frames `labeled_ids`."""
         results = await asyncio.gather(*(site.read_round() for site in self._sites))
