@@ -4,15 +4,16 @@
 
 A block of frames is summarized by the centre and radius of its encoded features. The scorers come
 from a simulation of the default strategy, and the threshold from an oracle, which favours skipping.
+It uses the maxout scorer that strata replaced, and last ran at commit 3f85cf3.
 """
 
 import tempfile
 from pathlib import Path
 
 import numpy as np
+from benchmarks.quality.private import run_recorded_simulation
 from sklearn.cluster import MiniBatchKMeans
 
-from benchmarks.quality.private import run_recorded_simulation
 from fedlabel.learning.model.encoder import encode_features
 from fedlabel.learning.model.scorer import Scorer, score_encoded
 from fedlabel.storage.pool.simd import BLOCK_ROWS

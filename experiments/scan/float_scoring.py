@@ -3,6 +3,7 @@
     python -m experiments.scan.float_scoring DATA_DIRECTORY rare nonlinear shuttle letter
 
 Both variants run the quality benchmark on the same scenarios and seeds. See journal/scan-kernel.md.
+It uses the maxout scorer that strata replaced, and last ran at commit 3f85cf3.
 """
 
 import contextlib
@@ -16,10 +17,10 @@ from unittest import mock
 
 import click
 import numpy as np
-
-from benchmarks.quality.measurement import LABEL_COUNTS
 from benchmarks.quality.private import PrivateMethod
 from benchmarks.quality.suite import write_benchmark_scenario
+
+from benchmarks.quality.measurement import LABEL_COUNTS
 from fedlabel.learning.model.encoder import encode_features
 from fedlabel.learning.model.scorer import score_encoded
 from fedlabel.storage.pool import cache, scan

@@ -3,6 +3,7 @@
     python -m experiments.scan.fused_heads
 
 Its running totals do not fit in registers beside the accumulators. See journal/scan-kernel.md.
+It uses the maxout scorer that strata replaced, and last ran at commit 3f85cf3.
 """
 
 import timeit
