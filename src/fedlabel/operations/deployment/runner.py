@@ -6,6 +6,7 @@ import os
 import pkgutil
 import resource
 import signal
+import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -29,6 +30,8 @@ START_ORDER = tuple(_ENTRY_POINTS)
 """Roles by increasing import cost, so that stores hold elections while the others are imported."""
 _OPEN_FILE_LIMIT = 65_536
 _AUTHORITY_POLL_SECONDS = 1.0
+_SWITCH_INTERVAL_SECONDS = 0.0005
+"""An event loop can wait this long for the GIL after every system call. The default is 5 ms."""
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +83,7 @@ def run_node(config: NodeConfig) -> int:
     try:
         os.umask(0o077)
         _raise_open_file_limit()
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         config.data_directory.mkdir(parents=True, exist_ok=True)
         uvloop.run(_run_until_signal(config))
     except Exception as error:

@@ -1,7 +1,6 @@
 """The site server process. It holds no state that its store and its workers do not."""
 
 import asyncio
-import sys
 from functools import partial
 from pathlib import Path
 
@@ -57,8 +56,6 @@ _API_CLASSES = (
 )
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _FOLLOW_LOG_SECONDS = 1.0
-_SWITCH_INTERVAL_SECONDS = 0.0005
-"""The event loop can wait this long for the GIL after every system call. The default is 5 ms."""
 
 
 async def run_site_server(config: NodeConfig) -> None:
@@ -73,7 +70,6 @@ async def run_site_server(config: NodeConfig) -> None:
         guard_store(config, etcd_store) as store,
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
-        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         retain_freed_memory()
         identity = SiteIdentity(
             config.site, get_masking_key, ExactNoise(), is_simulation=config.is_local_cluster

@@ -98,7 +98,12 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
         names = {normalize_name(field) for field in fields if not is_number(field)} - {""}
         return len(names.intersection(text_columns)), len(names)
 
-    candidates = itertools.product(range(len(lines)), _DELIMITERS)
+    candidates = [
+        (index, delimiter)
+        for index, line in enumerate(lines)
+        for delimiter in _DELIMITERS
+        if delimiter in line or delimiter == _DELIMITERS[0]
+    ]
     header = max(candidates, key=rank_candidate, default=None)
     if header is None or not lines[header[0]].strip():
         raise InvalidInputError("the file is empty; expected Parquet, or CSV with a header line")

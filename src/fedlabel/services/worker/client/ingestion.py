@@ -10,9 +10,9 @@ import itertools
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -46,6 +46,8 @@ CONFLICT_SECONDS = 5.0
 """For this long after a conflict, batches are not pipelined, because most would be discarded."""
 PRIORITY_TIMEOUT_SECONDS = 2.0
 PRIORITY_POLL_SECONDS = 0.02
+
+T = TypeVar("T")
 
 
 class _Attempt:
@@ -114,6 +116,11 @@ def _read_first_batches(batches: Iterator[FrameBatch]) -> list[FrameBatch]:
 
 def _is_small(batches: Sequence[FrameBatch]) -> bool:
     return len(batches) == 1 and len(batches[0]) <= MAX_SMALL_BATCH_ROW_COUNT
+
+
+async def _run_inline(step: Callable[[], T]) -> T:
+    """For a small batch, the switch to a thread takes longer than the step."""
+    return step()
 
 
 def _split_result(batches: Sequence[FrameBatch], indices: np.ndarray) -> list[IngestResult]:
@@ -221,15 +228,21 @@ class Ingestor:
         """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
         manifest.check_not_suspended()
-        upload, results = await self._probe_batch(manifest, concatenate_batches(batches))
+        batch = concatenate_batches(batches)
+        run_step = _run_inline if _is_small([batch]) else self._run_in_thread
+        upload = await run_step(lambda: Upload(batch, _count_parts(manifest)))
+        results = await self._probe_upload(manifest, upload)
         predecessors = await _find_predecessors(earlier, manifest)
-        accepted = await asyncio.to_thread(
-            _accept_rows, upload, results, manifest.sequence, list(predecessors.values())
+        pending = list(predecessors.values())
+        # This step is serial across batches, so it must not queue behind the builders.
+        run_serial_step = _run_inline if _is_small([batch]) else asyncio.to_thread
+        accepted = await run_serial_step(
+            lambda: _accept_rows(upload, results, manifest.sequence, pending)
         )
         if len(accepted.indices):
             attempt.outcome = manifest, accepted
         attempt.is_deduplicated.set()
-        written = await self._write_rows(manifest, upload, accepted)
+        written = await self._write_rows(manifest, upload, accepted, run_step)
         for predecessor in predecessors:
             await predecessor.is_finished.wait()
             if not predecessor.is_committed:
@@ -238,22 +251,26 @@ class Ingestor:
             return None
         return _split_result(batches, accepted.indices)
 
-    async def _probe_batch(
-        self, manifest: Manifest, batch: FrameBatch
-    ) -> tuple[Upload, list[ProbeResult]]:
+    async def _run_in_thread(self, step: Callable[[], T]) -> T:
+        return await asyncio.wrap_future(self._builders.submit(step))
+
+    async def _probe_upload(self, manifest: Manifest, upload: Upload) -> list[ProbeResult]:
         part_count = _count_parts(manifest)
-        upload = await asyncio.wrap_future(self._builders.submit(Upload, batch, part_count))
         queries = {part: ProbeQuery(upload.get_probe(part)) for part in range(part_count)}
         read = ShardRead(part_count, queries, ProbeResult)
-        return upload, await self._reader.read_all_shards(manifest, read)
+        return await self._reader.read_all_shards(manifest, read)
 
     async def _write_rows(
-        self, manifest: Manifest, upload: Upload, accepted: AcceptedRows
+        self,
+        manifest: Manifest,
+        upload: Upload,
+        accepted: AcceptedRows,
+        run_step: Callable[[Callable[[], Any]], Awaitable[Any]],
     ) -> list[WrittenSegment]:
         """Send each segment while the next one is built."""
         segments, writes = upload.serialize_rows(accepted), []
         try:
-            while item := await asyncio.wrap_future(self._builders.submit(next, segments, None)):
+            while item := await run_step(lambda: next(segments, None)):
                 part, segment = item
                 index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
                 write = self._writer.write_segment(manifest, index, segment, half)

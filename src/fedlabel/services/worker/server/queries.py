@@ -19,6 +19,7 @@ from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.scan import ShardScan, scan_shard
 from fedlabel.storage.pool.segment import Segment
 
+_MAX_SMALL_PROBE_COUNT = 256
 CACHED_SCAN_COUNT = 2
 """One for each site server, because both may work on the same round."""
 
@@ -67,10 +68,21 @@ class QueryRunner:
         self._storage = storage
         self._cache = cache
         self._executor = ThreadPoolExecutor(os.cpu_count(), "query")
+        self._small_probe_executor = ThreadPoolExecutor(1, "probe")
         self._scans: dict[int, defaultdict[int, _CachedScan]] = {}
 
     def close(self) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
+        for executor in (self._executor, self._small_probe_executor):
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def _get_executor(self, task: messages.ShardTask) -> ThreadPoolExecutor:
+        """Parallel small probes spend their time handing over the GIL, twice for each call."""
+        query = task.query
+        is_small = (
+            isinstance(query, messages.ProbeQuery)
+            and len(query.probe.fingerprints) <= _MAX_SMALL_PROBE_COUNT
+        )
+        return self._small_probe_executor if is_small else self._executor
 
     async def run_request(self, request: messages.ReadRequest) -> list[object]:
         """Return the result of each task that finishes within the request's timeout."""
@@ -79,7 +91,7 @@ class QueryRunner:
         loop = asyncio.get_running_loop()
         futures = [
             loop.run_in_executor(
-                self._executor, self._run_task, task, scan_request, scans[task.index]
+                self._get_executor(task), self._run_task, task, scan_request, scans[task.index]
             )
             for task in request.tasks
         ]
