@@ -9,7 +9,6 @@ import asyncio
 import io
 import math
 import multiprocessing
-import os
 import tempfile
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -36,7 +35,6 @@ from fedlabel.storage.pool.segment import open_segment
 from fedlabel.storage.pool.text import compute_offsets
 from fedlabel.storage.pool.upload import Upload
 from fedlabel.storage.store.interface import Store
-from fedlabel.tools.benchmark.setup import BenchmarkSettings
 from fedlabel.tools.benchmark.workload import Workload, generate_batch
 
 _BATCH_VALUES = 2**24
@@ -55,7 +53,6 @@ async def load_frames(
     cluster: LocalCluster,
     stores: Mapping[str, Store],
     workload: Workload,
-    settings: BenchmarkSettings,
     report_progress: Callable[[str], None],
 ) -> None:
     first_frame = 0
@@ -65,7 +62,7 @@ async def load_frames(
             report_progress(f"Loading {frame_count:,} frames into {site_name}")
             frames = range(first_frame, first_frame + frame_count)
             manifests = open_manifests(cluster, site_name, store)
-            await _load_site(executor, cluster, manifests, workload, frames, settings)
+            await _load_site(executor, cluster, manifests, workload, frames)
             first_frame = frames.stop
 
 
@@ -103,7 +100,6 @@ async def _load_site(
     manifests: ManifestStore,
     workload: Workload,
     frames: range,
-    settings: BenchmarkSettings,
 ) -> None:
     submit = asyncio.get_running_loop().run_in_executor
     manifest = await manifests.read()
@@ -118,9 +114,7 @@ async def _load_site(
         count = math.ceil(sum(path.stat().st_size for path in paths) / MAX_MERGED_BYTES)
         return await asyncio.gather(
             *(
-                submit(
-                    executor, _install_segment, paths[start::count], manifest, directories, settings
-                )
+                submit(executor, _install_segment, paths[start::count], manifest, directories)
                 for start in range(count)
             )
         )
@@ -157,7 +151,6 @@ def _install_segment(
     staged_paths: list[Path],
     manifest: Manifest,
     data_directories: list[Path],
-    settings: BenchmarkSettings,
 ) -> SegmentEntry:
     segment = merge_segments([open_segment(path) for path in staged_paths], min_sequence=0)
     for path in staged_paths:
@@ -168,8 +161,6 @@ def _install_segment(
         path.parent.mkdir(parents=True, exist_ok=True)
     with paths[0].open("wb") as file:
         write_synced(file, [segment.buffer])
-        if settings.isolates_page_cache:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     for path in paths[1:]:
         path.hardlink_to(paths[0])
     return entry

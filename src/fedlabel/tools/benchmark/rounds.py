@@ -135,8 +135,10 @@ class _RoundRunner:
             await asyncio.to_thread(upload_arrivals, self._cluster, workload, 0, frame_count)
             await self._run_warmup_rounds()
         start_time = time.perf_counter()
-        await load_frames(self._cluster, self._stores, workload, settings, self._report_progress)
+        await load_frames(self._cluster, self._stores, workload, self._report_progress)
         load_seconds = time.perf_counter() - start_time
+        if settings.restrict_cluster:
+            settings.restrict_cluster(self._cluster)
         if not settings.changes_encoder:
             await self._run_warmup_rounds()
         await asyncio.to_thread(resources.wait_for_idle_workers, self._cluster)
@@ -238,7 +240,7 @@ class _RoundRunner:
         )
         if log.reservations:
             self._unchecked_logs.append(log)
-        if not self._settings.isolates_page_cache:
+        if not self._settings.defers_checks:
             await self._check_picks()
         await asyncio.to_thread(self._simulate_interval, index)
 

@@ -47,11 +47,10 @@ class BenchmarkSettings:
     """The warm-up rounds see a small pool, so the first timed rounds fit and use a new encoder."""
     records_steps: bool = False
     """Times each kind of sum. It is off because the coordinator then writes a slow transcript."""
-    isolates_page_cache: bool = False
-    """Leaves no segment in the page cache on behalf of this process, for nodes with a memory limit.
-
-    Picks are then checked after the last round. See journal/small-server.md.
-    """
+    defers_checks: bool = False
+    """Checks picks after the last round, so that no check uses the nodes' memory or page cache."""
+    restrict_cluster: Callable[[LocalCluster], None] | None = None
+    """Called once the frames are loaded."""
     round_trip_ms: float = 0.0
     """Added between the sites and the coordinators."""
     directory: Path | None = None
