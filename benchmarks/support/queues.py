@@ -18,7 +18,9 @@ def queue_frames(cluster, site_name, frame_ids, **frame_fields):
     assignments = []
     for frame_id in frame_ids:
         features = generator.standard_normal(feature_count, np.float32)
-        frame = Frame(hash_unit(frame_id, None), frame_id, features, **frame_fields)
+        frame = Frame(
+            hash_unit(frame_id, frame_fields.get("group_id")), frame_id, features, **frame_fields
+        )
         assignments.append(Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 1))
 
     async def store_assignments():

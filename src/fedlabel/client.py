@@ -60,6 +60,10 @@ class Client:
         """Return the content of the site's or the alliance's dashboard."""
         return self._call("GET", "/v1/status")
 
+    def check_nodes(self) -> JsonObject:
+        """Return `nodes` and `warnings`, also while the store has no quorum."""
+        return self._call("GET", "/health/nodes")
+
     def get_session(self) -> JsonObject:
         """Return the caller's name and role, and the federation's classes."""
         return self._call("GET", "/v1/session")

@@ -23,10 +23,10 @@ def send_request(cluster, method, url, token=None, body=None, headers=None):
     return _get_pools(cluster.ca_file).urlopen(method, url, body=data, headers=headers)
 
 
-def finish_queue(cluster, site_name):
+def finish_queue(cluster, site_name, label="normal"):
     expert = cluster.create_site_client(site_name, 0)
     while claim := expert.claim_assignment():
-        expert.save_label(claim["assignment_id"], "normal")
+        expert.save_label(claim["assignment_id"], label)
 
 
 def upload_sample_frames(cluster, directory, row_count=5000):

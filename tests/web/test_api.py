@@ -15,7 +15,7 @@ from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import write_federation
-from tests.support.api import queue_frames, send_request, upload_sample_frames
+from tests.support.api import finish_queue, queue_frames, send_request, upload_sample_frames
 from tests.support.cluster import CLASSES, FEATURE_COUNT, wait_until
 from tests.support.commands import REPOSITORY, run_command, run_json_command, write_frames
 
@@ -37,11 +37,16 @@ def cluster(trained_cluster):
     trained_cluster.start()
 
 
+def discard_queues(cluster):
+    for site_name in cluster.federation.site_names:
+        finish_queue(cluster, site_name, label=None)
+
+
 def test_label_lifecycle(cluster):
     queue_frames(cluster, "site_0", ["lifecycle"])
     expert = cluster.create_site_client("site_0", 0)
     claim = expert.claim_assignment()
-    assert set(claim) == {"assignment_id", "frame_id", "features", "classes"}
+    assert set(claim) == {"assignment_id", "frame_id", "features", "classes", "captured_at"}
     assert (len(claim["features"]), tuple(claim["classes"])) == (FEATURE_COUNT, CLASSES)
     assert expert.claim_assignment() == claim
     assignment_id = claim["assignment_id"]
@@ -51,6 +56,7 @@ def test_label_lifecycle(cluster):
     with pytest.raises(ConflictError):
         expert.save_label(assignment_id, "hot_spot")
     expert.save_label(assignment_id, "hot_spot", replace=True)
+    discard_queues(cluster)
     version = cluster.create_coordinator_client().run_round()["model_version"]
     with pytest.raises(ConflictError):
         expert.save_label(assignment_id, "normal", replace=True)
@@ -93,6 +99,7 @@ def test_a_round_and_a_client_fail_over_from_a_paused_site_server(cluster):
     site = cluster.description.get_site("site_0")
     client = Client(site.urls, site.operator_token, cluster.ca_file, request_timeout_seconds=1)
     expert = Client(site.urls, site.expert_tokens[0], cluster.ca_file)
+    discard_queues(cluster)
     cluster.send_signal(name, signal.SIGSTOP)
     try:
         start_time = time.monotonic()
@@ -179,6 +186,7 @@ def test_per_site_counts_are_in_site_metrics_only(cluster):
     assert {sample.name for sample in per_site_samples} == {
         "fedlabel_site_connected",
         "fedlabel_round_waiting",
+        "fedlabel_version_info",
     }
     assert {sample.value for sample in per_site_samples} <= {0, 1}
 

@@ -87,6 +87,11 @@ def test_quality_and_approval_reach_the_dashboard_the_status_and_the_metrics(
     )
     expect(page.get_by_role("img", name="Quality by version")).to_be_visible()
     expect(get_value(page, "Approved for production")).to_have_text("3")
+    page.get_by_role("button", name="Scan the pool").click()
+    frame_ids = [item["frame_id"] for item in client.list_defects(100)["items"]]
+    cells = page.get_by_role("region", name="Suspected packs").locator("td:nth-child(2)")
+    expect(cells).to_have_text(frame_ids)
+    assert len(frame_ids) == 100
     check_layout(page, "quality")
     assert f"AP {precision:.2f} for version" in run_command("status", *options).stdout
     metrics = send_request(cluster, "GET", f"{site.urls[0]}/metrics", site.operator_token).data

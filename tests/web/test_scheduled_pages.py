@@ -14,7 +14,7 @@ from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
 from fedlabel.storage.node.clock import ClockSetting
 from tests.support.api import finish_queue, send_request, upload_sample_frames
 from tests.support.cluster import CLASSES, FEATURE_COUNT, wait_until
-from tests.support.commands import run_command
+from tests.support.commands import run_command, write_frames
 from tests.support.pages import (
     check_layout,
     get_value,
@@ -101,6 +101,8 @@ def cancel_by_command(cluster):
     metrics = send_request(cluster, "GET", f"{site.urls[0]}/metrics", site.operator_token).data
     assert b"fedlabel_blocking_batch 1.0" in metrics
     run_command("queue", "cancel", "--confirm", *options)
+    path = write_frames(cluster.directory / "late.parquet", row_count=10, seed=9)
+    assert "enter the pool together, at 2027-03-0" in run_command("ingest", path, *options).stderr
 
 
 def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):

@@ -71,6 +71,13 @@ def _watch_paths(
         time.sleep(interval_seconds)
 
 
+def _print_admission_time(client: Client) -> None:
+    queue = client.get_queue()
+    # The federation's first round admits every upload.
+    if queue["next_batch_at"] and (admission_time := queue["schedule"]["next_admission_at"]):
+        print_progress(f"New frames of all sites enter the pool together, at {admission_time}.")
+
+
 @click.command()
 @paths_argument
 @click.option("--watch", is_flag=True, help="Keep uploading new and modified files until Ctrl-C.")
@@ -108,6 +115,8 @@ def ingest(
     else:
         for _ in uploader.upload_files(require_files(paths, uploader.suffixes)):
             pass
+        if uploader.total.accepted_count:
+            _print_admission_time(client)
     failures = {click.format_filename(path): text for path, text in uploader.failed_files.items()}
     document = msgspec.structs.asdict(uploader.total) | {"failed_files": failures}
     print_result(document, f"Total: {format_counts(uploader.total)}", as_json)

@@ -3,7 +3,7 @@
 import click
 
 from fedlabel.cli.connection import client_options
-from fedlabel.cli.output import format_table, json_option, print_result
+from fedlabel.cli.output import format_table, json_option, print_progress, print_result
 from fedlabel.cli.rounds import describe_schedule, format_rounds
 from fedlabel.client import Client, JsonObject
 
@@ -126,6 +126,9 @@ def show_status(client: Client, as_json: bool) -> None:
 
     For a local cluster, the default is the alliance, and --site selects a site.
     """
+    report = client.check_nodes()
+    if not any(node["is_healthy"] for node in report["nodes"]):
+        print_progress("\n".join(f"Warning: {warning}" for warning in report["warnings"]))
     status = client.get_status()
     sections = _format_site(status) if "site" in status else _format_alliance(status)
     nodes = [

@@ -89,8 +89,11 @@ function updateOverflowHint() {
 
 for (const type of ["correct", "cancel"]) getElement(type).onclick = () => resolveAction({ type });
 getElement("close-note").onclick = (event) => showNoteForm(event.detail > 1);
-// The second click of a double click on "Other defect" lands on this form.
+// A double click on "Other defect" must not submit the form or take its focus.
 noteForm.onclick = (event) => event.detail < 2;
+addEventListener("mousedown", (event) => {
+  if (event.detail > 1 && !noteForm.hidden && event.target.id !== "note") event.preventDefault();
+});
 noteForm.onsubmit = (event) => {
   event.preventDefault();
   const note = getElement("note").value.trim() || undefined;
