@@ -10,9 +10,16 @@ from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
-from tests.support.protocol import create_alliance, create_member, label_queue, read_site_records
+from tests.support.charges import RecordObserver, list_audit_violations
+from tests.support.protocol import (
+    create_alliance,
+    create_member,
+    get_label_versions,
+)
 
 
 async def read_checkpoints(alliance):
@@ -45,23 +52,41 @@ async def run_until_new_record(alliance):
     return not is_appended.is_set()
 
 
-async def test_loss_after_every_site_record_changes_no_record():
-    expected, actual = create_alliance(), create_alliance()
-    rebuild_count = 0
-    for _ in range(3):
-        await expected.run_round(is_scheduled=False)
-        await actual.rounds.start_round()
-        while not await run_until_new_record(actual):
-            await replace_store(actual, await read_checkpoints(actual))
-            rebuild_count += 1
-        for site in itertools.chain(expected.sites.values(), actual.sites.values()):
-            await label_queue(site)
-    assert rebuild_count == 3 * expected.driver.log.record_count
-    for name, site in actual.sites.items():
-        records = await read_site_records(site), await read_site_records(expected.sites[name])
-        assert codec.compute_digest(records[0]) == codec.compute_digest(records[1])
-    assert [item.model_version for item in (await actual.rounds.list_rounds())[0]] == [3, 2, 1]
-    assert len(await ModelRegistry(actual.store).list_lineages(10)) == 3
+@pytest.mark.parametrize("record_count", [3, 8, 13])
+async def test_loss_at_any_site_record_spends_nothing_twice(record_count):
+    """With 3, all sites hold each entry. Otherwise some lack a step, whose round may be aborted."""
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    labels = await alliance.finish_queues()
+    await alliance.rounds.start_round()
+    for count in itertools.count(1):
+        if await run_until_new_record(alliance):
+            break
+        if count % record_count == 0:
+            await replace_store(alliance, await read_checkpoints(alliance))
+    alliance.intercept = None
+    assert ((await alliance.rounds.get_round(1)).state == "committed") == (record_count == 3)
+    await alliance.run_next_round()
+    for name, site in alliance.sites.items():
+        assert await get_label_versions(site, labels[name]) == {2}
+        assert await list_audit_violations(site) == []
+    assert len(await ModelRegistry(alliance.store).list_lineages(10)) == 2
+
+
+async def test_rebuild_and_restore_at_once():
+    alliance = create_alliance()
+    observer, site = RecordObserver(alliance), alliance.sites["a"]
+    await alliance.run_next_round()
+    backup = [item async for item in iterate_items(site.store, "")]
+    await observer.run_rounds(1)
+    await delete_prefix(site.store, "")
+    await restore_store(site.store, backup, pool_sequence=1)
+    site.participant = site.create_participant()
+    await replace_store(alliance, await read_checkpoints(alliance))
+    await alliance.driver.run_round()
+    await observer.run_rounds(1)
+    assert await site.models.get_latest_version() == 3
+    await observer.check_spend(site)
 
 
 async def test_checkpoints_are_equal_at_all_sites():
@@ -82,7 +107,7 @@ async def test_sites_refuse_a_rebuild_from_old_checkpoints():
     (await alliance.start_blocked_round()).cancel()
     assert "diverged_log" in (await alliance.driver.get_status()).waiting_reasons.values()
     await replace_store(alliance, await read_checkpoints(alliance))
-    assert (await alliance.run_next_round()).model_version == 3
+    assert (await alliance.run_next_round()).round_index == 2
 
 
 async def test_incomplete_foreign_or_forked_checkpoints_are_refused():

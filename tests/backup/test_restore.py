@@ -1,25 +1,14 @@
 """Backup and restore through the command line. Each test has one site of a shared cluster."""
 
-import itertools
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.errors import ConflictError
-from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from tests.support.cluster import wait_until
 from tests.support.sites import ROW_COUNT, OperatedSite, get_group_id
 from tests.support.store import copy_disks
-
-DAY_OFFSETS = itertools.count(1)
-
-
-def start_next_day(cluster):
-    """A restored site cannot know how much of the current day's label budget it has used."""
-    cluster.set_clock(ClockSetting(offset_seconds=next(DAY_OFFSETS) * SECONDS_PER_DAY))
-    cluster.start()
 
 
 def list_group_seeds(groups):
@@ -42,7 +31,7 @@ def test_site_that_lost_all_disks_reuses_no_unit(running_cluster, tmp_path):
     assert "was erased" in site.run_failing_command("backup", backup)
     assert "are empty" in site.run_failing_command("restore", backup, "--workers-intact")
     assert site.run_command("restore", backup)["frame_count"] == ROW_COUNT
-    start_next_day(running_cluster)
+    running_cluster.start()
     assert {get_group_id(item["frame_id"]) for item in site.client.list_labels()} == saved_groups
     with pytest.raises(ConflictError, match="resume-uploads"):
         site.client.upload_frames(lost_frames)
@@ -78,18 +67,19 @@ def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster,
     assert "--skip-lost-shards" in site.run_failing_command("backup", backup)
     site.run_command("backup", backup, "--skip-lost-shards")
     result = site.run_command("restore", backup, "--workers-intact")
-    start_next_day(running_cluster)
+    running_cluster.start()
     for seed in range(5):
         site.client.upload_frames(site.write_frames(10 + seed, group_seed=seed))
     assert list_group_seeds(site.run_until_labeled(4)) == {4}
     assert result["recovered_frame_count"] == 4 * ROW_COUNT
+    assert site.run_command("audit")["violations"] == []
     assert "is running" in site.run_failing_command("restore", backup)
 
     # Only hashes are left of the retired frames, and a second restore must keep them.
     wait_until(lambda: len({name.partition("-")[0] for name in site.list_segment_names()}) == 1)
     site.erase_nodes(Role.SITE_STORE)
     site.run_command("restore", backup, "--workers-intact")
-    start_next_day(running_cluster)
+    running_cluster.start()
     assert site.client.upload_frames(site.write_frames(1))["duplicate_count"] == ROW_COUNT
 
 

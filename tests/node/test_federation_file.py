@@ -28,7 +28,7 @@ def test_round_trip_survives_a_windows_editor(stopped_cluster):
         ("epsilon = 8.0", "epsilom = 8.0", "unknown field `epsilom`"),
         ("epsilon = 8.0", "epsilon = = 8", "line"),
         ('"global"', '"site-quota"', "only for simulations"),
-        ("format_version = 1", "format_version = 2", "format_version"),
+        ("format_version = 2", "format_version = 3", "format_version"),
         ("BEGIN CERTIFICATE", "BEGIN", "exactly one PEM certificate"),
         ('masking_key = "', 'masking_key = "AAAA', "masking_key of site 'site_0'"),
     ],
@@ -57,5 +57,5 @@ def test_reload_keeps_the_last_valid_content(stopped_cluster, caplog):
     path.unlink()
     assert get_federation() is get_federation() is original
     assert [record.levelname for record in caplog.records] == ["ERROR", "ERROR"]
-    write_federation(path, replace(original, daily_label_budget=7))
-    assert get_federation().daily_label_budget == 7
+    write_federation(path, replace(original, daily_label_budget=700))
+    assert get_federation().daily_label_budget == 700

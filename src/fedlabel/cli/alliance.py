@@ -18,6 +18,8 @@ from fedlabel.operations.backup.accounts import recover_accounts
 from fedlabel.operations.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.archive import read_checked_file, write_checked_file
 from fedlabel.operations.backup.server_check import check_servers_stopped
+from fedlabel.operations.migration.alliance import migrate_alliance_store
+from fedlabel.operations.migration.site import migrate_site_store
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 
@@ -48,6 +50,7 @@ def export_checkpoint(output: Path, directory: Path, site: str | None, as_json: 
 
     async def read_from_store() -> Checkpoint:
         async with open_store(config) as store:
+            await migrate_site_store(store)
             return await read_checkpoint(store, str(config.site))
 
     checkpoint = asyncio.run(read_from_store())
@@ -75,6 +78,7 @@ def rebuild_store(
 
     async def write_to_store() -> tuple[PublicState, str | None]:
         async with open_store(config) as store:
+            await migrate_alliance_store(store)
             state = await rebuild_alliance_store(store, watch_federation(config)(), checkpoints)
             return state, await recover_accounts(config, store, [], coordinators_intact)
 

@@ -67,7 +67,7 @@ def backup(
 def restore(
     backup_directory: Path, directory: Path, site: str | None, workers_intact: bool, as_json: bool
 ) -> None:
-    """Replace a site's data with a backup. Labels saved since the backup are lost.
+    """Rebuild a site from a backup, and from whatever its store and workers still hold.
 
     The site's store members and workers must be running, and its site servers stopped.
     """
@@ -78,6 +78,8 @@ def restore(
         f"Restored the backup of {_format_time(result.backup_time)}: {result.frame_count:,} "
         f"frames, of which {result.recovered_frame_count:,} were recovered from the workers."
     ]
+    if result.is_store_kept:
+        lines.append("The store was not older than the backup, so its labels and ledger were kept.")
     document = msgspec.structs.asdict(result)
     lines += save_operator_token(directory, document.pop("operator_token"))
     document["are_tokens_revoked"] = result.operator_token is not None

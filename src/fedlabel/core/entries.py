@@ -39,6 +39,8 @@ class Opening(msgspec.Struct, frozen=True):
     is_scheduled: bool
     federation: Federation | None = None
     """The federation file, if it has changed."""
+    starts_budget_period: bool = False
+    """For a restored site, which no longer knows its picks of the current period."""
 
     def is_timed(self, federation: Federation) -> bool:
         """Return whether the round has deadlines and timing protection."""

@@ -27,6 +27,10 @@ class Versions(msgspec.Struct, frozen=True):
     learner: int
 
 
+FIRST_VERSIONS = Versions("0.1.0", protocol=1, learner=1)
+"""Of a party whose messages have no versions."""
+
+
 class Reply(msgspec.Struct, frozen=True):
     """A site's answer to a request. `fedlabel.core.replies` creates its vector and its tags."""
 
@@ -38,8 +42,10 @@ class Reply(msgspec.Struct, frozen=True):
     vector: np.ndarray = np.zeros(0, np.uint64)
     """Masked and noised. The plan alone determines its length."""
     tags: dict[str, bytes] = {}
-    """For each member, a MAC with which it can verify `time` and `vector`."""
+    """For each member, a MAC with which it can verify `time`, `vector` and `restore_id`."""
     versions: Versions | None = None
+    restore_id: bytes = b""
+    """Random bytes that a restored site repeats until it has taken part in a round."""
 
 
 class Proposal(msgspec.Struct, frozen=True, dict=True):
@@ -79,7 +85,7 @@ class StepRequest(msgspec.Struct, frozen=True, tag="step"):
 
 
 class Snapshot(msgspec.Struct, frozen=True):
-    """For a site that joins, resumes or was restored."""
+    """For a site that joins, resumes, was restored or was upgraded."""
 
     state: PublicState
     replies: dict[str, Reply]
@@ -95,6 +101,8 @@ class SyncRequest(msgspec.Struct, frozen=True, tag="sync"):
     opening: Opening | None = None
     """In the prepare phase: the round that the site is asked to accept."""
     snapshot: Snapshot | None = None
+    restore_id: bytes = b""
+    """That of another site, to which the reply attests the head of the log."""
 
 
 Request = StepRequest | SyncRequest

@@ -54,15 +54,23 @@ class MaskGuard(msgspec.Struct, frozen=True):
         return MaskGuard((*self.sent, (entry_digest, digest))[-_GUARDED_MASK_COUNT:])
 
 
-def compute_sync_context(state: PublicState, opening: Opening | None) -> bytes:
+def compute_sync_context(
+    state: PublicState, opening: Opening | None, restore_id: bytes = b""
+) -> bytes:
     """Return what the reply to a `SyncRequest` attests. That to a step attests its entry."""
-    return state.digest + codec.compute_digest(opening)
+    return state.digest + codec.compute_digest(opening) + restore_id
+
+
+def compute_restored_context(restore_id: bytes) -> bytes:
+    """Return what a site attests if it was restored too, and so does not know the head."""
+    return codec.compute_digest(("restored", restore_id))
 
 
 def _encode_statement(reply: Reply, sender_key: str, context: bytes) -> bytes:
     vector = reply.vector
     digest = hashlib.sha256(vector.data).digest()
-    return codec.encode((context, sender_key, reply.time, vector.dtype.str, vector.shape, digest))
+    fields = reply.time, reply.restore_id, vector.dtype.str, vector.shape, digest
+    return codec.encode((context, sender_key, *fields))
 
 
 def sign_reply(reply: Reply, context: bytes, federation: Federation, key: MaskingKey) -> Reply:

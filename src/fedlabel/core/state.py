@@ -46,6 +46,9 @@ class Round(msgspec.Struct, frozen=True):
 class PublicState(msgspec.Struct, frozen=True, dict=True):
     next_index: int = 0
     head_digest: bytes = b""
+    first_index: int = 0
+    """The number of entries of release 0.1.0. Every member held `min_member_index` of them."""
+    min_member_index: int = 0
     time: int = 0
     age_seconds: int = 0
     """Advances by at most a day in a round, so that a wrong clock cannot expire the pool."""
@@ -73,7 +76,8 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     first_scan_round: int = 0
     """The oldest cohort of the last `HistogramQuery`."""
     label_charge_bound: int = 0
-    """The sum of `charge >> 32`, rounded up, over every `LabelQuery`. It bounds lost charges."""
+    label_decay_bound: int = 0
+    """The sums of `LabelQuery.compute_bounds`. They bound the charges that a restore has lost."""
     learner: dict[str, np.ndarray] = {}
     unconfirmed_arrays: _ReplacedArrays = {}
     """What the last entry replaced."""
@@ -193,8 +197,9 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
     if admits_all or period != state.admission_period:
         lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
         cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)
-    if state.federation and set(state.federation.site_names) - set(federation.site_names):
-        # A site that has left no longer reports its picks.
+    has_site_left = set((state.federation or federation).site_names) - set(federation.site_names)
+    if has_site_left or opening.starts_budget_period:
+        # A site that has left or was restored no longer reports its picks.
         state = replace(state, budget=state.budget.start_period(state.budget.day))
     return replace(
         state,
@@ -222,7 +227,9 @@ def _apply_step(state: PublicState, step: Step) -> PublicState:
     elif isinstance(query, LabelQuery):
         version = query.first_retained_version
         current = replace(current, has_label_step=True, first_retained_version=version)
-        state = replace(state, label_charge_bound=state.label_charge_bound - (-query.charge >> 32))
+        charge, decay = query.compute_bounds()
+        state = replace(state, label_charge_bound=state.label_charge_bound + charge)
+        state = replace(state, label_decay_bound=state.label_decay_bound + decay)
     elif isinstance(query, ReservationQuery):
         charge = state.budget.spent_charge + query.compute_charge(state.get_federation())
         state = replace(state, budget=replace(state.budget, spent_charge=charge))

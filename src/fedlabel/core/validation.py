@@ -1,6 +1,6 @@
 """The checks by which a site enforces the privacy rules, whatever the coordinator asks."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.core.messages import Proposal, SyncRequest
+from fedlabel.core.messages import Proposal
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_sync_context, list_signers
 from fedlabel.core.state import PublicState, apply_results
@@ -135,40 +135,3 @@ def verify_replies(
         f"time {entry.time} does not follow from the members' clocks {times}",
         "invalid_time",
     )
-
-
-def is_joining(own: PublicState, snapshot: PublicState, name: str) -> bool:
-    """Only a joining or resuming site, or one that its operator restored, installs a snapshot."""
-    is_member = own.federation is not None and name in own.federation.site_names
-    has_left = not is_member or name in own.departed_sites
-    return has_left and bool(snapshot.federation and name not in snapshot.federation.site_names)
-
-
-def verify_snapshot(
-    own: PublicState,
-    request: SyncRequest,
-    local: Federation,
-    name: str,
-    get_key: Callable[[Federation], MaskingKey],
-) -> bool:
-    """Return whether a member that this site's own file pins has signed the snapshot.
-
-    All members must sign the same state in the prepare phase, before the site sends any vector.
-    """
-    assert request.snapshot is not None
-    state, replies, opening = request.snapshot.state, request.snapshot.replies, request.opening
-    require(
-        state.round is None and state.next_index >= own.next_index,
-        "the snapshot is inside a round, or precedes this site's log",
-        "diverged_log",
-    )
-    federation = state.resolve_roster(opening)[0] if opening else state.get_federation()
-    require(
-        name in federation.site_names and local.can_replace(state.federation),
-        "the snapshot omits this site, or has other fixed settings",
-        "unapproved_federation",
-    )
-    context = compute_sync_context(state, opening)
-    signers = list_signers(replies, context, federation, name, get_key(federation))
-    pinned_keys = {site.masking_key for site in local.members if site.name != name}
-    return any(federation.get_member(signer).masking_key in pinned_keys for signer in signers)

@@ -16,6 +16,8 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
 
+BOUND_SCALE = 2**32
+"""Of the fixed-point results of `LabelQuery.compute_bounds`."""
 MAX_VECTOR_LENGTH = 2**17
 
 
@@ -150,6 +152,24 @@ class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
 
     first_retained_version: int = 0
     """When the round publishes, labels that entered an earlier version are retired for good."""
+    max_share: float = 1.0
+    """No label pays more than this share of what it has left."""
+
+    def validate(self) -> None:
+        super().validate()
+        require(0 < self.max_share <= 0.99 or self.max_share == 1, "max_share is out of range")
+
+    def compute_vector(
+        self, blocks: Sequence[OuterProduct], remaining_charges: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        limits = (remaining_charges * self.max_share).astype(np.int64)
+        return super().compute_vector(blocks, np.minimum(remaining_charges, limits))
+
+    def compute_bounds(self) -> tuple[int, int]:
+        """Bound either a label's charge, or the fall of the logarithm of what it has left."""
+        if self.max_share == 1:
+            return self.charge // BOUND_SCALE + 1, 0
+        return 0, math.ceil(BOUND_SCALE * self.max_share / math.sqrt(1 - self.max_share))
 
 
 CohortQuery = CountQuery | SampleQuery | HistogramQuery

@@ -118,6 +118,12 @@ class DefaultLearner:
             rho = settings.training_rho + settings.tail_rho
             name = "gradient" if is_counted else "naming"
             labels = LabelQuery(name, rho, 0, schedule.first_retained_version)
+            if is_counted:
+                running, share = read_section(state, Epoch), epoch.NEW_LABEL_SHARES[1]
+                share /= running.step_count - share * running.step_index
+            else:
+                share = 1.01 * (naming.BUDGET_SHARE + LABEL_COUNT_SHARE)
+            labels = replace(labels, max_share=share)
             blocks = self.compute_label_vectors(state, labels, LabelBatch(*no_rows))
             return replace(labels, length=_get_length(blocks))
         search, picks = read_section(state, Search), read_section(state, Calibration)

@@ -8,20 +8,23 @@ See journal/alliance-rebuild.md.
 from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.federation import Federation
 from fedlabel.core.lineage import Lineage
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError
-from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
-from fedlabel.services.coordinator.driver import open_alliance_log
+from fedlabel.learning.planner import plan_abort
+from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_batches
+from fedlabel.services.coordinator.driver import apply_proposal, open_alliance_log
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import open_site_log
-from fedlabel.storage.store.interface import Item, Store
+from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import LOG_PREFIX
 
 # A restore adds two records that hold no entry.
@@ -40,8 +43,12 @@ class Checkpoint(msgspec.Struct, frozen=True):
 async def read_checkpoint(store: Store, site: str) -> Checkpoint:
     log = open_site_log(store)
     state = (await log.refresh()).public
-    records = log.read_records(max(0, log.record_count - _TAIL_RECORD_COUNT), log.record_count)
-    entries = [record.proposal async for record in records if isinstance(record, EntryRecord)]
+    if log.state.is_upgrading:
+        state = replace(state, round=None)
+    records = await log.list_retained_records(
+        log.record_count - _TAIL_RECORD_COUNT, log.record_count
+    )
+    entries = [record.proposal for record in records if isinstance(record, EntryRecord)]
     # A site can serve a version before it has stored the entry that publishes it.
     lineages = await ModelRegistry(store).list_lineages(state.lineage.version + 1)
     return Checkpoint(site, state, entries, lineages)
@@ -54,7 +61,10 @@ async def rebuild_alliance_store(
     state = max((item.state for item in checkpoints), key=lambda state: state.next_index)
     _check_roster(federation, state, checkpoints)
     entries = _find_last_entries(state, checkpoints)
-    _check_single_chain(entries, checkpoints)
+    _check_single_chain(state, entries, checkpoints)
+    if _has_unverifiable_step(state, entries, checkpoints):
+        entries.append(Proposal(codec.encode(plan_abort(state))))
+        state = apply_proposal(state, entries[-1])
     log = open_alliance_log(store)
     if (stored_count := await log.fetch_record_count()) > state.next_index:
         raise ConflictError(
@@ -67,7 +77,7 @@ async def rebuild_alliance_store(
         writes |= create_lineage_writes(lineage)
     await delete_prefix(store, LOG_PREFIX)
     await delete_prefix(store, HISTORY_PREFIX)
-    await write_in_order(store, [Item(key, value, 0) for key, value in writes.items()])
+    await write_in_batches(store, writes)
     await log.initialize(state, state.next_index, entries)
     return state
 
@@ -93,18 +103,31 @@ def _find_last_entries(state: PublicState, checkpoints: Sequence[Checkpoint]) ->
     known = {entry.digest: entry for item in checkpoints for entry in item.last_entries}
     entries: list[Proposal] = []
     digest = state.head_digest
-    while digest and len(entries) < MAX_MISSING_ENTRY_COUNT:
-        if digest not in known:
-            raise ConflictError(f"no checkpoint holds entry {state.next_index - len(entries) - 1}")
+    while digest in known and len(entries) < MAX_MISSING_ENTRY_COUNT:
         entries.insert(0, known[digest])
         digest = known[digest].entry.previous_digest
     return entries
 
 
-def _check_single_chain(entries: Sequence[Proposal], checkpoints: Sequence[Checkpoint]) -> None:
+def _has_unverifiable_step(
+    state: PublicState, entries: Sequence[Proposal], checkpoints: Sequence[Checkpoint]
+) -> bool:
+    """Sites do not store the replies of long sums, so a member that lacks the step refuses it.
+
+    An abort is safe then, because no commit can have followed a step without that member's answer.
+    """
+    members = state.get_federation().site_names
+    return bool(state.round and not entries[-1].replies) and any(
+        item.site in members and item.state.next_index < state.next_index for item in checkpoints
+    )
+
+
+def _check_single_chain(
+    state: PublicState, entries: Sequence[Proposal], checkpoints: Sequence[Checkpoint]
+) -> None:
     """A site that is further behind is joining or has regressed, which a round handles."""
-    digests = {item.entry.index + 1: item.digest for item in entries}
-    digests[entries[0].entry.index] = entries[0].entry.previous_digest
+    digests = {item.entry.index: item.entry.previous_digest for item in entries}
+    digests[state.next_index] = state.head_digest
     for item in checkpoints:
         if digests.get(item.state.next_index) not in (None, item.state.head_digest):
             raise ConflictError(

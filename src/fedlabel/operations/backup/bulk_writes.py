@@ -1,12 +1,10 @@
 """Bulk writes to the store of an organization whose servers are stopped."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping
 
-from fedlabel.services.site.assignments import CUTOFF_KEY
 from fedlabel.storage.store.interface import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
-    Item,
     Store,
 )
 
@@ -17,19 +15,17 @@ async def delete_prefix(store: Store, prefix: str) -> None:
     await store.delete_range(prefix, prefix + _MAX_CHARACTER)
 
 
-async def write_in_order(store: Store, items: Sequence[Item]) -> None:
-    """Write `items` in batches. Those older than the label cutoff keep a lower revision than it."""
-    writes: dict[str, bytes] = {}
+async def write_in_batches(store: Store, writes: Mapping[str, bytes | None]) -> None:
+    batch: dict[str, bytes | None] = {}
     byte_count = 0
-    for item in sorted(items, key=lambda item: item.revision):
-        item_bytes = len(item.key.encode()) + len(item.value)
+    for key, value in writes.items():
+        item_bytes = len(key.encode()) + len(value or b"")
         if (
-            item.key == CUTOFF_KEY
-            or len(writes) == MAX_TRANSACTION_OPERATIONS
+            len(batch) == MAX_TRANSACTION_OPERATIONS
             or byte_count + item_bytes > MAX_TRANSACTION_BYTES
         ):
-            await store.commit({}, writes)
-            writes, byte_count = {}, 0
-        writes[item.key] = item.value
+            await store.commit({}, batch)
+            batch, byte_count = {}, 0
+        batch[key] = value
         byte_count += item_bytes
-    await store.commit({}, writes)
+    await store.commit({}, batch)

@@ -1,13 +1,14 @@
 """Builds a new pool from a backup and from the files that survive on the workers."""
 
 import asyncio
+import contextlib
 import functools
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.errors import NotFoundError
 from fedlabel.operations.backup.survivors import RunCopier, build_oldest_segment, split_missing_rows
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.ingestion import Ingestor
@@ -22,13 +23,29 @@ from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
 
 
-async def locate_worker_files(links: WorkerLinks) -> dict[str, list[str]]:
-    """Return the workers that hold each file, of any pool. Every worker must answer."""
-    holders = defaultdict(list)
-    for worker in links.list_worker_names():
-        for name in await links.list_segments(worker):
-            holders[name].append(worker)
-    return holders
+class SegmentSources:
+    """The files of a backup and of all workers, of any pool."""
+
+    def __init__(self, links: WorkerLinks, backup: SegmentStorage) -> None:
+        self.holders: dict[str, list[str]] = {}
+        """The workers that hold each file. The list is empty if only the backup does."""
+        self.names_by_digest: dict[bytes, str] = {}
+        self._links = links
+        self._backup = backup
+
+    async def locate_files(self, backup_names: Iterable[str], preferred_pool_id: str) -> None:
+        """Every worker must answer."""
+        self.holders = {name: [] for name in backup_names}
+        for worker in self._links.list_worker_names():
+            for name in await self._links.list_segments(worker):
+                self.holders.setdefault(name, []).append(worker)
+        for name in sorted(self.holders, key=lambda name: name.startswith(preferred_pool_id)):
+            self.names_by_digest[bytes.fromhex(parse_file_name(name).digest)] = name
+
+    async def read_segment(self, name: str) -> Segment:
+        with contextlib.suppress(NotFoundError):
+            return self._backup.open(name)
+        return Segment(await self._links.get_segment(self.holders[name], name))
 
 
 class PoolRebuilder:
@@ -41,7 +58,7 @@ class PoolRebuilder:
         self._writer = SegmentWriter(links, hints)
         self._ingestor = Ingestor("restore", self.manifests, self._reader, self._writer)
 
-    async def upload_backup(self, backup: Manifest, storage: SegmentStorage) -> None:
+    async def upload_backup(self, backup: Manifest, sources: SegmentSources) -> None:
         """Place the shards of `backup` on the current workers, and send them its files."""
         placed = place_shards(self._links.get_worker_hosts(), backup.shard_count)
         shards = tuple(
@@ -54,19 +71,23 @@ class PoolRebuilder:
         for shard in shards:
             for entry in shard.segments:
                 name = manifest.get_file_name(entry)
-                data = storage.open(backup.get_file_name(entry)).buffer
+                data = (await sources.read_segment(sources.names_by_digest[entry.digest])).buffer
                 await asyncio.gather(
                     *(self._links.put_segment(worker, name, data) for worker in shard.replicas)
                 )
 
-    async def recover_files(self, backup: Manifest, holders: Mapping[str, Sequence[str]]) -> int:
-        """Add the content of files that `backup` lacks. Return the number of added frames."""
-        names = sorted(holders.keys() - backup.locate_files().keys())
+    async def recover_files(self, backup: Manifest, sources: SegmentSources) -> None:
+        """Add the content of files that `backup` lacks. Pools that it replaced give only hashes."""
+        listed = {entry.digest for shard in backup.shards for entry in shard.segments}
+        names = sorted(
+            name for digest, name in sources.names_by_digest.items() if digest not in listed
+        )
         copier = RunCopier()
         for name in names:
-            segment = Segment(await self._links.get_segment(holders[name], name))
-            is_same_pool = parse_file_name(name).pool_id == backup.pool_id
-            omitted, later = split_missing_rows(segment.get_rows(), backup, is_same_pool)
+            if (pool_id := parse_file_name(name).pool_id) in backup.obsolete_pool_ids:
+                continue
+            rows = (await sources.read_segment(name)).get_rows()
+            omitted, later = split_missing_rows(rows, backup, pool_id == backup.pool_id)
             if len(omitted.units):
                 hashes = Probe(NO_HASHES, np.unique(omitted.units))
                 build_segment = functools.partial(copier.build_segment, omitted)
@@ -76,11 +97,10 @@ class PoolRebuilder:
             await self._compact_shards()
         # A frame and its fingerprints can be in different files, so all frames must come first.
         for name in names:
-            segment = Segment(await self._links.get_segment(holders[name], name))
+            segment = await sources.read_segment(name)
             units = np.union1d(segment.run_units, segment.expired.units)
             hashes = Probe(segment.fingerprints, units)
             await self.add_oldest_hashes(hashes, segment.features.shape[1])
-        return max(0, (await self.manifests.read()).count_frames() - backup.count_frames())
 
     async def add_oldest_hashes(self, hashes: Probe, feature_count: int) -> None:
         """Store the unknown ones of `hashes`, as if they belonged to the site's first upload."""

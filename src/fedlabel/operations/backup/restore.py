@@ -1,38 +1,39 @@
 """Replaces a site's store and pool with a backup, without reusing any privacy budget."""
 
+import contextlib
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import FormatError, InvalidInputError, NotFoundError
+from fedlabel.errors import FormatError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.operations.backup.accounts import read_account_table, recover_accounts
-from fedlabel.operations.backup.archive import Snapshot, count_hashes, read_snapshot
-from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
-from fedlabel.operations.backup.pool import PoolRebuilder, locate_worker_files
+from fedlabel.operations.backup.archive import count_hashes, read_snapshot
+from fedlabel.operations.backup.pool import PoolRebuilder, SegmentSources
 from fedlabel.operations.backup.server_check import check_servers_stopped
+from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
-from fedlabel.services.site.assignments import REGRESSION_KEY
-from fedlabel.services.site.restore import mark_restored
+from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.services.site.assignments import GENERATION_KEY
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
-from fedlabel.services.worker.manifest import KEY_PREFIX, Manifest
+from fedlabel.services.worker.manifest import Manifest
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.services.worker.transport import TRANSFER_TIMEOUT_SECONDS
-from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH
+from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH, WATERMARK_PATH, Watermark
 from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store.interface import (
-    Item,
     Store,
-    iterate_items,
 )
-from fedlabel.storage.store.log import HEAD_KEY
-from fedlabel.storage.store.memory import MemoryStore
+
+T = TypeVar("T")
 
 
 class RestoreResult(msgspec.Struct, frozen=True):
@@ -40,6 +41,8 @@ class RestoreResult(msgspec.Struct, frozen=True):
     frame_count: int
     recovered_frame_count: int
     """Frames that the backup lacks, and that were still on a worker."""
+    is_store_kept: bool
+    """The store was at least as new as the backup, so none of its records was discarded."""
     are_uploads_suspended: bool
     operator_token: str | None
     """Set if all tokens were revoked."""
@@ -57,30 +60,55 @@ async def restore_site(
     snapshot = read_snapshot(directory, config.site)
     storage = _open_verified_segments(directory, snapshot.manifest)
     check_servers_stopped(config)
-    staging = MemoryStore()
-    await write_in_order(staging, snapshot.items)
     async with open_store(config) as store, open_worker_links(config) as links:
-        account_tables = [await read_account_table(store), *await _read_worker_accounts(links)]
-        token = await recover_accounts(config, staging, account_tables, are_workers_intact)
-        manifest, recovered_count = await _rebuild_pool(
-            config, staging, links, snapshot, storage, are_workers_intact
+        with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
+            await migrate_site_store(store)
+        restore = StagedRestore(snapshot.items, await store.read_snapshot())
+        base, sources = (
+            await restore.select_newer_copy(snapshot.manifest),
+            SegmentSources(links, storage),
         )
-        await mark_restored(staging, manifest.sequence, create_clock(config.clock_file)())
+        await sources.locate_files(snapshot.manifest.locate_files(), base.pool_id)
+        if are_workers_intact:
+            _check_workers_intact(links.list_worker_names(), sources.holders, base)
+        rebuilder = PoolRebuilder(restore.staging, links, SegmentStorage(config.data_directory))
+        omitted_hash_counts = {} if restore.keeps_current else dict(snapshot.omitted_hash_counts)
+        is_complete = await _rebuild_pool(rebuilder, base, sources, omitted_hash_counts)
+        is_suspended = not (are_workers_intact and is_complete)
+        suspended_at = create_clock(config.clock_file)() if is_suspended else None
+        manifest = await rebuilder.manifests.update(
+            lambda current: replace(current, suspended_at=suspended_at)
+        )
+        tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable())
+        tables.append(await read_account_table(restore.other))
+        token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
+        await _start_generation(restore.staging, links)
         check_servers_stopped(config)
-        await _replace_items(store, [item async for item in iterate_items(staging, "")])
-    is_suspended = manifest.suspended_at is not None
+        await restore.write_store(store, manifest.sequence)
+    frame_count = manifest.count_frames()
+    recovered_count = max(0, frame_count - snapshot.manifest.count_frames())
     return RestoreResult(
-        snapshot.created_at, manifest.count_frames(), recovered_count, is_suspended, token
+        snapshot.created_at,
+        frame_count,
+        recovered_count,
+        restore.keeps_current,
+        is_suspended,
+        token,
     )
 
 
-async def _read_worker_accounts(links: WorkerLinks) -> list[AccountTable]:
+async def _call_workers(links: WorkerLinks, path: str, message: T) -> list[T]:
     return [
-        await links.call(
-            worker, ACCOUNT_TABLE_PATH, AccountTable(), AccountTable, TRANSFER_TIMEOUT_SECONDS
-        )
+        await links.call(worker, path, message, type(message), TRANSFER_TIMEOUT_SECONDS)
         for worker in links.list_worker_names()
     ]
+
+
+async def _start_generation(staging: Store, links: WorkerLinks) -> None:
+    """Supersede every watermark. The system time covers those on the servers' disks."""
+    watermarks = await _call_workers(links, WATERMARK_PATH, Watermark())
+    generation = max(time.time_ns(), *(watermark.generation + 1 for watermark in watermarks))
+    await staging.commit({}, {GENERATION_KEY: codec.encode(generation)})
 
 
 def _open_verified_segments(directory: Path, manifest: Manifest) -> SegmentStorage:
@@ -106,46 +134,26 @@ def _check_workers_intact(
 
 
 async def _rebuild_pool(
-    config: NodeConfig,
-    staging: Store,
-    links: WorkerLinks,
-    snapshot: Snapshot,
-    storage: SegmentStorage,
-    are_workers_intact: bool,
-) -> tuple[Manifest, int]:
-    """Return the new manifest and the number of recovered frames."""
-    backup = snapshot.manifest
-    holders = await locate_worker_files(links)
-    if are_workers_intact:
-        _check_workers_intact(links.list_worker_names(), holders, backup)
-    pool_ids = {backup.pool_id, *(parse_file_name(name).pool_id for name in holders)}
-    backup = replace(
-        backup,
-        sequence=max(backup.sequence, OLDEST_SEQUENCE),
-        obsolete_pool_ids=tuple(sorted(pool_ids)),
+    rebuilder: PoolRebuilder,
+    base: Manifest,
+    sources: SegmentSources,
+    omitted_hash_counts: dict[int, int],
+) -> bool:
+    """Return whether every shard has regained the hashes that it is known to have had."""
+    for index, shard in enumerate(base.shards):
+        if any(entry.digest not in sources.names_by_digest for entry in shard.segments):
+            omitted_hash_counts[index] = count_hashes(shard)
+            base = base.replace_segments(index, shard.segments, [])
+    pool_ids = {base.pool_id, *(parse_file_name(name).pool_id for name in sources.holders)}
+    restored = replace(
+        base,
+        sequence=max(base.sequence, OLDEST_SEQUENCE),
+        obsolete_pool_ids=tuple(sorted(pool_ids.union(base.obsolete_pool_ids))),
         suspended_at=None,
     )
-    rebuilder = PoolRebuilder(staging, links, SegmentStorage(config.data_directory))
-    await rebuilder.upload_backup(backup, storage)
-    recovered_count = await rebuilder.recover_files(backup, holders)
+    await rebuilder.upload_backup(restored, sources)
+    await rebuilder.recover_files(base, sources)
     shards = (await rebuilder.manifests.read()).shards
-    is_complete = snapshot.manifest.suspended_at is None and all(
-        count_hashes(shards[index]) >= count for index, count in snapshot.omitted_hash_counts
+    return base.suspended_at is None and all(
+        count_hashes(shards[index]) >= count for index, count in omitted_hash_counts.items()
     )
-    if not (are_workers_intact and is_complete):
-        now = create_clock(config.clock_file)()
-        await rebuilder.manifests.update(lambda current: replace(current, suspended_at=now))
-    return await rebuilder.manifests.read(), recovered_count
-
-
-async def _replace_items(store: Store, items: Sequence[Item]) -> None:
-    """The store is marked as regressed until the last write, so no server uses a part of it."""
-    await delete_prefix(store, "")
-    await store.commit({}, {REGRESSION_KEY: codec.encode(0)})
-    final: dict[str, bytes | None] = {
-        item.key: item.value
-        for item in items
-        if item.key == HEAD_KEY or item.key.startswith(KEY_PREFIX)
-    }
-    await write_in_order(store, [item for item in items if item.key not in final])
-    await store.commit({}, final | {REGRESSION_KEY: None})

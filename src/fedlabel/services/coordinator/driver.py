@@ -153,16 +153,19 @@ class RoundDriver:
                 _logger.exception("the round failed and will be retried")
 
     async def check_site(self, site_name: str) -> None:
-        """Let a site that connects between rounds learn at once whether its store has regressed."""
-        with contextlib.suppress(UnavailableError):
-            state = await self.log.refresh()
-            if (
-                state.round is None
-                and state.federation
-                and site_name in state.federation.site_names
-            ):
+        """Let a site that connects between rounds rejoin, or learn that its store has regressed."""
+        while True:
+            with contextlib.suppress(UnavailableError):
+                state = await self.log.refresh()
+                if state.round or not (
+                    state.federation and site_name in state.federation.site_names
+                ):
+                    return
                 request = SyncRequest(self._get_versions(), state.head_digest)
-                await self._create_exchange(state, [], request).call_site(site_name)
+                reply = await self._create_exchange(state, [], request).call_site(site_name)
+                if reply.status != "restored":
+                    return
+            await asyncio.sleep(IDLE_POLL_SECONDS)
 
     async def get_round(self, round_index: int, wait_seconds: float = 0.0) -> RoundSummary:
         """Return a round, waiting up to `wait_seconds` for it to end.
@@ -254,7 +257,11 @@ class RoundDriver:
         return True
 
     async def _plan_next_entry(
-        self, stored: StoredRound, state: PublicState, last: Proposal | None
+        self,
+        stored: StoredRound,
+        state: PublicState,
+        last: Proposal | None,
+        starts_period: bool = False,
     ) -> Proposal | None:
         """Return `None` if the round is aborted before its first entry."""
         summary, opening, replies = stored.current.summary, None, None
@@ -263,9 +270,12 @@ class RoundDriver:
             if summary.is_abort_requested:
                 return None
             desired, file = self._get_federation(), state.federation_file
-            is_new = desired != file and desired.can_replace(file)
+            is_new = desired != file and desired.can_replace(file or state.federation)
             opening = Opening(
-                summary.round_index, summary.is_scheduled, desired if is_new else None
+                summary.round_index,
+                summary.is_scheduled,
+                desired if is_new else None,
+                starts_period,
             )
             with _catch_planning_errors():
                 federation, _ = state.resolve_roster(opening)
@@ -278,6 +288,8 @@ class RoundDriver:
             replies = await self._run_exchange(stored, state, federation.site_names, request)
         if replies is None:
             return Proposal(codec.encode(planner.plan_abort(state)))
+        if opening and not starts_period and any(item.restore_id for item in replies.values()):
+            return await self._plan_next_entry(stored, state, last, starts_period=True)
         total = open_sum(reply.vector for reply in replies.values())
         time = compute_entry_time(state, [reply.time for reply in replies.values()])
         with _catch_planning_errors():

@@ -1,11 +1,13 @@
 """Sends one request to every site and retries until all have answered."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from fedlabel.core.messages import (
+    FIRST_VERSIONS,
     Proposal,
     Reply,
     Request,
@@ -62,18 +64,40 @@ class Exchange:
         self.waiting_for.clear()
         return self._replies
 
-    async def call_site(self, site_name: str) -> Reply:
-        request = self._request
+    async def call_site(self, site_name: str, request: Request | None = None) -> Reply:
+        request = request or self._request
         reply = await self._link.call(site_name, request)
+        if reply.versions != request.versions:  # Release 0.1.0 does not compare them.
+            reply = replace(reply, status="version_mismatch")
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):
+            replies = dict(self._replies)
+            if reply.status == "restored":
+                if request.restore_id:
+                    return reply
+                replies = await self._collect_attestations(site_name, request, reply.restore_id)
             end_index = self._state.next_index
-            start_index = max(reply.next_index, end_index - MAX_MISSING_ENTRY_COUNT, 0)
-            proposals = [item async for item in self._log.read_records(start_index, end_index)]
-            snapshot = Snapshot(self._state, dict(self._replies))
-            request = replace(request, proposals=proposals, snapshot=snapshot)
+            start_index = max(
+                reply.next_index, end_index - MAX_MISSING_ENTRY_COUNT, self._state.first_index
+            )
+            proposals = await self._log.list_retained_records(start_index, end_index)
+            request = replace(request, proposals=proposals, snapshot=Snapshot(self._state, replies))
             reply = await self._link.call(site_name, request)
-        self._site_versions[site_name] = reply.versions
+        self._site_versions[site_name] = reply.versions or FIRST_VERSIONS
         return reply
+
+    async def _collect_attestations(
+        self, site_name: str, request: SyncRequest, restore_id: bytes
+    ) -> dict[str, Reply]:
+        """Ask the other members to sign the head of the log for a restored site."""
+        federation, replies = self._state.federation, {}
+
+        async def request_attestation(name: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                replies[name] = await self.call_site(name, replace(request, restore_id=restore_id))
+
+        names = {*self._site_names, *(federation.site_names if federation else ())} - {site_name}
+        await asyncio.gather(*map(request_attestation, sorted(names)))
+        return replies
 
     def _list_clock_outliers(self, max_skew_seconds: int) -> list[str]:
         times = {name: reply.time for name, reply in self._replies.items()}

@@ -55,8 +55,6 @@ WRITE_GUARDS = dict.fromkeys([REGRESSION_KEY, DEPARTURE_KEY], ABSENT)
 MISSING_MESSAGE = "the assignment does not exist at this site"
 GENERATION_KEY = "labeling/generation"
 """The system time of the last restore in ns. It supersedes the watermarks of the replaced store."""
-RESTORE_TIME_KEY = "labeling/restore_time"
-"""The Unix time of the last restore. An older frame may have been trained on after the backup."""
 
 # An update writes at most 4 keys for each assignment, and a transaction holds 128.
 _BATCH_SIZE = 31

@@ -238,8 +238,8 @@ def _require_item(item: Item | None) -> Item:
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:
     if old.history:
         raise ConflictError(f"an operator has corrected assignment {old.assignment_id}")
-    is_used = is_before_cutoff or old.is_retired or old.first_model_version is not None
-    if old.state == "labeled" and is_used:
+    is_used = is_before_cutoff or old.first_model_version is not None
+    if old.is_retired or (old.state == "labeled" and is_used):
         raise ConflictError(f"a round has already used the label of assignment {old.assignment_id}")
     if not replace:
         raise ConflictError(

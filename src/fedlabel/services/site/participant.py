@@ -8,20 +8,22 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Abort, Commit, Step
+from fedlabel.core.accounting import compute_budgets
+from fedlabel.core.entries import Abort, Commit
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError, require
-from fedlabel.core.replies import compute_sync_context, sign_reply
-from fedlabel.core.validation import is_joining, validate_opening, verify_snapshot
+from fedlabel.core.replies import compute_restored_context, compute_sync_context, sign_reply
+from fedlabel.core.snapshots import is_joining, verify_snapshot, verify_upgrade
+from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
-from fedlabel.learning.settings import export_classifier, get_versions
+from fedlabel.learning.settings import get_versions
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import create_release_writes
-from fedlabel.services.site.records import SiteRecord, SnapshotRecord
+from fedlabel.services.site.records import SiteRecord
 from fedlabel.services.site.reply_delay import get_reply_interval, wait_for_reply_time
 from fedlabel.services.site.reports import (
     ParticipantStatus,
@@ -29,8 +31,8 @@ from fedlabel.services.site.reports import (
     create_privacy_report,
     read_status,
 )
-from fedlabel.services.site.restore import recover_ledger
 from fedlabel.services.site.round_outputs import write_round_outputs
+from fedlabel.services.site.snapshots import has_lost_steps, prepare_installation
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool
@@ -110,7 +112,10 @@ class Participant:
     async def get_privacy_report(self) -> PrivacyReport:
         state = await self.log.refresh()
         federation = state.public.federation or self._get_federation()
-        return create_privacy_report(state.ledger, federation.privacy)
+        ledger = state.ledger
+        if state.restore or await self._store.get(REGRESSION_KEY):  # The ledger may lack charges.
+            ledger = replace(ledger, max_charges=compute_budgets(federation.privacy))
+        return create_privacy_report(ledger, federation.privacy)
 
     async def get_status(self) -> ParticipantStatus:
         state, versions = await self.log.refresh(), get_versions(self._get_federation())
@@ -137,7 +142,9 @@ class Participant:
 
     async def _handle_step(self, state: SiteState, proposal: Proposal, reply: Reply) -> Reply:
         index = proposal.entry.index
-        if state.restored_sequence is not None:
+        # An opening that was prepared before a restore may have been answered before it too.
+        own_reply = proposal.replies.get(self.name, reply)
+        if state.restore or state.restore_id not in (b"", own_reply.restore_id):
             return replace(reply, status="restored")
         if index > state.public.next_index:
             await self._refuse_regression(state, index)
@@ -152,18 +159,22 @@ class Participant:
         return sign_reply(reply, proposal.digest, federation, self._identity.get_key(federation))
 
     async def _handle_sync(self, state: SiteState, request: SyncRequest, reply: Reply) -> Reply:
+        reply, local = replace(reply, restore_id=state.restore_id), self._get_federation()
+        if request.restore_id and not state.can_attest:
+            reply = replace(reply, status="restored")
+            context = compute_restored_context(request.restore_id)
+            return sign_reply(reply, context, local, self._identity.get_key(local))
         caught_up = await self._catch_up(state, request)
         if isinstance(caught_up, str):
             return replace(reply, status=caught_up)
         public, opening = caught_up.public, request.opening
         federation = public.resolve_roster(opening)[0] if opening else public.get_federation()
         if opening:
-            local, is_simulation = self._get_federation(), self._identity.is_simulation
-            validate_opening(public, opening, local, self.name, is_simulation)
+            validate_opening(public, opening, local, self.name, self._identity.is_simulation)
             if opening.is_timed(federation):
                 preparer = self.builder.preparer
                 await preparer.prepare_round(public.next_index, federation.timing, reply.time)
-        context = compute_sync_context(public, opening)
+        context = compute_sync_context(public, opening, request.restore_id)
         return sign_reply(reply, context, federation, self._identity.get_key(federation))
 
     async def _catch_up(self, state: SiteState, request: SyncRequest) -> SiteState | Status:
@@ -171,16 +182,11 @@ class Participant:
         next_index, snapshot = state.public.next_index, request.snapshot
         proposals = [item for item in request.proposals if item.entry.index >= next_index]
         actions = [item.entry.action for item in proposals]
-        is_restored = state.restored_sequence is not None
-        is_complete = proposals[0].entry.index == next_index if proposals else None
-        if is_restored and snapshot is None:
-            return "restored"
-        if is_restored and any(isinstance(action, Step) for action in actions):
-            is_complete = False  # The site may have answered the step before the restore.
-        has_lost_steps = is_restored and is_complete is False
-        if snapshot and (has_lost_steps or is_joining(state.public, snapshot.state, self.name)):
-            return await self._install_snapshot(state, request)
-        if is_complete:
+        if snapshot is None and (state.restore or state.is_upgrading):
+            return "restored" if state.restore else "behind"
+        if snapshot and (installed := await self._install_snapshot(state, request)):
+            return installed
+        if proposals and proposals[0].entry.index == next_index:
             if len(actions) > 1 and not isinstance(actions[1], Abort):
                 # The sum was opened, so this site has answered the step and lost its record.
                 await self._refuse_regression(state, next_index + len(actions))
@@ -190,8 +196,9 @@ class Participant:
             if snapshot is None:
                 return "behind"
             await self._refuse_regression(state, snapshot.state.next_index)
-        if is_restored:
-            return await self._append_record(state, SnapshotRecord(state.public, state.ledger))
+        if state.restore:
+            record = await prepare_installation(self._store, state, request, is_attested=True)
+            return await self._append_record(state, record)
         return state
 
     async def _refuse_regression(self, state: SiteState, alliance_entry_count: int) -> NoReturn:
@@ -205,18 +212,36 @@ class Participant:
             f"and the alliance has {alliance_entry_count}",
         )
 
-    async def _install_snapshot(self, state: SiteState, request: SyncRequest) -> SiteState | Status:
+    async def _install_snapshot(
+        self, state: SiteState, request: SyncRequest
+    ) -> SiteState | Status | None:
+        """Return `None` if the site must reach the head by applying entries instead."""
         assert request.snapshot is not None
-        local, identity, ledger = self._get_federation(), self._identity, state.ledger
-        is_restored = state.restored_sequence is not None
-        if not verify_snapshot(state.public, request, local, self.name, identity.get_key):
-            return "restored" if is_restored else "behind"
-        public = request.snapshot.state
-        if public.lineage.version:
-            await self._models.save_version(public.published_lineage, export_classifier(public))
-        if is_restored:
-            ledger = await recover_ledger(self._store, state, public)
-        return await self._append_record(state, SnapshotRecord(public, ledger))
+        own, public, local = state.public, request.snapshot.state, self._get_federation()
+        has_joined, is_attested = is_joining(own, public, self.name), True
+        is_upgrading = state.is_upgrading or own.next_index < public.first_index
+        if state.restore or has_joined:
+            restore_id = state.restore.restore_id if state.restore else b""
+            verdict = verify_snapshot(
+                own, request, local, self.name, self._identity.get_key, restore_id
+            )
+            if verdict == "unsigned":
+                return "restored" if state.restore else "behind"
+            is_attested = verdict == "attested"
+            if is_attested and not (has_joined or is_upgrading or has_lost_steps(state, request)):
+                return None
+        elif not is_upgrading:
+            return None
+        elif public.min_member_index <= own.next_index <= public.next_index == public.first_index:
+            verify_upgrade(own, public, local)
+        else:
+            await self._refuse_regression(state, public.next_index)
+        record = await prepare_installation(self._store, state, request, is_attested)
+        writes = None
+        if public.batch.releases and self.name in public.get_federation().site_names:
+            time = public.batch.releases[-1].time
+            writes = await create_release_writes(self._store, public, self.name, time)
+        return await self._append_record(state, record, writes)
 
     async def _apply_proposal(
         self, state: SiteState, proposal: Proposal, is_void: bool = False

@@ -31,6 +31,12 @@ def _format_key(entry_index: int, time: int) -> str:
     return f"{_PREPARATION_PREFIX}{entry_index:012d}/{time:012d}"
 
 
+async def find_preparation_revision(store: Store, entry_index: int) -> int:
+    """Return the lowest `import_revision` that the opening at `entry_index` can have, or 0."""
+    items = await store.list_items(f"{_PREPARATION_PREFIX}{entry_index:012d}/")
+    return min((item.revision for item in items), default=0)
+
+
 class RoundPreparer:
     def __init__(self, store: Store, pool: Pool) -> None:
         self._store = store

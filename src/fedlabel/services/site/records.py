@@ -26,18 +26,36 @@ class EntryRecord(msgspec.Struct, frozen=True, tag="entry"):
     """The site's secret noise share, kept so that an audit can recompute the message."""
 
 
+class SavedLabel(msgspec.Struct, frozen=True, array_like=True):
+    """An unpublished label of a restored store."""
+
+    unit: int
+    label: int
+    is_unused: bool
+    version_offset: int | None
+    """1 if the backup's next version must include it, 2 if it follows a cutoff, else `None`."""
+
+
 class RestoreRecord(msgspec.Struct, frozen=True, tag="restore"):
     """The store was loaded from a backup, so the ledger may lack later charges."""
 
     sequence: int
     """The pool sequence that covers every unit that the site may have used."""
+    restore_id: bytes
+    """Random. It shows that a signed reply is newer than the restore."""
+    labels: list[SavedLabel]
+    """Sorted by unit."""
+    unlabeled_ids: list[str]
+    """The assignments that were closed without a class."""
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True, tag="snapshot"):
-    """A joining, resuming or restored site continues at the head of the public log."""
+    """A joining, resuming, restored or upgraded site continues at the head of the public log."""
 
     public_state: PublicState
     ledger: Ledger
+    is_attested: bool = True
+    """False if all members were restored, so that only the coordinator knew the head."""
 
 
 SiteRecord = EntryRecord | RestoreRecord | SnapshotRecord

@@ -6,6 +6,7 @@ halfway leaves them for the next attempt to repeat.
 
 import asyncio
 
+from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.state import PublicState
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
@@ -18,6 +19,13 @@ from fedlabel.services.site.assignments import (
 )
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
+
+
+async def publish_labels(store: Store, labels: LabelAccounts, version: int) -> None:
+    """Record `version` in the assignments of those of `labels` that entered it."""
+    new = labels.select_rows(labels.versions == version)
+    classes = dict(zip(new.units.tolist(), new.labels.tolist(), strict=True))
+    await mark_labels_published(store, classes, version)
 
 
 async def write_round_outputs(
@@ -39,8 +47,6 @@ async def write_round_outputs(
     async def publish_version() -> None:
         if (version := committed.lineage.version) > state.public.lineage.version:
             await models.save_version(committed.lineage, export_classifier(committed))
-            new = state.ledger.labels.select_rows(state.ledger.labels.versions == version)
-            labels = dict(zip(new.units.tolist(), new.labels.tolist(), strict=True))
-            await mark_labels_published(store, labels, version)
+            await publish_labels(store, state.ledger.labels, version)
 
     await asyncio.gather(release_picks(), publish_version())

@@ -24,8 +24,18 @@ class SiteState(msgspec.Struct, frozen=True):
     """The frames of `ledger.reserved`."""
     import_revision: int = 0
     coverage: float = 1.0
-    restored_sequence: int | None = None
-    """Set between a restore and the next contact with the coordinator."""
+    restore: RestoreRecord | None = None
+    """Set from a restore until the site has rejoined."""
+    restore_id: bytes = b""
+    """That of `restore`, until a round has been prepared with it."""
+    can_attest: bool = True
+    """Whether the site knows that it has answered no step after `public`."""
+    is_upgrading: bool = False
+    """`public` was migrated here, and is replaced by the coordinator's result."""
+
+    @property
+    def restored_sequence(self) -> int | None:
+        return self.restore.sequence if self.restore else None
 
 
 def open_site_log(store: Store) -> ReplicatedLog[SiteState, SiteRecord]:
@@ -35,9 +45,14 @@ def open_site_log(store: Store) -> ReplicatedLog[SiteState, SiteRecord]:
 
 def apply_record(state: SiteState, record: SiteRecord) -> SiteState:
     if isinstance(record, RestoreRecord):
-        return replace(state, restored_sequence=record.sequence)
+        return replace(state, restore=record, restore_id=record.restore_id, can_attest=False)
     if isinstance(record, SnapshotRecord):
-        return SiteState(record.public_state, record.ledger)
+        return SiteState(
+            record.public_state,
+            record.ledger,
+            restore_id=state.restore_id,
+            can_attest=record.is_attested,
+        )
     return finish_action(prepare_action(state, record), record)
 
 
@@ -54,6 +69,8 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
 def finish_action(state: SiteState, record: EntryRecord) -> SiteState:
     """Apply the rest of `record` to the result of `prepare_action`."""
     entry, ledger = record.proposal.entry, state.ledger
+    if record.message is not None:
+        state = replace(state, restore_id=b"", can_attest=True)
     if not isinstance(entry.action, Step):
         ledger = ledger.close_round(state.public, isinstance(entry.action, Commit))
     elif record.contribution:

@@ -13,10 +13,12 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
+import msgspec
 
 from fedlabel.core import codec
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import (
+    FIRST_VERSIONS,
     Answer,
     Call,
     CoordinatorMessage,
@@ -25,6 +27,8 @@ from fedlabel.core.messages import (
     Reply,
     Request,
     SiteMessage,
+    SyncRequest,
+    Versions,
 )
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.services.site.outbound_log import OutboundLog
@@ -46,6 +50,17 @@ _URL_RELOAD_SECONDS = 1.0
 _MAX_UNCONFIRMED_PONG_COUNT = 64
 
 logger = logging.getLogger(__name__)
+
+
+class _ForeignRequest(msgspec.Struct):
+    versions: Versions = FIRST_VERSIONS
+
+
+class _ForeignCall(msgspec.Struct, tag="call"):
+    """What can be read of a call in another protocol version."""
+
+    call_id: int
+    request: _ForeignRequest
 
 
 class Uplink:
@@ -139,8 +154,10 @@ class Uplink:
 
     async def _receive_messages(self, url: str, socket: aiohttp.ClientWebSocketResponse) -> None:
         pong_times: OrderedDict[int, float] = OrderedDict()
-        async for message in iterate_messages(socket, CoordinatorMessage):
+        async for message in iterate_messages(socket, CoordinatorMessage, _ForeignCall):
             self._receive_times[url] = time.monotonic()
+            if isinstance(message, _ForeignCall):
+                message = Call(message.call_id, SyncRequest(message.request.versions, b""))
             if isinstance(message, Call):
                 # A call outlives its connection, so that the coordinator's retry finds it stored.
                 task = asyncio.create_task(self._answer_call(socket, message))
@@ -162,6 +179,8 @@ class Uplink:
     async def _answer_call(self, socket: aiohttp.ClientWebSocketResponse, call: Call) -> None:
         try:
             reply = await self._handle_request(call.request)
+            if call.request.versions == FIRST_VERSIONS:  # It cannot decode "version_mismatch".
+                reply = msgspec.structs.replace(reply, status="invalid_plan")
             write = self._log_writer.submit(self._outbound_log.append_reply, call.request, reply)
             await asyncio.wrap_future(write)
             await self._send_message(socket, Answer(call.call_id, reply))

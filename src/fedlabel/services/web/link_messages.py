@@ -7,6 +7,7 @@ import aiohttp
 from aiohttp import web
 
 from fedlabel.core import codec
+from fedlabel.errors import FormatError
 
 LINK_PATH = "/v1/link"
 HEARTBEAT_SECONDS = 0.2
@@ -17,8 +18,14 @@ MAX_MESSAGE_BYTES = 256 * 1024**2
 
 
 async def iterate_messages(
-    socket: aiohttp.ClientWebSocketResponse | web.WebSocketResponse, message_type: Any
+    socket: aiohttp.ClientWebSocketResponse | web.WebSocketResponse,
+    message_type: Any,
+    fallback_type: Any = None,
 ) -> AsyncIterator[Any]:
     """Yield decoded messages until `socket` closes. Silence raises `TimeoutError`."""
     while (message := await socket.receive(DISCONNECT_SECONDS)).type is aiohttp.WSMsgType.BINARY:
-        yield codec.decode(message.data, message_type)
+        try:
+            value = codec.decode(message.data, message_type)
+        except FormatError:
+            value = codec.decode(message.data, fallback_type or message_type)
+        yield value

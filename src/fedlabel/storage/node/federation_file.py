@@ -3,7 +3,9 @@
 import base64
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
@@ -43,8 +45,20 @@ def _validate_masking_keys(path: Path, federation: Federation) -> None:
             ) from error
 
 
+def convert_federation(fields: dict[str, Any]) -> Federation:
+    """Also accept format 1, so that members can share one file while they upgrade."""
+    privacy = fields.get("privacy", {})
+    if fields.get("format_version", 1) == 1 and isinstance(privacy, dict):
+        names = privacy.keys() - {"shift_defence", "capacity_defence"}
+        fields = fields | {"format_version": 2, "privacy": {name: privacy[name] for name in names}}
+    return msgspec.convert(fields, Federation)
+
+
 def read_federation(path: Path, *, allow_site_quota: bool = False) -> Federation:
-    federation = read_toml(path, Federation)
+    try:
+        federation = convert_federation(read_toml(path, dict[str, Any]))
+    except (msgspec.ValidationError, InvalidInputError) as error:
+        raise InvalidInputError(f"{path} is invalid: {error.__cause__ or error}") from error
     _validate_authorities(path, federation)
     _validate_masking_keys(path, federation)
     try:

@@ -25,7 +25,9 @@ Record = TypeVar("Record")
 T = TypeVar("T")
 
 
-class _Head(msgspec.Struct, frozen=True):
+class _Head(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    """The tag is the format version of all records, so that no other release appends to them."""
+
     record_count: int = 0
     byte_count: int = 0
 
@@ -60,13 +62,13 @@ class ReplicatedLog(Generic[State, Record]):
     async def fetch_record_count(self) -> int:
         """Return the number of stored records, without applying them."""
         item = await self._store.get(HEAD_KEY)
-        return codec.decode(item.value, _Head).record_count if item else 0
+        return _decode_head(item).record_count
 
     async def refresh(self) -> State:
         """Apply the records that other replicas have appended."""
         async with self._lock:
             head_item, snapshots_item = await self._store.get_many([HEAD_KEY, "log/snapshots"])
-            head = codec.decode(head_item.value, _Head) if head_item else _Head()
+            head = _decode_head(head_item)
             state, start_index = self.state, self._head.record_count
             if head.record_count < start_index:
                 raise FormatError(
@@ -118,19 +120,40 @@ class ReplicatedLog(Generic[State, Record]):
             return next_state
 
     async def initialize(
-        self, state: State, record_count: int, last_records: Sequence[Record]
+        self,
+        state: State,
+        record_count: int,
+        last_records: Sequence[Record],
+        head_revision: int = ABSENT,
+        writes: Mapping[str, bytes] | None = None,
     ) -> None:
-        """Start an empty log at `state`, as if all but `last_records` had been compacted."""
-        values: dict[tuple[str, int], object] = {("states", record_count): state}
+        """Start the log at `state`, as if all but `last_records` had been compacted.
+
+        It takes effect, atomically with `writes`, only if the head still has `head_revision`.
+        """
+        expected = {HEAD_KEY: head_revision}
         for index, record in enumerate(last_records, record_count - len(last_records)):
-            values["records", index] = record
-        for (kind, index), value in values.items():
-            blob = await write_blob(self._store, _format_key("chunks", index), codec.encode(value))
-            await self._store.commit({}, {_format_key(kind, index): codec.encode(blob)})
+            blob = await write_blob(self._store, _format_key("chunks", index), codec.encode(record))
+            await self._store.commit(expected, {_format_key("records", index): codec.encode(blob)})
         head = _Head(record_count)
-        await self._store.commit(
-            {}, {HEAD_KEY: codec.encode(head), "log/snapshots": codec.encode([head])}
+        blob = await write_blob(
+            self._store, _format_key("chunks", record_count), codec.encode(state)
         )
+        await self._store.commit(
+            expected,
+            {
+                HEAD_KEY: codec.encode(head),
+                "log/snapshots": codec.encode([head]),
+                _format_key("states", record_count): codec.encode(blob),
+                **(writes or {}),
+            },
+        )
+
+    async def list_retained_records(self, start_index: int, end_index: int) -> list[Record]:
+        """Return those of a few records that have not been compacted or migrated."""
+        keys = [_format_key("records", index) for index in range(max(0, start_index), end_index)]
+        items = filter(None, await self._store.get_many(keys))
+        return [await self._read_value(item, self._record_type) for item in items]
 
     async def read_record(self, index: int) -> Record:
         (record,) = [record async for record in self.read_records(index, index + 1)]
@@ -176,9 +199,13 @@ class ReplicatedLog(Generic[State, Record]):
             _format_key("states", head.record_count): codec.encode(blob),
         }
         if await self._store.commit({"log/snapshots": item.revision if item else ABSENT}, writes):
-            for kind in ("records", "states", "chunks"):
-                end_key = _format_key(kind, heads[0].record_count)
-                await self._store.delete_range(f"log/{kind}/", end_key)
+            await self.delete_compacted()
+
+    async def delete_compacted(self) -> None:
+        """Delete what precedes the oldest retained snapshot."""
+        oldest = _decode_snapshot_heads(await self._store.get("log/snapshots"))[0]
+        for kind in ("records", "states", "chunks"):
+            await self._store.delete_range(f"log/{kind}/", _format_key(kind, oldest.record_count))
 
     def _is_snapshot_due(self, head: _Head) -> bool:
         return head.byte_count - self._snapshot_head.byte_count >= self._snapshot_interval_bytes
@@ -207,6 +234,15 @@ async def fence_snapshots(store: Store) -> None:
 
 def _format_key(kind: str, index: int) -> str:
     return f"log/{kind}/{index:012d}/"
+
+
+def _decode_head(item: Item | None) -> _Head:
+    try:
+        return codec.decode(item.value, _Head) if item else _Head()
+    except FormatError as error:
+        raise UnavailableError(
+            "the log has the format of another release, until a server migrates it"
+        ) from error
 
 
 def _decode_snapshot_heads(item: Item | None) -> list[_Head]:

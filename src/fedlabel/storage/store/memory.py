@@ -1,6 +1,6 @@
 """An in-memory `Store` with etcd's revision semantics, for the in-process engine."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
 from sortedcontainers import SortedDict
@@ -14,9 +14,9 @@ _MAX_CHARACTER = chr(0x10FFFF)
 class MemoryStore:
     """No method suspends, so each one is atomic on its event loop."""
 
-    def __init__(self) -> None:
-        self._items: SortedDict[str, Item] = SortedDict()
-        self._revision = 1
+    def __init__(self, items: Iterable[Item] = ()) -> None:
+        self._items: SortedDict[str, Item] = SortedDict((item.key, item) for item in items)
+        self._revision = max((item.revision for item in self._items.values()), default=1)
 
     async def get(self, key: str) -> Item | None:
         return self._items.get(key)

@@ -50,6 +50,8 @@ class LogAuditor:
         self.charges = ChargeReplay(state)
         self.message_digests: dict[int, str] = {}
         """The SHA-256 of the stored answer to each entry index."""
+        self.lost_indexes: set[int] = set()
+        """The entries whose records a restore has discarded."""
         self._masking_keys = masking_keys
         self._features: dict[int, np.ndarray] = {}
         self._violations: list[str] = []
@@ -84,7 +86,11 @@ class LogAuditor:
                     f"the message for entry {entry.index} does not match its charges"
                 )
             self._record_noise(record, query, federation)
-        self.state = apply_record(self.state, record)
+        previous, self.state = self.state, apply_record(self.state, record)
+        if previous.restore:
+            self.lost_indexes.update(
+                range(previous.public.next_index, self.state.public.next_index)
+            )
 
     def list_violations(self) -> list[str]:
         violations = self._violations + self.charges.list_violations()

@@ -1,5 +1,6 @@
 """The audit of one site's own store and outbound logs."""
 
+import math
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -46,13 +47,19 @@ async def audit_site(
     first_state, records = await open_site_log(store).read_history()
     auditor = LogAuditor(first_state, masking_keys)
     await auditor.check_records(store, records)
-    sent = [record for record in sent if record.next_index > first_state.public.next_index]
+    state = auditor.state
+    end_index = state.public.next_index if state.restore else math.inf
+    sent = [
+        record
+        for record in sent
+        if first_state.public.next_index < record.next_index <= end_index
+        and record.next_index - 1 not in auditor.lost_indexes
+    ]
     violations = auditor.list_violations() + [
         f"the vector sent for entry {record.next_index - 1} is not the stored message"
         for record in sent
         if auditor.message_digests.get(record.next_index - 1) != record.vector_digest
     ]
-    state = auditor.state
     settings = state.public.get_federation().privacy
     ledger = create_privacy_report(state.ledger, settings)
     recomputed = create_privacy_report(

@@ -6,9 +6,9 @@ import random
 
 from fedlabel.core.federation import MIN_SITE_COUNT, Federation
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
-from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_order
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment.membership import add_member, remove_member
-from fedlabel.services.site.restore import mark_restored
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, collect_evidence
@@ -94,8 +94,8 @@ class Operator:
         self.evidence.sites[site.name].generations[-1].add_segments(site.pool.segments)
         await self.evidence.sites[site.name].read_store(site.store)
         await delete_prefix(site.store, "")
-        await write_in_order(site.store, [item async for item in iterate_items(backup, "")])
-        await mark_restored(site.store, await site.pool.get_sequence(), self._alliance.time)
+        items = [item async for item in iterate_items(backup, "")]
+        await restore_store(site.store, items, await site.pool.get_sequence())
         await self.evidence.sites[site.name].start_generation(site.store)
 
     async def _rebuild_alliance_store(self) -> None:

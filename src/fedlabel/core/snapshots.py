@@ -1,0 +1,103 @@
+"""When a site may replace its copy of the public state by the coordinator's."""
+
+from collections.abc import Callable
+from typing import Literal
+
+import numpy as np
+
+from fedlabel.core.federation import Federation
+from fedlabel.core.masks import MaskingKey
+from fedlabel.core.messages import SyncRequest
+from fedlabel.core.refusals import require
+from fedlabel.core.replies import compute_restored_context, compute_sync_context, list_signers
+from fedlabel.core.state import PublicState
+
+
+def is_joining(own: PublicState, snapshot: PublicState, name: str) -> bool:
+    """Return whether the site joins or resumes, and so has answered none of the missing steps."""
+    is_member = own.federation is not None and name in own.federation.site_names
+    has_left = not is_member or name in own.departed_sites
+    return has_left and bool(snapshot.federation and name not in snapshot.federation.site_names)
+
+
+def verify_snapshot(
+    own: PublicState,
+    request: SyncRequest,
+    local: Federation,
+    name: str,
+    get_key: Callable[[Federation], MaskingKey],
+    restore_id: bytes = b"",
+) -> Literal["attested", "all_restored", "unsigned"]:
+    """Return whether a member that this site's own file pins has signed the snapshot.
+
+    A restored site passes its `restore_id`, so that no older snapshot can be replayed. All members
+    must sign the same state in the prepare phase, before the site sends any vector.
+    """
+    assert request.snapshot is not None
+    state, replies, opening = request.snapshot.state, request.snapshot.replies, request.opening
+    require(
+        state.round is None and state.next_index >= own.next_index,
+        "the snapshot is inside a round, or precedes this site's log",
+        "diverged_log",
+    )
+    federation = state.resolve_roster(opening)[0] if opening else state.get_federation()
+    require(
+        name in federation.site_names and local.can_replace(state.federation),
+        "the snapshot omits this site, or has other fixed settings",
+        "unapproved_federation",
+    )
+    context, key = compute_sync_context(state, opening, restore_id), get_key(federation)
+    signers = list_signers(replies, context, federation, name, key)
+    pinned_keys = {site.masking_key for site in local.members if site.name != name}
+    if any(federation.get_member(signer).masking_key in pinned_keys for signer in signers):
+        return "attested"
+    restored_names = {
+        name,
+        *list_signers(replies, compute_restored_context(restore_id), local, name, key),
+    }
+    if restore_id and restored_names >= set(local.select_active().site_names):
+        _verify_unsigned_state(own, state, local)
+        return "all_restored"
+    return "unsigned"
+
+
+def verify_upgrade(own: PublicState, state: PublicState, local: Federation) -> None:
+    """Check the coordinator's result of the migration against this site's, which may be older."""
+    _verify_unsigned_state(own, state, local)
+    is_live = own.cohorts.round_indexes >= state.cohorts.round_indexes.min()
+    row_count = np.count_nonzero(is_live)
+    require(
+        np.array_equal(state.cohorts.round_indexes[:row_count], own.cohorts.round_indexes[is_live])
+        and np.all(state.cohorts.charges[:row_count] >= own.cohorts.charges[is_live])
+        and state.lineage.version <= own.lineage.version + (state.next_index > own.next_index),
+        "the migrated state omits charges of this site's log, or adds versions",
+        "diverged_log",
+    )
+
+
+def _verify_unsigned_state(own: PublicState, state: PublicState, local: Federation) -> None:
+    previous, pinned, proposed = (
+        {site.masking_key for site in federation.members}
+        for federation in (
+            own.federation or local,
+            local.select_active(),
+            state.federation or local,
+        )
+    )
+    require(
+        previous & pinned <= proposed <= previous | pinned
+        and local.can_replace(state.federation)
+        and state.federation_file in (None, local, own.federation_file),
+        "the snapshot has members or settings that this site has not accepted",
+        "unapproved_federation",
+    )
+    cohorts = state.cohorts
+    require(
+        not (state.round or state.pending_query)
+        and state.round_index >= own.round_index
+        and state.lineage.version >= own.lineage.version
+        and np.all(np.diff(np.append(cohorts.round_indexes, state.round_index + 1)) > 0)
+        and min(cohorts.charges.min(initial=0), state.budget.spent_charge) >= 0,
+        "the snapshot is inside a round, precedes this site's log, or has invalid charges",
+        "diverged_log",
+    )

@@ -1,0 +1,43 @@
+"""Snapshot installation, for a site that joins, resumes, was restored or was upgraded."""
+
+from msgspec.structs import replace
+
+from fedlabel.core.accounting import compute_budgets
+from fedlabel.core.entries import Step
+from fedlabel.core.messages import SyncRequest
+from fedlabel.learning.settings import export_classifier
+from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.records import SnapshotRecord
+from fedlabel.services.site.restore import recover_ledger
+from fedlabel.services.site.round_outputs import publish_labels
+from fedlabel.services.site.state import SiteState
+from fedlabel.storage.store.interface import Store
+
+
+def has_lost_steps(state: SiteState, request: SyncRequest) -> bool:
+    """Return whether a restored site may have answered a step that its log lacks."""
+    assert request.snapshot is not None
+    next_index, entries = state.public.next_index, [item.entry for item in request.proposals]
+    ends = [
+        item for item in entries if item.index >= next_index and not isinstance(item.action, Step)
+    ]
+    return state.restore is not None and next_index + len(ends) < request.snapshot.state.next_index
+
+
+async def prepare_installation(
+    store: Store, state: SiteState, request: SyncRequest, is_attested: bool
+) -> SnapshotRecord:
+    """Write what the skipped commits would have written, and return the record to append."""
+    assert request.snapshot is not None
+    public, ledger, version = request.snapshot.state, state.ledger, state.public.lineage.version
+    if public.lineage.version > version:
+        models = ModelRegistry(store)
+        if await models.get_latest_version() != public.lineage.version:
+            await models.save_version(public.published_lineage, export_classifier(public))
+        await publish_labels(store, ledger.labels, version + 1)
+    if has_lost_steps(state, request) or not is_attested:
+        ledger = await recover_ledger(store, state, public, is_attested)
+    if state.restore and public.federation:
+        # The site has reported the cap since the restore, and a reported spend never falls.
+        ledger = replace(ledger, max_charges=compute_budgets(public.federation.privacy))
+    return SnapshotRecord(public, ledger, is_attested)

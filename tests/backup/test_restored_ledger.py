@@ -1,0 +1,240 @@
+"""What a restored site reports, trains on and accepts from the coordinator."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import FinalQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.messages import Snapshot, StepRequest, SyncRequest
+from fedlabel.learning.settings import get_versions
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.store import restore_store
+from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.storage.store.interface import iterate_items
+from tests.support.charges import RecordObserver, list_audit_violations, run_round
+from tests.support.protocol import (
+    create_alliance,
+    get_label_versions,
+    label_queue,
+    list_assignments,
+    upload_frames,
+)
+
+
+async def create_backup(site):
+    return [item async for item in iterate_items(site.store, "")]
+
+
+async def restore_backup(site, backup, is_store_lost=True):
+    if is_store_lost:
+        await delete_prefix(site.store, "")
+    await restore_store(site.store, backup, await site.pool.get_sequence())
+    site.participant = site.create_participant()
+
+
+async def start_alliance(**settings):
+    """Return an alliance whose first batch is labeled, its observer, site a, and a's labels."""
+    alliance = create_alliance(**settings)
+    observer = RecordObserver(alliance)
+    await run_round(alliance)
+    labels = (await alliance.finish_queues())["a"]
+    assert labels
+    return alliance, observer, alliance.sites["a"], labels
+
+
+def get_query(record):
+    return getattr(record.proposal.entry.action, "query", None)
+
+
+def list_trained_units(records):
+    paid = [item.contribution for item in records if isinstance(get_query(item), LabelQuery)]
+    return {unit for item in paid for unit in item.units.tolist()}
+
+
+async def test_labels_of_lost_rounds_get_no_second_budget():
+    _, observer, site, labels = await start_alliance()
+    backup = await create_backup(site)
+    await observer.run_rounds(3)
+    await restore_backup(site, backup)
+    await observer.check_spend(site)
+    upload_frames(site, 1500, seed=10)
+    await observer.run_rounds(3)
+    await observer.check_spend(site)
+    assert await get_label_versions(site, labels) == {2}
+    assignments, _ = await site.queue.list_assignments()
+    assert {item.frame.frame_id[:3] for item in assignments if item.round_index} == {"10-"}
+    assert await list_audit_violations(site) == []
+
+
+@pytest.mark.parametrize(
+    ("backup_type", "label_step_count"), [(None, 1), (None, 4), (BarrierQuery, 2), (LabelQuery, 3)]
+)
+async def test_restore_in_a_training_round_leaves_no_label_out(backup_type, label_step_count):
+    alliance, observer, site, labels = await start_alliance()
+    backups, label_steps = [await create_backup(site)], []
+
+    async def act_on_record(other, record):
+        if other is site and backup_type and isinstance(get_query(record), backup_type):
+            backups.append(await create_backup(site))
+        if other is site and isinstance(get_query(record), LabelQuery):
+            label_steps.append(record)
+            if len(label_steps) == label_step_count:
+                observer.on_record = None
+                await restore_backup(site, backups[:2][-1])
+
+    observer.on_record = act_on_record
+    assert (await run_round(alliance)).state == "aborted"
+    assert await get_label_versions(site, labels) == {None}
+    answer_count = len(observer.answers["a"])
+    assert (await run_round(alliance)).model_version == 2
+    assert await get_label_versions(site, labels) == {2}
+    assert list_trained_units(observer.answers["a"][answer_count:]) == {
+        item.frame.unit for item in labels
+    }
+    await observer.run_rounds(2)
+    await observer.check_spend(site)
+    assert await list_audit_violations(site) == []
+
+
+async def test_label_after_the_cutoff_of_a_lost_commit_enters_the_next_version():
+    alliance = create_alliance()
+    observer, site, saved = RecordObserver(alliance), alliance.sites["a"], []
+    await run_round(alliance)
+    late = await site.queue.claim("late")
+    await alliance.set_time(alliance.time + 7200)
+
+    async def save_late_label(other, record):
+        if other is site and isinstance(get_query(record), LabelQuery) and not saved:
+            await site.queue.save_label(late.assignment_id, "late", 1)
+            saved.append(await create_backup(site))
+
+    observer.on_record = save_late_label
+    await observer.run_rounds(1)
+    await restore_backup(site, saved[0])
+    await observer.run_rounds(1)
+    assert await get_label_versions(site, [late]) == {3}
+    assert late.frame.unit in list_trained_units(observer.answers["a"])
+
+
+async def test_lost_commit_keeps_the_pool_and_cancels_its_picks():
+    alliance, observer, site, labels = await start_alliance()
+    backups = []
+
+    async def back_up_final_step(other, record):
+        if other is site and isinstance(get_query(record), FinalQuery):
+            backups.append(await create_backup(site))
+
+    observer.on_record = back_up_final_step
+    await run_round(alliance)
+    delivered = await label_queue(site)
+    await restore_backup(site, backups[0])
+    await observer.run_rounds(1)
+    assert await get_label_versions(site, labels) == {2}
+    queued_ids = {item.assignment_id for item in await label_queue(site)}
+    assert delivered and queued_ids
+    assert queued_ids.isdisjoint(item.assignment_id for item in delivered)
+
+
+async def test_two_restored_sites_rejoin_and_pick_within_the_daily_budget():
+    alliance, observer, _, _ = await start_alliance(daily_label_budget=1000)
+    sites = [alliance.sites[name] for name in "ab"]
+    backups = [await create_backup(site) for site in sites]
+    while alliance.driver.log.state.budget.upper_bound < 600:
+        await observer.run_rounds(1)
+    earlier_ids = {item.assignment_id for item in await list_assignments(alliance)}
+    for site, backup in zip(sites, backups, strict=True):
+        await restore_backup(site, backup)
+    await observer.run_rounds(3)
+    later_ids = {item.assignment_id for item in await list_assignments(alliance)}
+    assert len(earlier_ids) < len(earlier_ids | later_ids) <= 1000
+    for site in sites:
+        await observer.check_spend(site)
+
+
+async def test_restore_after_a_barrier_test_draws_no_second_wait():
+    alliance = create_alliance(is_scheduled=True)
+    observer, site = RecordObserver(alliance), alliance.sites["a"]
+    await run_round(alliance)
+    backup = await create_backup(site)
+    while not alliance.driver.log.state.batch.is_late:
+        await run_round(alliance)
+    await restore_backup(site, backup)
+    while alliance.driver.log.state.lineage.version == 1:
+        await alliance.finish_queues(["b", "c"])
+        await run_round(alliance)
+    waits = {record.contribution.wait_slot_count for record in observer.answers["a"]}
+    assert len(waits - {None, 0.0}) == 1
+
+
+async def test_sites_that_were_all_restored_assume_that_every_budget_is_spent():
+    alliance, observer, site, labels = await start_alliance()
+    for other in alliance.sites.values():
+        await restore_backup(other, await create_backup(other))
+        upload_frames(other, 1500, seed=ord(other.name))
+    await observer.run_rounds(2)
+    assert alliance.driver.log.state.lineage.version == 3
+    assert await get_label_versions(site, labels) == {None}
+    assert {
+        item.participant.log.state.ledger.retired_sequence for item in alliance.sites.values()
+    } == {1}
+
+
+async def test_answer_that_a_lost_correction_may_have_spent_is_not_trained_on():
+    alliance = create_alliance()
+    observer, site = RecordObserver(alliance), alliance.sites["a"]
+    await run_round(alliance)
+    claim = await site.queue.claim("expert")
+    await site.queue.save_label(claim.assignment_id, "expert", None)
+    backup = await create_backup(site)
+    for _ in range(2):
+        await correct_label(site.store, Correction(claim.assignment_id, 1, "operator", 0))
+        answer_count = len(observer.answers["a"])
+        await observer.run_rounds(2)
+        await restore_backup(site, backup)
+    assert claim.frame.unit in list_trained_units(observer.answers["a"][:answer_count])
+    assert claim.frame.unit not in list_trained_units(observer.answers["a"][answer_count:])
+
+
+async def test_restore_keeps_the_labels_that_the_store_still_holds():
+    alliance, observer, site, _ = await start_alliance()
+    backup = await create_backup(site)
+    await run_round(alliance)
+    later_labels = await label_queue(site)
+    await restore_backup(site, backup, is_store_lost=False)
+    await observer.run_rounds(1)
+    assert await get_label_versions(site, later_labels) == {3}
+
+
+async def test_replayed_attestation_and_replayed_opening_are_refused():
+    alliance, observer, site, _ = await start_alliance()
+    state, versions = alliance.driver.log.state, get_versions(alliance.federation)
+    request, backup = SyncRequest(versions, state.head_digest), await create_backup(site)
+    await restore_backup(site, backup)
+    restore_id = (await site.participant.handle(request)).restore_id
+    attestation = await alliance.call("b", replace(request, restore_id=restore_id))
+    request = replace(request, snapshot=Snapshot(state, {"b": attestation}))
+    assert (await site.participant.handle(request)).status == "ok"
+
+    async def stop_round(*_):
+        task.cancel()
+        alliance.cut_off("b")
+        await asyncio.Future()
+
+    observer.on_record, task = stop_round, asyncio.create_task(alliance.run_next_round())
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+    alliance.intercept = None
+    await restore_backup(site, backup)
+    reply = await site.participant.handle(request)
+    assert reply.status == "restored"
+
+    # Site b has not seen the opening that site a answered, and so attests the state before it.
+    attestation = await alliance.call("b", replace(request, restore_id=reply.restore_id))
+    request = replace(request, snapshot=Snapshot(state, {"b": attestation}))
+    assert (await site.participant.handle(request)).status == "ok"
+    opening = await alliance.driver.log.read_record(state.next_index)
+    assert (await site.participant.handle(StepRequest(versions, opening))).status == "restored"

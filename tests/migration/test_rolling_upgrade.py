@@ -1,0 +1,213 @@
+"""Upgrades the processes of release 0.1.0 one organization at a time, under the fault workload.
+
+FEDLABEL_OLD_PYTHON must name the interpreter of an installation of that release.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import time
+
+import numpy as np
+import onnxruntime
+import pytest
+
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.cluster.ports import allocate_ports
+from fedlabel.services.site.assignments import iterate_assignments
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.tools.faults import history as events
+from fedlabel.tools.faults import testbed as testbeds
+from fedlabel.tools.faults.checker import check_client_failures
+from fedlabel.tools.faults.checks import assignments, durability, privacy
+from fedlabel.tools.faults.checks.ordering import find_regressions
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT
+from tests.support.cluster import wait_until
+from tests.support.commands import FEDLABEL, run_command, start_command
+from tests.support.sites import OperatedSite
+
+OLD_FEDLABEL = (os.environ.get("FEDLABEL_OLD_PYTHON"), "-B", "-m", "fedlabel")
+SITES = ("site_0", "site_1", "site_2")
+TASK_OPTIONS = "--classes", ",".join(CLASSES), "--feature-count", FEATURE_COUNT
+EXPERT_COUNT = 8
+
+pytestmark = pytest.mark.skipif(not OLD_FEDLABEL[0], reason="FEDLABEL_OLD_PYTHON is not set")
+
+
+def run_old_command(*arguments):
+    return run_command(*arguments, program=OLD_FEDLABEL).stdout.strip()
+
+
+class OldCluster:
+    ORDER = ("site_1", None, "site_0", "site_2")
+
+    def __init__(self, directory, cleanup):
+        options = "--directory", directory, "--sites", 3, "--manual-rounds"
+        run_old_command("cluster", "up", *options, *TASK_OPTIONS)
+        self.cluster = LocalCluster(directory)
+        cleanup.callback(self.cluster.stop)
+
+    def upgrade_nodes(self, site, names):
+        self.cluster.kill(names)
+        self.cluster.start(names)
+
+
+class OldDeployment:
+    ORDER = (None, *SITES)
+
+    def __init__(self, directory, cleanup):
+        self._directory, self._stacks = directory, {}
+        directory.mkdir()
+        for site in self.ORDER:
+            options = "--directory", self._get_directory(site), "--host", "localhost"
+            options += "--port", next(allocate_ports())
+            kind = (
+                ("site", "init", "--name", site, "--experts", 50)
+                if site
+                else ("coordinator", "init")
+            )
+            run_old_command(*kind, *options)
+        path, coordinator = directory / "federation.toml", directory / "alliance/coordinator.toml"
+        members = sorted(directory.glob("*/*.member.toml"))
+        run_old_command(
+            "federation", "create", path, *members, "--coordinator", coordinator, *TASK_OPTIONS
+        )
+        path.write_text(path.read_text().replace("manual_rounds = false", "manual_rounds = true"))
+        for site in self.ORDER:
+            run_old_command("federation", "install", path, "--directory", self._get_directory(site))
+            self._stacks[site] = cleanup.enter_context(contextlib.ExitStack())
+            self._start_nodes(site, OLD_FEDLABEL)
+        self.cluster = self._describe_as_cluster()
+
+    def upgrade_nodes(self, site, names):
+        self._stacks[site].close()
+        self._start_nodes(site, FEDLABEL)
+
+    def _get_directory(self, site):
+        return self._directory / (site or "alliance")
+
+    def _start_nodes(self, site, program):
+        arguments, log_file = (
+            ("serve", "--directory", self._get_directory(site)),
+            self._directory / f"{site}.log",
+        )
+        self._stacks[site].enter_context(
+            start_command(*arguments, log_file=log_file, program=program)
+        )
+
+    def _describe_as_cluster(self):
+        """The workload finds its URLs and tokens in a cluster.json."""
+        directories = list(map(self._get_directory, self.ORDER))
+        coordinator, *sites = (
+            json.loads((path / "client.json").read_text()) for path in directories
+        )
+        for site, path in zip(sites, directories[1:], strict=True):
+            site["name"] = path.name
+            site["expert_tokens"] = [
+                run_old_command("expert", "add", f"expert_{index}", "--directory", path)
+                for index in range(EXPERT_COUNT)
+            ]
+        description = {"ca_file": "ca.pem", "coordinator": coordinator, "sites": sites, "nodes": []}
+        (self._directory / "cluster.json").write_text(json.dumps(description))
+        (self._directory / "ca.pem").write_text(
+            "".join((path / "ca.pem").read_text() for path in directories)
+        )
+        return LocalCluster(self._directory)
+
+
+def compute_predictions(client, version):
+    session = onnxruntime.InferenceSession(client.download_model(version))
+    return session.run(None, {session.get_inputs()[0].name: np.eye(FEATURE_COUNT, dtype="f4")})[0]
+
+
+async def read_assignments(cluster):
+    evidence = Evidence({site: SiteEvidence() for site in SITES})
+    for name, site in evidence.sites.items():
+        async with open_store(
+            cluster.configs[cluster.find_nodes(Role.SITE_SERVER, name)[0]]
+        ) as store:
+            site.assignments.update(
+                {item.assignment_id: item async for item in iterate_assignments(store, "")}
+            )
+    return evidence
+
+
+def list_violations(evidence, history, due_time):
+    """Apply those of the checker's rules that do not replay the log from its first entry."""
+    violations = [
+        *check_client_failures(history),
+        *assignments._check_deliveries(evidence, history),
+        *(
+            count
+            for count in assignments.count_daily_assignments(evidence).values()
+            if count > 2000
+        ),
+        *durability._check_uploads(events.select_events(history, events.Upload)),
+        *find_regressions(
+            events.select_events(history, events.ModelRead), lambda read: read.version
+        ),
+    ]
+    for site in SITES:
+        reads = [
+            read for read in events.select_events(history, events.PrivacyRead) if read.site == site
+        ]
+        violations += privacy._check_reports(reads, true_epsilon=0, epsilon_cap=8)
+    for (site, assignment_id), saves in durability._group_saves(history).items():
+        stored = evidence.sites[site].assignments[assignment_id]
+        is_due = stored.label is not None and saves[-1].end_time < due_time
+        if stored.label != saves[-1].label or (is_due and not stored.first_model_version):
+            violations.append(stored)
+    return violations
+
+
+def upgrade_organizations(old, testbed):
+    for index, site in enumerate(old.ORDER, start=1):
+        old.upgrade_nodes(site, testbed.list_nodes(site))
+        upgraded, behind = old.ORDER[:index], old.ORDER[index:]
+        expected = dict.fromkeys(behind, "version_mismatch")
+        if None in behind:
+            expected = dict.fromkeys(upgraded, "invalid_plan")
+        if behind:
+            testbed.wait_until(
+                f"the round waits for {expected}",
+                lambda reasons=expected: testbed.fetch_waiting_reasons() == reasons,
+            )
+
+
+@pytest.mark.parametrize("create_old", [OldCluster, OldDeployment])
+def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp_path):
+    history_file = events.HistoryFile(tmp_path / "history.jsonl")
+    with contextlib.ExitStack() as cleanup:
+        old = create_old(tmp_path / "alliance", cleanup)
+        testbed, site = (
+            testbeds.Testbed(old.cluster, history_file, seed=0),
+            OperatedSite(old.cluster, "site_0", tmp_path),
+        )
+        with testbed.workload.run_clients():
+            wait_until(lambda: testbed.workload.latest_version >= 6, 200)
+            run_old_command("backup", tmp_path / "backup", *site.options)
+            expected = [compute_predictions(site.client, version) for version in range(1, 6)]
+            wait_until(lambda: site.client.get_status()["protocol"]["is_round_open"])
+            upgrade_organizations(old, testbed)
+            due_time = time.time()
+            for _ in range(2):
+                testbed.wait_for_version(testbeds.BATCH_TIMEOUT_SECONDS)
+            for clients in testbed.workload.list_clients():
+                clients.join_loops()
+        history = events.read_history(history_file.path)
+        assert list_violations(asyncio.run(read_assignments(old.cluster)), history, due_time) == []
+        actual = [compute_predictions(site.client, version) for version in range(1, 6)]
+        np.testing.assert_allclose(actual, expected, atol=1e-5)
+        for name in SITES:
+            assert (
+                OperatedSite(old.cluster, name, tmp_path).run_command("audit")["violations"] == []
+            )
+        if create_old is OldCluster:
+            site.erase_nodes(Role.SITE_STORE)
+            site.run_command("restore", tmp_path / "backup", "--workers-intact")
+            old.cluster.start()
+            assert old.cluster.create_coordinator_client().run_round()["state"] == "committed"
+            assert all(label["first_model_version"] for label in site.client.list_labels())

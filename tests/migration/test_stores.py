@@ -1,0 +1,189 @@
+"""Stores that release 0.1.0 wrote, stopped after each entry of a training round."""
+
+import asyncio
+import contextlib
+import itertools
+import lzma
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.core.messages import Snapshot, SyncRequest
+from fedlabel.errors import UnavailableError
+from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.settings import get_versions
+from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.store import restore_store
+from fedlabel.operations.migration.alliance import migrate_alliance_store
+from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.services.site.assignments import iterate_assignments
+from fedlabel.storage.store.interface import Item, iterate_items
+from fedlabel.storage.store.memory import MemoryStore
+from tests.support.charges import RecordObserver, list_audit_violations, run_round
+from tests.support.pools import draw_features
+from tests.support.protocol import create_alliance, create_member, get_label_versions
+
+FIXTURE_FILE = Path(__file__).with_name("release_stores.xz")
+FIXTURE = msgspec.msgpack.decode(lzma.decompress(FIXTURE_FILE.read_bytes()))
+STOPS = {stop["name"].lstrip("0123456789_"): stop for stop in FIXTURE["stops"]}
+"""The last stop of each kind."""
+FIRST_STOP, IDLE_STOP = FIXTURE["stops"][0], STOPS["idle"]
+
+
+def list_items(organization):
+    return [Item(*fields) for fields in organization["items"]]
+
+
+async def read_values(store):
+    return {item.key: item.value async for item in iterate_items(store, "")}
+
+
+async def read_answers(store):
+    return {
+        item.assignment_id: (item.frame.frame_id, item.state, item.label, item.first_model_version)
+        async for item in iterate_assignments(store, "")
+    }
+
+
+async def upgrade_alliance(stop):
+    alliance = create_alliance(frame_count=4000)
+    alliance.store.__init__(list_items(stop))
+    await migrate_alliance_store(alliance.store)
+    for name, site in alliance.sites.items():
+        site.store.__init__(list_items(stop["sites"][name]))
+        answers = await read_answers(site.store)
+        await migrate_site_store(site.store)
+        assert await read_answers(site.store) == answers
+    alliance.time = (await alliance.driver.log.refresh()).time + 60
+    return alliance
+
+
+@pytest.mark.parametrize("name", STOPS)
+async def test_upgrade_keeps_labels_models_and_spend(name):
+    alliance = await upgrade_alliance(STOPS[name])
+    observer, old = RecordObserver(alliance), alliance.driver.log.state
+    for site in alliance.sites.values():
+        report = await site.participant.get_privacy_report()
+        assert report.epsilon_spent >= STOPS[name]["sites"][site.name]["epsilon"]
+    await observer.run_rounds(2)
+    lineage = alliance.driver.log.state.lineage
+    assert lineage.version == old.lineage.version + 2
+    assert lineage.rounds[:-2] == old.lineage.rounds
+    for site in alliance.sites.values():
+        await observer.check_spend(site, STOPS[name]["sites"][site.name]["unit_charges"])
+        assert await list_audit_violations(site) == []
+        labels = [item for item in (await site.queue.list_labels())[0] if not item.is_retired]
+        assert None not in await get_label_versions(site, labels)
+        for version, expected in enumerate(FIXTURE["predictions"][: old.lineage.version], start=1):
+            classifier = await site.models.get_classifier(version)
+            actual = predict_probabilities(classifier, draw_features(5, 4))
+            np.testing.assert_allclose(actual, expected, atol=1e-6)
+
+
+class FailingStore(MemoryStore):
+    """Fails after `write_count` writes, and lets other tasks run before each one."""
+
+    write_count = 10**6
+
+    async def _count_write(self):
+        await asyncio.sleep(0)
+        self.write_count -= 1
+        if self.write_count < 0:
+            raise UnavailableError("the server was killed")
+
+    async def commit(self, expected, writes):
+        await self._count_write()
+        return await super().commit(expected, writes)
+
+    async def delete_range(self, start, end):
+        await self._count_write()
+        await super().delete_range(start, end)
+
+
+@pytest.mark.parametrize(
+    ("organization", "migrate_store"),
+    [(FIRST_STOP, migrate_alliance_store), (FIRST_STOP["sites"]["a"], migrate_site_store)],
+    ids=["alliance", "site"],
+)
+async def test_killed_and_concurrent_migrations_give_the_same_store(organization, migrate_store):
+    expected = MemoryStore(list_items(organization))
+    await migrate_store(expected)
+    for write_count in itertools.count():
+        store = FailingStore(list_items(organization))
+        store.write_count = write_count
+        with contextlib.suppress(UnavailableError):
+            await migrate_store(store)
+            break
+        del store.write_count
+        await asyncio.gather(migrate_store(store), migrate_store(store))
+        assert await read_values(store) == await read_values(expected)
+    assert write_count > 0
+
+
+@pytest.mark.parametrize("round_count", [0, 2])
+async def test_old_backup_restores_after_the_upgrade(round_count):
+    alliance = await upgrade_alliance(IDLE_STOP)
+    observer, site = RecordObserver(alliance), alliance.sites["b"]
+    expected = await read_answers(site.store)
+    await observer.run_rounds(round_count)
+    await delete_prefix(site.store, "")
+    await restore_store(site.store, list_items(FIRST_STOP["sites"]["b"]), pool_sequence=1)
+    site.participant = site.create_participant()
+    await observer.run_rounds(2)
+    await observer.check_spend(site, IDLE_STOP["sites"]["b"]["unit_charges"])
+    assert (await read_answers(site.store)).items() <= expected.items()
+
+
+async def test_alliance_store_can_be_rebuilt_during_the_upgrade():
+    alliance = await upgrade_alliance(FIRST_STOP)
+    version = alliance.driver.log.state.lineage.version
+    checkpoints = [await read_checkpoint(site.store, site.name) for site in alliance.sites.values()]
+    await delete_prefix(alliance.store, "")
+    await rebuild_alliance_store(alliance.store, alliance.federation, checkpoints)
+    alliance.driver = alliance.create_driver()
+    await alliance.driver.log.refresh()
+    await RecordObserver(alliance).run_rounds(1)
+    assert alliance.driver.log.state.lineage.version == version + 1
+
+
+def replace_member(state):
+    members = (*state.federation.members[:2], create_member("x"))
+    return replace(state, federation=replace(state.federation, members=members))
+
+
+@pytest.mark.parametrize(
+    ("change_state", "status"),
+    [
+        (lambda state: state, "ok"),
+        (replace_member, "unapproved_federation"),
+        (lambda state: replace(state, cohorts=state.cohorts.add_charge(0, -1)), "diverged_log"),
+        (lambda state: replace(state, lineage=replace(state.lineage, version=1)), "diverged_log"),
+        (lambda state: replace(state, lineage=replace(state.lineage, version=99)), "diverged_log"),
+        (lambda state: replace(state, min_member_index=state.next_index + 1), "diverged_log"),
+    ],
+)
+async def test_site_verifies_the_coordinators_migration(change_state, status):
+    alliance = await upgrade_alliance(IDLE_STOP)
+    state = change_state(alliance.driver.log.state)
+    request = SyncRequest(
+        get_versions(alliance.federation), state.head_digest, snapshot=Snapshot(state, {})
+    )
+    assert (await alliance.call("a", request)).status == status
+
+
+async def test_scheduled_alliance_publishes_only_after_the_old_queues_are_finished():
+    alliance = await upgrade_alliance(IDLE_STOP)
+    old, alliance.is_scheduled = alliance.driver.log.state, True
+    alliance.federation = old.federation
+    await alliance.finish_queues(["a", "b"])
+    await alliance.set_time(old.batch.deadline)
+    assert (await run_round(alliance)).model_version is None
+    await alliance.set_time(alliance.time + 7 * SECONDS_PER_DAY)
+    await alliance.finish_queues()
+    await alliance.set_time(alliance.time + SECONDS_PER_DAY)
+    assert (await run_round(alliance)).model_version == old.lineage.version + 1
