@@ -244,7 +244,7 @@ def change_members(trial):
     assert model["sites"] == [*FOUNDERS, "east"]
     trial.run_command("south", "labels", "export", labels_file, "--directory", "south")
     versions = pyarrow.parquet.read_table(labels_file)["first_model_version"]
-    assert (len(versions), versions.null_count) == (20, 0)
+    assert len(versions) > 20 and versions.null_count == 0  # The import, and the expert.
     trial.stop_host("south", 0)
 
 

@@ -1,0 +1,48 @@
+# Which etcd to run
+
+## Problem
+
+Release 0.1.0 installed etcd 3.4.16, and preferred any `etcd` on `PATH`. etcd's `CHANGELOG/README.md`
+names 3.4.22 and 3.5.6 as its production minimum. 3.7 rejects one of our flags, and a member then
+restarted it 57 times in 15 s. Worse, two quick exits count as a damaged disk, so a member with a bad
+executable and a healthy quorum would discard its data.
+
+## Upstream bugs that could reach us
+
+From etcd's changelogs and `tests/robustness/README.md`. We use no watch and no authentication.
+
+| Bug | Affected | Our answer |
+|---|---|---|
+| Stale reads after a process pause | 3.4.20 to 3.4.41, 3.5.0 to 3.5.27, 3.6.0 to 3.6.8 | Never taken from `PATH`. |
+| Corruption when a snapshot installation overlaps a defragmentation | Before 3.4.38 and 3.5.23 | A member defragments only after it has answered a linearizable read. Old versions do so only when full. |
+| The directory is not synced after a defragmentation's rename | Before 3.5.37 | We sync it. A short window remains between the rename and our call. |
+| A leader that removed itself serves a stale read index | Before 3.5.36 | Only stopped members are removed. |
+| A transaction that writes and reads a compacted revision | 3.4 and early 3.5 | Our reads at a revision never write. |
+| The revision falls after a crash during a compaction | 3.4 and early 3.5 | Not avoided on the 3.4.16 fallback. |
+
+Wrong guess: that any later 3.4 is better. The stale read was *introduced* in 3.4.20, so Debian 12's
+3.4.23 meets etcd's minimum and has a bug that 3.4.16 lacks. The rule for `PATH` is therefore the
+first fixed release of each series, not the production minimum.
+
+## Sources
+
+| Option | Version | Outcome |
+|---|---|---|
+| conda-forge | 3.4.16 was its newest build that we could get | Kept as the fallback, now with a pinned checksum and a warning. |
+| Debian 12, Debian 13 | 3.4.23, 3.5.16 | Both have the stale read. |
+| Debian unstable | 3.5.30 | Chosen. Its executable needs only glibc 2.34. `apt-get download` with private package lists needs no root. |
+| etcd's own archives | 3.5 to 3.7 | We could not download them, so we could neither test nor pin them. They would serve every platform, and should replace both packages. |
+
+3.6 or 3.7 could not be the default in any case: etcd upgrades one series at a time, and data of
+3.4.16 must open. A test writes with 3.4.16 and reads with 3.5.30, at the same revision. The store's
+other tests passed on 3.5.30 without a change.
+
+The pin is weak in one way: Debian deletes a superseded package from unstable. New installations then
+fall back to 3.4.16, with the warning, until the pin is updated.
+
+## Starting
+
+Of our flags, only `--experimental-peer-skip-client-san-verification` differs between the sources of
+3.5.30, 3.6.9 and 3.7.4. `etcd FLAGS --version` parses all flags and exits, so a member runs that
+before it asks for admission. A bad executable now ends the node with one message, and never counts
+as a failing disk.
