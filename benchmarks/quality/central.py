@@ -36,6 +36,7 @@ _RANDOM_CANDIDATES = (
     Candidate(0.01, 0.5, is_whitened=True),
 )
 _FULL_CANDIDATES = (
+    Candidate(0.01),
     Candidate(0.1, is_whitened=True),
     Candidate(0.1, 1, 1024),
     Candidate(3, 2, 1024),
