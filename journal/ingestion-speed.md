@@ -39,7 +39,7 @@ site server process is the bottleneck. Building segments on the workers has not 
 ## Second attempt
 
 **Result:** about 1.8 times the rate of commit `5407f3f`, and still a miss.
-[docs/latency.md](../docs/latency.md#ingestion) has the runs. The benchmark now runs a round first,
+The runs are below. The benchmark now runs a round first,
 so workers also encode what they receive. The 413k above excluded that work.
 
 "Small machine" is a shared 8-core VM, with real-time priority for the site's nodes. "Large machine"
@@ -116,3 +116,55 @@ writes, probes and merges. Four workers were no faster, so the upload process or
 at its limit too. Not tried: a receiver outside the worker's GIL, one builder process for each group
 of shards, and overlapping consecutive files in `fedlabel ingest`. The last would make it depend on
 timing which of two duplicates is kept.
+
+### Runs of version 0.1.0
+
+| Files | Case | Thousand frames a second | At `5407f3f` |
+|---|---|---|---|
+| Parquet, 1M frames each | `list:1000000:2` | 660, 706, 585 | 370, 403, 418 |
+| Parquet, 3M frames | `list:3000000:1` | 698, 715, 635 | 354, 379, 334 |
+| 1M frames each by `fedlabel ingest`, with its start-up | `list:1000000:2:command` | 510, 460, 410 | 304, 278, 257 |
+| Parquet with a column for each feature | `columns:1000000:1` | 462, 432, 329 | 353, 311, 261 |
+| CSV | `csv:200000:1` | 88, 83, 70 | 72, 72, 62 |
+| Parquet, 1,000 frames each | `list:1000:10` | 12, 11, 8 | 13, 12, 10 |
+
+## Third attempt
+
+Workers now encode after their acknowledgement. Three files of 1M frames on the large machine, one run
+each, with each change alone:
+
+| Change | Thousand frames/s |
+|---|---|
+| None | 767 |
+| Batches of twice the size | 790, with 1.8 instead of 1.3 GB |
+| A sync after 8 MiB instead of 1 MiB | 716 |
+| Confined to 12 cores | 757 |
+| Higher malloc thresholds | 775 |
+| On another VM: receiving while a thread spools (`experiments/overlapped_spool.py`), with a GIL switch interval of 0.5 ms in every node | 716 |
+| The same with a read buffer of 1 MiB | 717 |
+
+Because nothing after the spool changed the rate, I guessed that receiving was the limit. That was
+wrong, and I should have measured it first: a body alone arrives at 553 MB/s (2.1M frames/s), and a
+file of duplicates, which is also decoded, hashed and probed, at 1.6M frames/s. So more than half of
+the time is in building, sending and storing segments. Which of those three limits it is still open.
+The next runs should repeat tmpfs and four workers, which were last tried while encoding hid them.
+
+## One frame in each request
+
+50 cameras each post one frame a second. At most four uploads ran at once, and each was a commit with
+a probe of every shard. Ten files of 1,000 frames had taken about 85 ms each.
+
+| Change, including those above | Machine | p50, ms | p99, ms |
+|---|---|---|---|
+| Small bodies stay in memory; concurrent ones share a commit and a write of the upload totals | Small, load 10 | 10,617 | 16,318 |
+| Convert all short columns in one Arrow call: 11 to 3 ms of CPU for a file | Small, load 30 | 392 | 751 |
+| The same | Large | 158 | 368 |
+| Small commits run on the event loop, small probes on one thread, and the switch interval is 0.5 ms | Large, with 25 s of waiting for its host | 93 | 463 |
+
+Group commit alone collapsed, although its CPU time should have fitted one core. A CSV row of 64
+columns made about 400 Arrow calls, and each handed the GIL to another parser. The last row's three
+changes were not timed apart. Its p95 fell from 292 to 221 ms, and the cause of its tail is not isolated.
+
+With cameras on both servers, commits conflict and are repeated: p50 was 285 and then 187 ms. A
+write-ahead log in etcd would acknowledge in one round trip, but it could not report duplicates exactly,
+and it would put features into etcd's memory. It was not built.

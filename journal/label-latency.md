@@ -49,7 +49,7 @@ was not isolated.
 
 The script now runs phases (idle, rounds, upload, both), and times four probes beside the saves: the
 load generator's own lag, a static page, a store read and an `fsync`. It refills the queue by 42
-frames instead of 1,000. [docs/latency.md](../docs/latency.md#saving-a-label) has the final runs.
+frames instead of 1,000.
 
 | Cause | How it showed | Change | Gain alone |
 |---|---|---|---|
@@ -90,3 +90,36 @@ There were two causes.
    98 s at commit `5407f3f`, and the uploading site computes nearly the whole sample. I attribute the
    8 s steps to this from the code, not from a trace. It also happens after the upload has ended.
    `--clip-length 16` triggers it, and it has not been timed since.
+
+## Runs of version 0.1.0
+
+Nine sites on a 32-core VM, in alternating runs. The host was busy in the last pair.
+
+| Load | Version | p50, ms | p99, ms | Slowest round, s |
+|---|---|---|---|---|
+| Rounds | 0.1.0 | 8, 7, 10 | 19, 21, 27 | 1.6, 1.7, 1.9 |
+| | `5407f3f` | 14, 12, 17 | 47, 154, 51 | 1.8, 2.0, 2.0 |
+| Rounds and an upload | 0.1.0 | 11, 10, 13 | 32, 48, 46 | 2.2, 2.2, 2.8 |
+| | `5407f3f` | 14, 12, 24 | 92, 63, 221 | 9.9, 17.3, 17.9 |
+| The same, with the upload at the experts' own server | 0.1.0 | 24 | 206 | 3.4 |
+
+## Uploads at the experts' own server
+
+The server's event loop decrypts an upload's body, several megabytes in one iteration, and a save needs
+many iterations. A TLS connection cannot move to the upload process after its handshake, and a second
+port would change every site's firewall. So the upload yields instead.
+
+Three sites on a 32-core VM, without rounds, one run each:
+
+| Variant | p50, ms | p99, ms | Upload, thousand frames/s |
+|---|---|---|---|
+| No upload | 6.8 | 22 | |
+| A read buffer of 256 KiB instead of 1 MiB | 12.7 | 35 | 463 |
+| **Also pause the body for up to 20 ms while an expert's request runs** | 8.6 | 16 | 251 |
+| The same with the overlapped spool, while the virtual CPUs waited 6 s for their host | 8.9 | 30 | 297 |
+| The chosen variant, with training rounds back to back | 9.6 | 64 | 199 |
+
+The pause halves the upload at 100 labels a second, which is a whole day's budget in 20 s. Rounds are
+the remaining cause of slow saves. I suspect their computation in the same process and their etcd
+writes, and have not isolated either. The 206 ms above had nine sites and another protocol, so it is
+not strictly comparable.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import secrets
 import shutil
 from collections.abc import AsyncIterator, Iterator
@@ -13,7 +12,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from fedlabel.errors import InvalidInputError, TooLargeError, UnavailableError
-from fedlabel.services.web.concurrency import PriorityGate, discard_result
+from fedlabel.services.web.concurrency import PriorityGate
 from fedlabel.services.web.problems import (
     CSV_TYPE,
     JSON_TYPE,
@@ -30,7 +29,6 @@ MAX_SMALL_UPLOAD_BYTES = 128 * 1024
 MAX_SMALL_UPLOAD_COUNT = 512
 """Small uploads stay in memory and never queue behind large ones."""
 _CHUNK_TIMEOUT_SECONDS = 30
-_WRITE_BYTES = 4 << 20
 _MAX_PAUSE_SECONDS = 0.02
 """For each chunk of a large upload, so that experts' requests cannot starve it."""
 
@@ -75,36 +73,15 @@ class SpooledBody(NamedTuple):
         return self.source
 
 
-def _append_chunks(path: Path, chunks: list[bytes]) -> None:
-    """Fails if `path` has been unlinked."""
-    with path.open("r+b") as file:
-        file.seek(0, os.SEEK_END)
-        file.writelines(chunks)
-
-
 async def _write_body(request: web.Request, max_bytes: int, path: Path, gate: PriorityGate) -> None:
-    """Receive each part of the body while a thread writes the previous one."""
-    loop = asyncio.get_running_loop()
-    write: asyncio.Future[None] = loop.create_future()
-    write.set_result(None)
-    chunks, pending_bytes = [], 0
     try:
-        with _translate_os_error():
+        with _translate_os_error(), path.open("ab") as file:
             async for chunk in _iterate_chunks(request, max_bytes):
-                chunks.append(chunk)
-                pending_bytes += len(chunk)
-                if pending_bytes >= _WRITE_BYTES:
-                    await write
-                    write = loop.run_in_executor(None, _append_chunks, path, chunks)
-                    chunks, pending_bytes = [], 0
+                await asyncio.to_thread(file.write, chunk)
                 await gate.wait_until_idle(_MAX_PAUSE_SECONDS)
-            await write
-            await asyncio.to_thread(_append_chunks, path, chunks)
     except Exception:
         await asyncio.to_thread(path.unlink)
         raise
-    finally:
-        write.add_done_callback(discard_result)
 
 
 @contextlib.contextmanager
@@ -180,8 +157,7 @@ class UploadSpool:
                 finally:
                     await transfer
         finally:
-            # Freeing the pages of a large file need not delay the response.
-            asyncio.get_running_loop().run_in_executor(None, lambda: path.unlink(missing_ok=True))
+            await asyncio.to_thread(path.unlink, missing_ok=True)
 
     def _create_file(self, path: Path) -> None:
         self._directory.mkdir(mode=0o700, exist_ok=True)

@@ -1,0 +1,36 @@
+# Features from images
+
+## Problem
+
+Users have image files, and `ingest` took only feature tables. If two sites differ in their model or
+its preprocessing, the shared model silently learns nothing useful.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the model runs | In the command, on any machine of the site | In the site server: a ViT takes 0.1 core seconds an image, next to label saves that have 25 ms. |
+| What is pinned | The file's hash and the preprocessing, in the federation file and in each exported model | A model name: two exports need not be equal. A hash alone: another value range changes every feature. |
+| Parallelism | One image for each run, one thread for each core | Batches: a model may have a fixed batch size, and an image's features should not depend on its neighbors. |
+| Frame ids | Relative to the site's image directory, or else absolute | Relative to the argument: `day2/0001.png` would be dropped as a duplicate of `day1/0001.png`. |
+| Groups | Each directory below the common parent of the arguments | Always the image's directory: a flat directory would get one label in all. |
+| Radiometric scaling | The image's range without dead pixels, or a pinned range | Dividing by 65,535: a 12 K hot spot is 2% of that. Minimum to maximum: one dead pixel does the same. |
+| Resizing | The whole image | The model's usual center crop, which hides defects at the edge. |
+| Pooling | The mean over tokens, which every architecture has | The class token, which was no better. |
+
+## Results
+
+On the 2,624 solar cells of `elpv-dataset` (Buerhop-Lutz, Deitsch and others), a quarter held out, AP of
+the defective class with DINOv2 small:
+
+| Learner | Labels | Token mean | Class token |
+|---|---|---|---|
+| Logistic regression, no privacy | 532 | 0.900 | 0.899 |
+| The same | 1,968 | 0.915 | 0.914 |
+| The first private learner with batches, 3 sites, 12 rounds | 532 | 0.32 | |
+
+Chance is 0.34. So the features separate the classes, and that learner failed on a pool of 1,968 units
+with 384 features.
+
+The manual exports the default from its publisher's weights. Ready-made ONNX copies of it could not be
+downloaded for testing.
