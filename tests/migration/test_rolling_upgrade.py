@@ -164,8 +164,19 @@ def list_violations(evidence, history, due_time):
 
 
 def upgrade_organizations(old, testbed):
+    """Each site's experts leave their queue until just after its own upgrade."""
+    sites = testbed.workload.sites
+    for workload in sites.values():
+        workload.are_claims_paused = True
+    wait_until(lambda: all(workload.fetch_queued_count() for workload in sites.values()), 200)
+    client = old.cluster.create_site_client("site_0")
+    wait_until(lambda: not client.get_status()["protocol"]["is_round_open"])
+    wait_until(lambda: client.get_status()["protocol"]["is_round_open"])
     for index, site in enumerate(old.ORDER, start=1):
         old.upgrade_nodes(site, testbed.list_nodes(site))
+        if workload := sites.get(site):
+            workload.are_claims_paused, workload.busy_time = False, 0
+            wait_until(lambda workload=workload: workload.busy_time)
         upgraded, behind = old.ORDER[:index], old.ORDER[index:]
         expected = dict.fromkeys(behind, "version_mismatch")
         if None in behind:
@@ -190,13 +201,14 @@ def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp
             wait_until(lambda: testbed.workload.latest_version >= 6, 200)
             run_old_command("backup", tmp_path / "backup", *site.options)
             expected = [compute_predictions(site.client, version) for version in range(1, 6)]
-            wait_until(lambda: site.client.get_status()["protocol"]["is_round_open"])
             upgrade_organizations(old, testbed)
             due_time = time.time()
             for _ in range(2):
                 testbed.wait_for_version(testbeds.BATCH_TIMEOUT_SECONDS)
             for clients in testbed.workload.list_clients():
                 clients.join_loops()
+        rounds = old.cluster.create_coordinator_client().iterate_items("/v1/rounds")
+        assert any("aborted by the upgrade" in (item["note"] or "") for item in rounds)
         history = events.read_history(history_file.path)
         assert list_violations(asyncio.run(read_assignments(old.cluster)), history, due_time) == []
         actual = [compute_predictions(site.client, version) for version in range(1, 6)]

@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.model.classifier import predict_probabilities
@@ -183,7 +182,6 @@ async def test_scheduled_alliance_publishes_only_after_the_old_queues_are_finish
     await alliance.finish_queues(["a", "b"])
     await alliance.set_time(old.batch.deadline)
     assert (await run_round(alliance)).model_version is None
-    await alliance.set_time(alliance.time + 7 * SECONDS_PER_DAY)
+    await alliance.set_time(alliance.driver.log.state.batch.next_test_time)
     await alliance.finish_queues()
-    await alliance.set_time(alliance.time + SECONDS_PER_DAY)
     assert (await run_round(alliance)).model_version == old.lineage.version + 1
