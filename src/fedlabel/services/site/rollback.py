@@ -99,6 +99,16 @@ class GuardedStore:
         """Send the latest write to the watermark stores. Raise `RollbackError` if one is lost."""
         await self._verification.read()
 
+    async def confirm_log_head(self, revision: int) -> None:
+        """Send the log's `revision` to the watermark stores. Call it before a vector leaves.
+
+        After an undetected rollback, another replica would reuse the step's masks with new noise.
+        """
+        if not self._is_verified:
+            await self.verify_watermarks()
+        self._latest = max(self._latest, Watermark(self._latest.generation, revision, HEAD_KEY))
+        await self.verify_watermarks()
+
     async def exchange_accounts(self, table: AccountTable) -> AccountTable:
         """Send `table` to the reachable workers, and return its merge with their copies."""
         calls = [

@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 from pathlib import Path
 
+from fedlabel.core.messages import Reply, Request
 from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.protocol.models import ModelRegistry
@@ -26,7 +27,7 @@ from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.readiness import check_site_readiness
-from fedlabel.services.site.rollback import guard_store
+from fedlabel.services.site.rollback import GuardedStore, guard_store
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
@@ -75,7 +76,7 @@ async def run_site_server(config: NodeConfig) -> None:
             config.site, get_masking_key, ExactNoise(), is_simulation=config.is_local_cluster
         )
         participant = Participant(identity, get_federation, store, pool, clock)
-        uplink = Uplink(config, get_federation, participant.handle)
+        uplink = Uplink(config, get_federation, partial(_answer_request, participant, store))
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
             etcd_store,
@@ -92,6 +93,13 @@ async def run_site_server(config: NodeConfig) -> None:
                 uploads,
             ),
         )
+
+
+async def _answer_request(participant: Participant, store: GuardedStore, request: Request) -> Reply:
+    reply = await participant.handle(request)
+    if reply.vector.size:
+        await store.confirm_log_head(participant.log.revision)
+    return reply
 
 
 async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:

@@ -15,6 +15,7 @@ from fedlabel.tools.faults.history import (
     Event,
     Refusal,
     RefusalPeriod,
+    SentMessage,
     Stall,
     UnexpectedError,
     select_events,
@@ -51,6 +52,9 @@ def check_client_failures(history: Sequence[Event]) -> list[Violation]:
 
 
 def check_promises(evidence: Evidence, history: Sequence[Event]) -> list[Violation]:
+    messages = set(select_events(history, SentMessage))
+    for name, site in evidence.sites.items():
+        site.drop_unsent_answers(name, messages)
     transitions = list(replay_entries(evidence.list_proposals()))
     if not transitions:
         return [Violation("progress", "no round was opened, so there is nothing to check")]

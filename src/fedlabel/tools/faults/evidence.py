@@ -1,7 +1,7 @@
 """The stored records against which a history is checked, with those that a restore discards."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from fedlabel.core import codec
@@ -13,6 +13,7 @@ from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotReco
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
+from fedlabel.tools.faults.history import SentMessage
 
 
 @dataclass
@@ -62,6 +63,19 @@ class SiteEvidence:
         end_index = max((item.public_state.next_index for item in snapshots), default=0)
         stored_indexes = {record.proposal.entry.index for record in self.list_entry_records()}
         return set(range(entry_count if self.is_evicted else end_index)) - stored_indexes
+
+    def drop_unsent_answers(self, name: str, messages: Collection[SentMessage]) -> None:
+        """A step may be answered again if a rollback lost its record before anything was sent."""
+        for earlier, later in itertools.pairwise(self.generations):
+            for last, first in zip(earlier.records[-1:], later.records, strict=False):
+                if isinstance(last, EntryRecord) and isinstance(first, EntryRecord):
+                    next_index = last.proposal.entry.index + 1
+                    if (
+                        last.message is not None
+                        and last.proposal.digest == first.proposal.digest
+                        and SentMessage.from_reply(name, next_index, last.message) not in messages
+                    ):
+                        earlier.records.pop()
 
     async def read_log(self, store: Store) -> None:
         log, start_index = open_site_log(store), len(self._stored_records)
