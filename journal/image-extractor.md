@@ -30,7 +30,8 @@ the defective class with DINOv2 small:
 | The first private learner with batches, 3 sites, 12 rounds | 532 | 0.32 | |
 
 Chance is 0.34. So the features separate the classes, and that learner failed on a pool of 1,968 units
-with 384 features.
+with 384 features. `simulate` on a table of the same features gave 0.27 with 452 labels, against 0.76
+for its random baseline with 1,436, so the image path is not the cause.
 
 The manual exports the default from its publisher's weights. Ready-made ONNX copies of it could not be
 downloaded for testing.

@@ -164,6 +164,8 @@ a probe of every shard. Ten files of 1,000 frames had taken about 85 ms each.
 Group commit alone collapsed, although its CPU time should have fitted one core. A CSV row of 64
 columns made about 400 Arrow calls, and each handed the GIL to another parser. The last row's three
 changes were not timed apart. Its p95 fell from 292 to 221 ms, and the cause of its tail is not isolated.
+On the small machine the first two seconds were twice as slow as the rest, so a cold start may be part
+of it in runs this short.
 
 With cameras on both servers, commits conflict and are repeated: p50 was 285 and then 187 ms. A
 write-ahead log in etcd would acknowledge in one round trip, but it could not report duplicates exactly,
