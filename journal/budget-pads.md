@@ -138,3 +138,21 @@ planner now compares the two charges.
   at nine sites, 86 at three, 105 at four, and 143 at nine with ε = 4. It assigns about 45%, and nothing
   on 0 to 4 of 200 days. With two standard deviations, over a fifth of the days assigned nothing.
   `federation create`, `federation install`, local clusters and `simulate` refuse a smaller budget.
+
+## With batches
+
+Picks are now sampled, so a plan has Poisson error, and a day has from 1 to 48 releases. The pacing
+rules for 48 searches were replaced by two: the most precise count may cost 1/n of the day's charge,
+and at most half of what is left; and a count uses the largest noise that fits with m standard
+deviations to spare. Mean picks of 10 days, with 1 and with 48 releases:
+
+| n, m | 9 sites, 2,000 | 3 sites, 100 | 9 sites, 2,000, ε = 2 |
+|---|---|---|---|
+| 5, 2.5 | 1,932, 1,933 | 27, 27 | 1,774, 1,665 |
+| 4, 4 | 1,936, 1,928 | 34, 31 | 1,788, 1,579 |
+| **3, 2** | 1,946, 1,939 | 40, 37 | 1,806, 1,673 |
+| 2, 2.5 | 1,942, 1,936 | 44, 36 | 1,814, 1,665 |
+
+The first version kept a quarter of the slack free and got 1,414 at ε = 2. The noise is also capped,
+because its bound is carried over when a site leaves or a clock is corrected: uncapped, either event
+cost the rest of the day.

@@ -215,8 +215,8 @@ class PoolReader:
         return found
 
     async def _get_scan(self, state: SiteState, query: Query) -> Scan:
-        scorer = codec.encode(_create_scorer(state))
-        key = state.public.round_index, self._get_view(state, query), scorer
+        inputs = codec.encode((_create_scorer(state), len(state.ledger.imported_units)))
+        key = state.public.round_index, self._get_view(state, query), inputs
         if key not in self._scans:
             scan = await self._pool.scan(create_scan_request(state, self._site_name, query))
             self._scans, self._candidates = {key: scan}, {}
