@@ -189,10 +189,11 @@ class CentralRun:
             indices = np.flatnonzero(self._scores >= tails.min_scores[self._strata])
             is_sampled = self.rng.random(len(indices)) < tails.rates[self._strata[indices]]
             self._tail_indices = indices[is_sampled]
+            self._tail_features = self.features[self._rows[self._tail_indices]]
         indices = self._tail_indices
         rows, strata, scores = self._rows[indices], self._strata[indices], self._scores[indices]
         self.max_tail_count = max(self.max_tail_count, len(rows))
-        return rows, UnitBatch(self.features[rows], strata, scores, self.tail_rho[rows])
+        return rows, UnitBatch(self._tail_features, strata, scores, self.tail_rho[rows])
 
     def _pick_rows(self, context: RoundContext) -> np.ndarray:
         plan = context.pick_limits.max_count and self.learner.plan_picks(self.state, context)

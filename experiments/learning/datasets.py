@@ -16,9 +16,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from fedlabel.tools.simulation import scenario_writer, synthetic
 from fedlabel.tools.simulation.from_table import load_labeled_table
+from fedlabel.tools.simulation.scenario import load_scenario, load_test_set
 
 
 class Dataset(NamedTuple):
@@ -47,6 +51,13 @@ def split_rows(features, labels, rng, defect_rate=None):
     features = features.astype(np.float32)
     test = features[is_test], labels[is_test], weights[labels[is_test]]
     return Dataset(features[~is_test], labels[~is_test], rounds, *test)
+
+
+def thin_test_set(features, labels, rng):
+    """Keep about 40,000 normal rows, and return the features, labels and weights."""
+    weights = np.where(labels > 0, 1, max(np.sum(labels == 0) / 40_000, 1))
+    rows = rng.random(len(weights)) < 1 / weights
+    return features[rows], labels[rows], weights[rows]
 
 
 def generate_clusters(_, rng, unit_count, defect_rate, severity, tail, glitch_rate=0, modes=1):
@@ -90,9 +101,7 @@ def generate_product_scenario(_, rng, round_count=48, **settings):
         ),
     )
     frames, test = generator.draw_frames(), generator.draw_test_set()
-    return Dataset(
-        frames.features, frames.labels, frames.round_indices, *test, np.ones(len(test[1]))
-    )
+    return Dataset(frames.features, frames.labels, frames.round_indices, *thin_test_set(*test, rng))
 
 
 def load_table(directory, rng, name, defect_count=None, defect_rate=None):
@@ -130,9 +139,33 @@ def load_fashion(directory, rng):
     return split_rows(features, labels, rng, 0.01)
 
 
-def load_embeddings(directory, rng, name, defect_count):
-    table = load_labeled_table(directory / f"{name}.parquet", "label")
-    return split_rows(table.features, merge_classes(table.labels, defect_count, rng), rng, 0.01)
+def load_texts(directory, rng):
+    table = load_labeled_table(directory / "wordnet.parquet", "label")
+    return split_rows(table.features, merge_classes(table.labels, 5, rng), rng, 0.01)
+
+
+def load_images(directory, rng):
+    source = np.load(directory / "fashion.npz")
+    features = source["codes"][:, 0] * source["scales"] + source["offsets"]
+    return split_rows(features, merge_classes(source["labels"], 4, rng), rng, 0.01)
+
+
+def load_suite_scenario(directory, rng, name, max_round_index=240):
+    """Read the first frame of each unit."""
+    directory = directory / "scenarios" / name
+    scenario, parts = load_scenario(directory), []
+    truth = pq.read_table(directory / "truth.parquet")
+    for arrival in scenario.arrival_schedule:
+        if arrival.round_index <= max_round_index:
+            table = pq.read_table(directory / arrival.path)
+            if "group_id" in table.column_names:
+                table = table.take(np.unique(table["group_id"].to_numpy(), return_index=True)[1])
+            parts.append(table.append_column("round", [np.full(len(table), arrival.round_index)]))
+    table = pa.concat_tables(parts)
+    features = pc.list_flatten(table["features"]).to_numpy().reshape(len(table), -1)
+    labels = truth["label"].take(pc.index_in(table["frame_id"], truth["frame_id"])).to_numpy()
+    test = thin_test_set(*load_test_set(directory, scenario), rng)
+    return Dataset(features, labels.astype(int), table["round"].to_numpy(), *test)
 
 
 LABEL_ERROR_RATES = {"noisy": 0.1}
@@ -164,19 +197,26 @@ BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "letter": partial(load_table, name="letter"),
     "letter-rare": partial(load_table, name="letter", defect_count=5, defect_rate=0.012),
     "fashion": load_fashion,
-    "resnet": partial(load_embeddings, name="fashion", defect_count=4),
-    "wordnet": partial(load_embeddings, name="wordnet", defect_count=5),
+    "resnet": load_images,
+    "wordnet": load_texts,
+    "sparse": partial(
+        generate_product_scenario, unit_count=1_000_000, max_defect_rate=1e-3, min_defect_rate=1e-4
+    ),
     "noisy": partial(generate_product_scenario, unit_count=100_000, glitch_rate=0.02),
 }
 
 
 def load_dataset(directory: Path, name: str, seed: int) -> Dataset:
-    """Build a data set, or read it from the cache in `directory`. Rows are in arrival order."""
-    path = directory / f"{name}-{seed}.npz"
-    if not path.exists():
-        dataset = BUILDERS[name](directory, np.random.default_rng(seed))
-        order = np.argsort(
-            dataset.arrival_rounds + np.random.default_rng(0).random(len(dataset.labels))
-        )
-        np.savez(path, *(array[order] for array in dataset[:3]), *dataset[3:])
-    return Dataset(*np.load(path).values())
+    """Build a data set, or map it from the cache in `directory`. Rows are in arrival order.
+
+    A name that is not in `BUILDERS` is a scenario of the quality benchmark, for all seeds.
+    """
+    cache = directory / "cache" / (f"{name}-{seed}" if name in BUILDERS else name)
+    if not cache.exists():
+        build = BUILDERS.get(name, partial(load_suite_scenario, name=name))
+        dataset = build(directory, rng := np.random.default_rng(seed))
+        order = np.argsort(dataset.arrival_rounds + rng.random(len(dataset.labels)))
+        cache.mkdir(parents=True)
+        for index, (field, array) in enumerate(dataset._asdict().items()):
+            np.save(cache / field, array[order] if index < 3 else array)
+    return Dataset(*(np.asarray(np.load(cache / f"{name}.npy", "r")) for name in Dataset._fields))

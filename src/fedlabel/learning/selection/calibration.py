@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.interface import LearnerSettings
+from fedlabel.learning.training.clustering import create_indicators
 
 SOFTNESS = 0.015
 """A quarter of the standard deviation of a cosine at the largest width, so ranks decide."""
@@ -92,7 +93,7 @@ def _get_amplitudes(calibration: Calibration, settings: LearnerSettings) -> np.n
 
 
 def _compute_weights(differences: np.ndarray) -> np.ndarray:
-    return np.asarray(np.exp(np.clip(differences / SOFTNESS, -50, 0)))
+    return np.asarray(np.exp(np.clip(differences / SOFTNESS, -20, 0)))
 
 
 def _compute_availability(remaining_rho: np.ndarray, settings: LearnerSettings) -> np.ndarray:
@@ -130,8 +131,8 @@ def compute_calibration_vectors(
         columns = _compute_probability_columns(calibration, units)
         return [OuterProduct(availability, amplitudes * columns)]
     weights = _compute_weights(units.scores[:, None] - _get_grid(calibration)[units.groups])
-    indicators = availability * np.eye(len(amplitudes))[units.groups]
-    blocks = [OuterProduct(indicators, amplitudes[units.groups] * weights)]
+    indicators = create_indicators(units.groups, availability[:, 0], len(amplitudes))
+    blocks = [OuterProduct(indicators, np.float32(amplitudes[units.groups] * weights))]
     if calibration.stage == Stage.COARSE_THRESHOLDS:
         amplitude = math.sqrt(2 * settings.tail_rho * COARSE_SHARE)
         blocks.append(OuterProduct(availability, amplitude * units.is_filler[:, None]))

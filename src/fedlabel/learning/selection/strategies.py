@@ -7,14 +7,26 @@ import numpy as np
 
 from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.model.embedding import DIRECTION_GAIN, Embedding, embed_features
-from fedlabel.learning.selection import tails
+from fedlabel.learning.selection import strata
 from fedlabel.learning.selection.calibration import Allocation, UnitScores
-from fedlabel.learning.selection.tails import Strata
+from fedlabel.learning.selection.strata import MAX_STRATUM_COUNT, Strata
+from fedlabel.learning.training.bands import (
+    BAND_COUNT,
+    Bands,
+    compute_norm_scores,
+    estimate_defect_rates,
+)
 from fedlabel.learning.training.components import Components, compute_confidences
 from fedlabel.learning.training.naming import Candidates
 from fedlabel.learning.training.plugins import Factory, find_factory
 
-MAX_STRATUM_COUNT = 32
+CLAIM_STDS = 2.2
+CLASS_STDS = 5.0
+CANDIDATE_SHARES = (0.4, 0.15)
+BAND_SHARES = (0.08, 0.2)
+EXCESS_SLOPE = 0.1
+MIN_NEED = 0.1
+ADDITIONAL_NEED = 0.4
 MIN_DEFECT_LOGIT = -2.0
 CANDIDATE_PICKS = 7
 
@@ -25,6 +37,7 @@ class ModelView(NamedTuple):
     embedding: Embedding
     components: Components
     candidates: Candidates
+    bands: Bands
     version: int
 
 
@@ -47,13 +60,14 @@ def _get_gains(model: ModelView) -> np.ndarray:
     return np.asarray(DIRECTION_GAIN * np.maximum(np.linalg.norm(weights, axis=0), 1))
 
 
-def create_component_strata(model: ModelView, max_count: int = MAX_STRATUM_COUNT - 1) -> Strata:
+def create_component_strata(model: ModelView, max_count: int) -> Strata:
     """Return the strata of the trained components, in rotation if more than `max_count`."""
     components, gains = model.components, _get_gains(model)
     indices = np.roll(np.flatnonzero(components.information), model.version * max_count)[:max_count]
     directions = DIRECTION_GAIN * components.weights[: model.embedding.direction_count] / gains
-    thresholds = (MIN_DEFECT_LOGIT - components.biases) / gains
-    return tails.create_direction_strata(directions.T[indices], thresholds[indices])
+    thresholds = np.clip((MIN_DEFECT_LOGIT - components.biases) / gains, 0, 1)
+    unit_count = model.bands.unit_count
+    return strata.create_direction_strata(directions.T[indices], thresholds[indices], unit_count)
 
 
 def _score_components(model: ModelView, embedded: np.ndarray, slope: float) -> UnitScores:
@@ -88,9 +102,7 @@ class RandomStrategy:
     settings: LearnerSettings
 
     def create_strata(self, model: ModelView) -> Strata:
-        return tails.create_direction_strata(
-            np.zeros((1, model.embedding.direction_count)), np.full(1, -1.0)
-        )
+        return strata.create_band_strata(model.embedding.direction_count, np.zeros(0))
 
     def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
         zeros = np.zeros(len(features), np.int64)
@@ -104,8 +116,8 @@ class MarginStrategy(RandomStrategy):
     """Uncertainty sampling, evenly over the components. It is random until one is trained."""
 
     def create_strata(self, model: ModelView) -> Strata:
-        is_trained = model.components.information.any()
-        return create_component_strata(model) if is_trained else super().create_strata(model)
+        components = create_component_strata(model, MAX_STRATUM_COUNT - 1)
+        return strata.join_strata(components, super().create_strata(model))
 
     def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
         return _score_components(model, embed_features(model.embedding, features), 1)
@@ -122,46 +134,53 @@ class DefaultStrategy:
     settings: LearnerSettings
 
     def _select_candidates(self, model: ModelView) -> np.ndarray:
-        count = max(8, MAX_STRATUM_COUNT - 1 - np.count_nonzero(model.components.information))
-        return np.argsort(-model.candidates.log_odds.max(axis=1), kind="stable")[:count]
+        count = MAX_STRATUM_COUNT - BAND_COUNT - np.count_nonzero(model.components.information)
+        return np.argsort(-model.candidates.log_odds.max(axis=1), kind="stable")[: max(count, 8)]
 
     def create_strata(self, model: ModelView) -> Strata:
-        centroids = model.candidates.centroids[self._select_candidates(model)]
-        return tails.join_strata(
-            create_component_strata(model, MAX_STRATUM_COUNT - 1 - len(centroids)),
-            tails.create_direction_strata(centroids, np.ones(len(centroids))),
-            tails.create_norm_stratum(model.embedding.direction_count, 0.01),
+        centroids, bands = model.candidates.centroids[self._select_candidates(model)], model.bands
+        return strata.join_strata(
+            create_component_strata(model, MAX_STRATUM_COUNT - BAND_COUNT - len(centroids)),
+            strata.create_direction_strata(centroids, np.ones(len(centroids)), bands.unit_count),
+            strata.create_band_strata(model.embedding.direction_count, bands.edges),
         )
 
     def score_units(self, model: ModelView, features: np.ndarray) -> UnitScores:
-        embedded = embed_features(model.embedding, features)
-        points = embedded[:, : model.embedding.direction_count] / DIRECTION_GAIN
-        groups, scores, is_normal = _score_components(model, embedded, 0.1)
+        embedded, size = embed_features(model.embedding, features), model.embedding.direction_count
+        points, std = embedded[:, :size] / DIRECTION_GAIN, strata.get_projection_std(size)
+        groups, scores, is_normal = _score_components(model, embedded, EXCESS_SLOPE)
+        bands = np.searchsorted(model.bands.edges, compute_norm_scores(points))
         candidates, indices = model.candidates, self._select_candidates(model)
         projections = points @ candidates.centroids[indices].T
         projections[projections < candidates.radii[indices]] = -1
-        outlier_scores = np.minimum(np.linalg.norm(points, axis=1) - 0.6, 0.2)
-        others = np.column_stack([projections, outlier_scores])
-        is_other = is_normal & (others.max(axis=1) > scores)
-        other_groups = len(model.components.classes) + np.append(indices, len(candidates.radii))
+        others = np.pad(projections, ((0, 0), (0, 1)), constant_values=min(CLAIM_STDS * std, 0.4))
+        nearest, other_scores = others.argmax(axis=1), others.max(axis=1)
+        other_groups = np.append(indices, len(candidates.radii))[nearest]
+        other_groups += len(model.components.classes) + bands * (nearest == len(indices))
+        is_other = is_normal & (other_scores > scores)
+        confidences = compute_confidences(model.components, size)
+        slopes = (1 - confidences) * std / (CLASS_STDS * np.sqrt(confidences + 0.01))
+        log_rates = np.log(estimate_defect_rates(model.bands))
+        scores += slopes[groups] * (log_rates - log_rates.max())[bands]
         return UnitScores(
-            np.where(is_other, other_groups[others.argmax(axis=1)], groups),
-            np.where(is_other, others.max(axis=1), scores),
+            np.where(is_other, other_groups, groups),
+            np.where(is_other, other_scores, scores),
             is_normal,
         )
 
     def allocate_picks(self, model: ModelView, count: float, class_limit: float) -> Allocation:
-        components = model.components
+        components, is_trained = model.components, model.components.information.any()
         confidences = compute_confidences(components, model.embedding.direction_count)
-        share = 0.15 + 0.4 * np.mean(1 - confidences[~components.is_additional])
-        share = share if components.information.any() else 0.9
-        indices = self._select_candidates(model)[: int(share * count / CANDIDATE_PICKS + 0.5)]
-        others = np.zeros(len(model.candidates.radii) + 1)
-        others[indices] = CANDIDATE_PICKS
-        others[-1] = 0.08 * count if components.information.any() else count - others.sum()
-        others = np.clip(others, 0, class_limit)
-        needs = (0.15 + (1 - confidences) ** 2) / (1 + 0.2 * components.idle_epochs)
-        needs[components.is_additional] *= 0.4
+        candidate_count = int(CANDIDATE_SHARES[int(is_trained)] * count / CANDIDATE_PICKS + 0.5)
+        candidate_counts = np.zeros(len(model.candidates.radii))
+        candidate_counts[self._select_candidates(model)[:candidate_count]] = CANDIDATE_PICKS
+        ignorance = np.mean(1 - confidences[~components.is_additional])
+        band_share = np.interp(ignorance, (0, 1), BAND_SHARES) if is_trained else 1
+        weights = estimate_defect_rates(model.bands) ** 2
+        band_counts = band_share * (count - candidate_counts.sum()) * weights / weights.sum()
+        others = np.clip(np.append(candidate_counts, band_counts), 0, class_limit)
+        needs = (MIN_NEED + (1 - confidences) ** 2) / (1 + 0.2 * components.idle_epochs)
+        needs[components.is_additional] *= ADDITIONAL_NEED
         known = allocate_by_component(components, needs, max(count - others.sum(), 0), class_limit)
         max_counts = np.append(known.max_counts, np.full(len(others), class_limit))
         return Allocation(count, np.append(known.counts, others), max_counts)

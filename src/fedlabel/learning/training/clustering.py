@@ -1,4 +1,10 @@
-"""Finds candidate clusters in a tail of the pool, by private spherical k-means."""
+"""Finds candidate clusters in a tail of the pool, by private trimmed spherical k-means.
+
+The first steps are cheap and include every unit. Later ones raise each cell's threshold, so that
+its centroid moves to the densest part, and only the units there pay.
+"""
+
+import math
 
 import msgspec
 import numpy as np
@@ -7,69 +13,87 @@ from msgspec.structs import replace
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.training.subspace import normalize_rows
 
-CENTROID_COUNT = 64
-STEP_COUNT = 6
-BUDGET_SHARE = 0.5
-"""A search spends this share of what a unit has left of its tail budget."""
-UNIT_COUNT = 40_000
-POOL_FRACTIONS = (0.0, 1.0, 0.0, 0.1)
-"""Successive searches sample at least these fractions of the pool, furthest from its mean first."""
+CENTROID_COUNT = 48
+STEP_SHARES = (0.05, 0.05, 0.07, 0.1, 0.14, 0.25)
+"""Of what a unit has left of its tail budget. The last step's noise stays in the centroids."""
+SCOPES = ((12_000, 0.005), (40_000, 1.0), (30_000, 0.0), (40_000, 0.05))
+"""Successive searches sample this many units from at least this outer fraction of the pool."""
+CORE_SIGNAL = 5.0
+"""A cell is trimmed while its mass exceeds the norm of the noise by this factor."""
 MASS_WEIGHT = 0.25
+"""The column that measures a cell's mass takes a tenth of the budget."""
 
 
 class Search(msgspec.Struct, frozen=True):
     centroids: np.ndarray
     """Rows of norm 1."""
+    thresholds: np.ndarray
+    """A unit whose projection on its centroid is lower does not contribute."""
     radii: np.ndarray
-    """The mean projection of each centroid's units on it."""
+    """The mean projection of the others."""
     search_index: int = -1
-    step_index: int = STEP_COUNT
+    step_index: int = len(STEP_SHARES)
     histogram_round_index: int = -1
-    age_days: float = -1.0
     assigned_estimate: float = 0.0
+    """`RoundContext.assigned_estimate` at the start."""
 
     @property
     def is_running(self) -> bool:
-        return self.step_index < STEP_COUNT
+        return self.search_index >= 0 and self.step_index < len(STEP_SHARES)
+
+    @property
+    def scope(self) -> tuple[float, float]:
+        return SCOPES[self.search_index % len(SCOPES)]
 
 
 def create_search(direction_count: int) -> Search:
-    return Search(np.zeros((0, direction_count), np.float32), np.zeros(0))
+    return Search(np.zeros((0, direction_count), np.float32), np.zeros(0), np.zeros(0))
 
 
-def start_search(last: Search, age_days: float, assigned_estimate: float) -> Search:
+def start_search(last: Search, assigned_estimate: float) -> Search:
     # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
     rng = np.random.RandomState(last.search_index + 1)
     centroids = normalize_rows(rng.randn(CENTROID_COUNT, last.centroids.shape[1]))
     return Search(
         centroids.astype(np.float32),
-        np.zeros(CENTROID_COUNT),
+        thresholds=np.zeros(CENTROID_COUNT),
+        radii=np.zeros(CENTROID_COUNT),
         search_index=last.search_index + 1,
         step_index=0,
-        age_days=age_days,
-        assigned_estimate=assigned_estimate,
+        assigned_estimate=float(assigned_estimate),
     )
+
+
+def create_indicators(indices: np.ndarray, values: np.ndarray, column_count: int) -> np.ndarray:
+    """Return a matrix whose row i is zero except for `values[i]` in column `indices[i]`."""
+    indicators = np.zeros((len(indices), column_count), np.float32)
+    indicators[np.arange(len(indices)), indices] = values
+    return indicators
 
 
 def compute_search_vectors(
     search: Search, points: np.ndarray, remaining_rho: np.ndarray
 ) -> list[OuterProduct]:
-    cells = np.argmax(points @ search.centroids.T, axis=1)
-    share = BUDGET_SHARE / (STEP_COUNT - BUDGET_SHARE * search.step_index)
-    indicators = np.zeros((len(cells), len(search.centroids)), np.float32)
-    indicators[np.arange(len(cells)), cells] = np.sqrt(2 * share * remaining_rho)
-    rows = np.pad(points, ((0, 0), (0, 1)), constant_values=MASS_WEIGHT)
-    return [OuterProduct(indicators, normalize_rows(rows))]
+    projections = points @ search.centroids.T
+    cells = projections.argmax(axis=1)
+    is_core = projections[np.arange(len(cells)), cells] > search.thresholds[cells]
+    amplitudes = is_core * np.sqrt(2 * STEP_SHARES[search.step_index] * remaining_rho)
+    rows = normalize_rows(np.pad(points, ((0, 0), (0, 1)), constant_values=MASS_WEIGHT))
+    return [OuterProduct(create_indicators(cells, amplitudes, len(search.centroids)), rows)]
 
 
 def apply_search_sum(search: Search, total: np.ndarray) -> Search:
     """`total` is in noise standard deviations."""
-    rows = total.reshape(len(search.centroids), -1)
-    sums, masses = rows[:, :-1], np.maximum(rows[:, -1], 0) + 2
-    norms = np.sqrt(np.maximum(np.sum(sums**2, axis=1) - sums.shape[1], 0))
+    rows, size = total.reshape(len(search.centroids), -1), search.centroids.shape[1]
+    # The added mass keeps the radius of an empty cell low.
+    sums, masses = rows[:, :-1], (np.maximum(rows[:, -1], 0) + 2) / MASS_WEIGHT
+    norms = np.sqrt(np.maximum(np.sum(sums**2, axis=1) - size, 0))
+    radii = np.minimum(norms / masses, 0.9)
+    is_trimmed = (masses > CORE_SIGNAL * math.sqrt(size)) & (search.step_index > 0)
     return replace(
         search,
         centroids=normalize_rows(sums).astype(np.float32),
-        radii=np.minimum(norms * MASS_WEIGHT / masses, 0.9),
+        thresholds=np.where(is_trimmed, radii, np.minimum(search.thresholds, radii)),
+        radii=radii,
         step_index=search.step_index + 1,
     )

@@ -28,14 +28,16 @@ from fedlabel.learning.interface import (
     UnitBatch,
 )
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.model.embedding import DIRECTION_GAIN, Embedding, embed_features
 from fedlabel.learning.model.encoder import create_encoder, encode_features
 from fedlabel.learning.model.scorer import Scorer
-from fedlabel.learning.selection import calibration, tails
+from fedlabel.learning.selection import calibration, strata, tails
 from fedlabel.learning.selection.calibration import Allocation, Calibration, Stage
-from fedlabel.learning.selection.strategies import ModelView, create_strategy
-from fedlabel.learning.selection.tails import Strata, TailSample
-from fedlabel.learning.training import clustering, encoder_fitting, epoch, naming
+from fedlabel.learning.selection.strategies import MIN_DEFECT_LOGIT, ModelView, create_strategy
+from fedlabel.learning.selection.strata import Strata
+from fedlabel.learning.selection.tails import TailSample
+from fedlabel.learning.training.bands import Bands
+from fedlabel.learning.training import bands, clustering, encoder_fitting, epoch, naming
 from fedlabel.learning.training.clustering import Search
 from fedlabel.learning.training.components import (
     Components,
@@ -93,8 +95,9 @@ class DefaultLearner:
             components = create_components(fit.draft, np.arange(1, class_count))
             picks = calibration.start_calibration(-1, Allocation(0, np.zeros(1), np.zeros(1)))
             arrays = write_sections(fit, Schedule(), picks, tails.create_tail_sample())
-            return arrays | self._install_embedding(fit.draft, components)
-        embedding, components, candidates, _ = self._read_model(state)
+            arrays |= self._install_embedding(fit.draft, components)
+            return arrays | write_sections(self._create_strata(arrays))
+        embedding, components, candidates, *_ = self._read_model(state)
         added = np.arange(components.classes.max() + 1, class_count)
         if not len(added):
             return {}
@@ -138,7 +141,7 @@ class DefaultLearner:
         sample = read_section(state, TailSample)
         if not has_tails:
             return tails.plan_histogram(
-                "strata", self._get_strata(state), sample, settings, context
+                "strata", read_section(state, Strata), sample, settings, context
             )
         tail = TailQuery(name, settings.tail_rho, 0, sample.tails)
         blocks = self.compute_pool_vectors(state, tail, UnitBatch(*no_rows))
@@ -162,6 +165,8 @@ class DefaultLearner:
         else:
             picks = read_section(state, Calibration)
             arrays = write_sections(calibration.apply_calibration_sum(picks, self._settings, total))
+        if self._are_strata_stale(state, state | arrays):
+            arrays |= write_sections(self._create_strata(state | arrays))
         return {
             name: array
             for name, array in arrays.items()
@@ -175,14 +180,15 @@ class DefaultLearner:
         return PickPlan(sample.tails, picks.expected_count, sample.counts)
 
     def create_scorer(self, state: LearnerState) -> Scorer:
-        strata = self._get_strata(state)
+        arrays = msgspec.structs.astuple(read_section(state, Strata))
+        weights, biases, gains, offsets, _ = (array.astype(np.float32) for array in arrays)
         is_announced = read_section(state, Schedule).encoder_round_index >= 0
         return Scorer(
             create_encoder(read_section(state, Embedding)),
-            np.ascontiguousarray(strata.weights, np.float32),
-            strata.biases.astype(np.float32),
-            np.ones(len(strata.biases), np.float32),
-            np.zeros(len(strata.biases), np.float32),
+            weights,
+            biases,
+            gains,
+            offsets,
             create_encoder(read_section(state, EncoderFit).draft) if is_announced else None,
         )
 
@@ -193,8 +199,10 @@ class DefaultLearner:
             fit = read_section(state, EncoderFit)
             return encoder_fitting.compute_fit_vectors(fit, query.rho, batch.features)
         if query.name == "clusters":
-            search, points = read_section(state, Search), self._get_points(state, batch.features)
-            return clustering.compute_search_vectors(search, points, batch.remaining_rho)
+            points, is_normal = self._locate_frames(state, batch.features)
+            remaining_rho = is_normal * batch.remaining_rho
+            search = read_section(state, Search)
+            return clustering.compute_search_vectors(search, points, remaining_rho)
         units = self._strategy.score_units(self._read_model(state), batch.features)
         return calibration.compute_calibration_vectors(
             read_section(state, Calibration), self._settings, units, batch.remaining_rho
@@ -203,16 +211,18 @@ class DefaultLearner:
     def compute_label_vectors(
         self, state: LearnerState, query: LabelQuery, batch: LabelBatch
     ) -> list[OuterProduct]:
-        embedding, components, candidates, version = self._read_model(state)
+        embedding, components, candidates, pool_bands, version = self._read_model(state)
         if query.name == "gradient":
             running = read_section(state, Epoch)
             return epoch.compute_gradient_vectors(running, embedding, components.classes, batch)
         is_new = 1.0 * (batch.versions[:, None] > version)
         classes = is_new * np.eye(self._settings.class_count)[batch.labels]
-        points = self._get_points(state, batch.features)
+        points, is_normal = self._locate_frames(state, batch.features)
+        classes *= is_normal[:, None]
         amplitude = math.sqrt(2 * LABEL_COUNT_SHARE * self._settings.training_rho)
         return [
             naming.compute_naming_vectors(candidates, self._settings, points, classes),
+            bands.compute_count_vectors(pool_bands, self._settings.training_rho, points, classes),
             OuterProduct(is_new, amplitude * is_new),
         ]
 
@@ -231,18 +241,33 @@ class DefaultLearner:
             read_section(state, Embedding),
             read_section(state, Components),
             read_section(state, Candidates),
+            read_section(state, Bands),
             read_section(state, Schedule).version,
         )
 
-    def _get_points(self, state: LearnerState, features: np.ndarray) -> np.ndarray:
-        return encode_features(create_encoder(read_section(state, Embedding)), features)[:, :-1]
+    def _locate_frames(
+        self, state: LearnerState, features: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        embedding, components, *_ = self._read_model(state)
+        embedded = embed_features(embedding, features)
+        logits = embedded @ components.weights + components.biases
+        points = embedded[:, : embedding.direction_count] / DIRECTION_GAIN
+        return points, logits.max(axis=1) < MIN_DEFECT_LOGIT
 
-    def _get_strata(self, state: LearnerState) -> Strata:
+    def _are_strata_stale(self, old: LearnerState, new: LearnerState) -> bool:
+        before, after = read_section(old, Schedule), read_section(new, Schedule)
+        return (
+            read_section(old, Search).is_running != read_section(new, Search).is_running
+            or read_section(old, Embedding).projection is not read_section(new, Embedding).projection
+            or before.is_epoch_running > after.is_epoch_running
+        )
+
+    def _create_strata(self, state: LearnerState) -> Strata:
         search = read_section(state, Search)
         if not search.is_running:
             return self._strategy.create_strata(self._read_model(state))
-        fraction = clustering.POOL_FRACTIONS[search.search_index % len(clustering.POOL_FRACTIONS)]
-        return tails.create_norm_stratum(search.centroids.shape[1], fraction)
+        whole = strata.create_band_strata(search.centroids.shape[1], np.zeros(0))
+        return replace(whole, max_thresholds=np.ones(1))
 
     def _get_pick_count(self, schedule: Schedule, context: RoundContext) -> float:
         max_count = context.pick_limits.max_count
@@ -258,7 +283,7 @@ class DefaultLearner:
         class_count = self._settings.class_count
         candidates = naming.create_candidates(search.centroids, search.radii, class_count)
         preconditioner = create_preconditioner(embedding)
-        return write_sections(embedding, components, preconditioner, search, candidates)
+        return write_sections(embedding, components, preconditioner, search, candidates, bands.create_bands())
 
     def _change_encoder(
         self, state: LearnerState, new: Embedding, context: RoundContext
@@ -273,7 +298,7 @@ class DefaultLearner:
         if self._settings.strategy != "default":
             return {}
         return write_sections(
-            clustering.start_search(last, context.age_days, context.assigned_estimate)
+            clustering.start_search(last, context.assigned_estimate)
         )
 
     def _apply_fit_sum(
@@ -301,12 +326,19 @@ class DefaultLearner:
         self, state: LearnerState, context: RoundContext, query: HistogramQuery, total: np.ndarray
     ) -> LearnerState:
         search, model = read_section(state, Search), self._read_model(state)
+        amplitude = math.sqrt(2 * query.rho)
+        counts = total.reshape(query.edges.shape) / amplitude
+        count_std = self._settings.noise_std / amplitude
         if search.is_running:
-            unit_count = float(clustering.UNIT_COUNT)
-            arrays = write_sections(replace(search, histogram_round_index=context.round_index))
+            scope = search.scope
+            counts_above = tails.count_significant_units(counts, count_std)[0]
+            arrays = write_sections(
+                replace(search, histogram_round_index=context.round_index),
+                bands.update_edges(model.bands, query.edges[0], counts_above),
+            )
         else:
             count = float(self._get_pick_count(read_section(state, Schedule), context))
-            unit_count = min(15_000 + 20 * count, 40_000)
+            scope = min(10_000 + 20 * count, 40_000), 0.0
             limit = max(context.pick_limits.compute_exclusive_limit(count), 0)
             allocation = self._strategy.allocate_picks(model, count, limit)
             added = allocation.counts[len(model.components.classes) : -1]
@@ -315,11 +347,8 @@ class DefaultLearner:
                 candidates = replace(candidates, pick_counts=candidates.pick_counts + added)
             picks = calibration.start_calibration(context.round_index, allocation)
             arrays = write_sections(picks, candidates)
-        amplitude = math.sqrt(2 * query.rho)
-        counts = total.reshape(query.edges.shape) / amplitude
-        count_std = self._settings.noise_std / amplitude
-        strata = self._get_strata(state)
-        sample = tails.choose_tails(strata, counts, count_std, unit_count, context.age_days)
+        scanned = read_section(state, Strata)
+        sample = tails.choose_tails(scanned, counts, count_std, *scope, context.age_days)
         return arrays | write_sections(sample)
 
     def _apply_search_sum(self, state: LearnerState, total: np.ndarray) -> LearnerState:
@@ -330,12 +359,12 @@ class DefaultLearner:
         if search.is_running:
             return write_sections(search)
         candidates = naming.create_candidates(search.centroids, search.radii, settings.class_count)
-        return write_sections(search, candidates)
+        return write_sections(search, naming.merge_candidates(read_section(state, Candidates), candidates))
 
     def _start_epoch(
         self, state: LearnerState, context: RoundContext, total: np.ndarray
     ) -> LearnerState:
-        embedding, components, candidates, _ = self._read_model(state)
+        embedding, components, candidates, pool_bands, _ = self._read_model(state)
         schedule, preconditioner = (
             read_section(state, Schedule),
             read_section(state, Preconditioner),
@@ -343,7 +372,7 @@ class DefaultLearner:
         if schedule.is_epoch_running and read_section(state, Epoch).step_index:
             components, preconditioner = self._finish_epoch(state, read_section(state, Epoch))
         candidates, components = naming.apply_naming_sum(
-            candidates, components, embedding, self._settings, total[:-1]
+            candidates, components, embedding, self._settings, total[: -1 - 2 * bands.BAND_COUNT]
         )
         amplitude = math.sqrt(2 * LABEL_COUNT_SHARE * self._settings.training_rho)
         counted = (total[-1] - 3 * self._settings.noise_std) / amplitude
@@ -358,7 +387,10 @@ class DefaultLearner:
             is_epoch_running=True,
         )
         running = epoch.start_epoch(components, preconditioner, label_count, context.version)
-        return write_sections(candidates, components, preconditioner, schedule, running)
+        pool_bands = bands.apply_count_sum(
+            pool_bands, self._settings.training_rho, label_count, total[-1 - 2 * bands.BAND_COUNT : -1]
+        )
+        return write_sections(candidates, components, preconditioner, schedule, running, pool_bands)
 
     def _finish_epoch(self, state: LearnerState, last: Epoch) -> tuple[Components, Preconditioner]:
         embedding, components = read_section(state, Embedding), read_section(state, Components)

@@ -14,7 +14,10 @@ from fedlabel.learning.training.components import Components
 
 BUDGET_SHARE = 0.55
 PRIOR_LOG_ODDS = -4.0
-NAMED_WEIGHT_NORM = 28.0
+NAMED_INFORMATION = 0.7
+DUPLICATE_COSINE = 0.75
+MAX_CANDIDATE_COUNT = 192
+NAMED_WEIGHT_NORM = 16.0
 
 
 class Candidates(msgspec.Struct, frozen=True):
@@ -31,6 +34,20 @@ class Candidates(msgspec.Struct, frozen=True):
 def create_candidates(centroids: np.ndarray, radii: np.ndarray, class_count: int) -> Candidates:
     log_odds = np.tile(PRIOR_LOG_ODDS + 4 * (radii[:, None] - 0.4), class_count - 1)
     return Candidates(centroids, radii, log_odds, np.zeros(len(radii)))
+
+
+def _select_rows(candidates: Candidates, indices: np.ndarray) -> Candidates:
+    return Candidates(*(array[indices] for array in msgspec.structs.astuple(candidates)))
+
+
+def merge_candidates(old: Candidates, new: Candidates) -> Candidates:
+    """Add those of `new` that resemble no old or better one, and forget the oldest."""
+    new = _select_rows(new, np.argsort(-new.radii, kind="stable"))
+    parts = zip(*map(msgspec.structs.astuple, (old, new)), strict=True)
+    merged = Candidates(*map(np.concatenate, parts))
+    cosines = np.tril(merged.centroids.astype(np.float64) @ merged.centroids.T, -1)
+    indices = np.flatnonzero(cosines.max(axis=1) < DUPLICATE_COSINE)
+    return _select_rows(merged, indices[-MAX_CANDIDATE_COUNT:])
 
 
 def _get_amplitude(settings: LearnerSettings) -> float:
@@ -72,10 +89,10 @@ def apply_naming_sum(
         NAMED_WEIGHT_NORM * (size / 64) ** 0.33 * candidates.centroids[is_named].T
     )
     named.biases[:] = component_tools.compute_prior_biases(named.weights, embedding)[0]
-    named.information[:] = 1.5 * component_tools.get_prior_information(size)
+    named.information[:] = NAMED_INFORMATION * component_tools.get_prior_information(size)
     is_weak = component_tools.compute_confidences(components, size) < 0.3
     is_replaced = is_weak & np.isin(components.classes, named.classes)
     kept = component_tools.select_components(components, ~is_replaced)
     candidates = replace(candidates, log_odds=log_odds, pick_counts=0 * candidates.pick_counts)
-    candidates = Candidates(*(array[~is_named] for array in msgspec.structs.astuple(candidates)))
+    candidates = _select_rows(candidates, ~is_named)
     return candidates, component_tools.join_components(kept, named)

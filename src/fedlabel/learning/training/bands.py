@@ -1,0 +1,81 @@
+"""Divides the pool into bands by distance from its mean, and measures each band's defect rate."""
+
+import math
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.model.embedding import compute_squared_norms
+
+BAND_COUNT = 6
+OUTERMOST_UNIT_COUNT = 200
+"""Ten times the noise of the histogram that finds the band's edge."""
+OUTERMOST_FRACTION = 1e-4
+COUNT_SHARES = (0.1, 0.05)
+"""Of the training budget, for a normal and for a defect label. Gradients need more of the second.
+"""
+RETENTION_LABEL_COUNT = 3000
+"""Counts decay over this many labels, since known defects stop counting and cameras change."""
+PRIOR_RATES = (0.04, 0.08, 0.13, 0.17, 0.17, 0.15)
+"""From the innermost band. Defects are outliers, but the most extreme outliers are glitches."""
+PRIOR_LABEL_COUNT = 30
+
+
+class Bands(msgspec.Struct, frozen=True):
+    edges: np.ndarray
+    """The ascending values of `compute_norm_scores` at which the second and later bands start."""
+    label_counts: np.ndarray
+    """Noisy counts of the normal and of the unpredicted defect labels in each band."""
+    unit_count: float = 0.0
+    """Of the whole pool."""
+
+
+def create_bands() -> Bands:
+    return Bands(np.linspace(0.05, 0.3, BAND_COUNT - 1), np.zeros((2, BAND_COUNT)))
+
+
+def compute_norm_scores(points: np.ndarray) -> np.ndarray:
+    """Return a linear function of the last encoded column: 0 at the typical norm, and at most 1."""
+    return np.asarray(1 - np.sqrt(2 * np.maximum(1 - compute_squared_norms(points)[:, 0], 0)))
+
+
+def update_edges(bands: Bands, scores: np.ndarray, counts_above: np.ndarray) -> Bands:
+    """Make the sizes of the bands a geometric sequence."""
+    unit_count = float(counts_above[0])
+    smallest = max(OUTERMOST_UNIT_COUNT, OUTERMOST_FRACTION * unit_count)
+    sizes = np.geomspace(max(unit_count, 2 * smallest), smallest, BAND_COUNT)[1:]
+    positions = 1e-3 * scores - np.log(np.maximum(counts_above, smallest / 4))
+    edges = np.interp(-np.log(sizes), positions[1:], scores[1:])
+    return replace(bands, edges=edges, unit_count=unit_count)
+
+
+def _get_amplitudes(training_rho: float) -> np.ndarray:
+    return math.sqrt(2 * training_rho) * np.sqrt(COUNT_SHARES)
+
+
+def compute_count_vectors(
+    bands: Bands, training_rho: float, points: np.ndarray, classes: np.ndarray
+) -> OuterProduct:
+    """`classes` has an indicator row for each label that counts, and a zero row for each other."""
+    outcomes = np.column_stack([classes[:, 0], classes[:, 1:].sum(axis=1)])
+    indices = np.searchsorted(bands.edges, compute_norm_scores(points))
+    return OuterProduct(outcomes * _get_amplitudes(training_rho), np.eye(BAND_COUNT)[indices])
+
+
+def apply_count_sum(
+    bands: Bands, training_rho: float, label_count: float, total: np.ndarray
+) -> Bands:
+    counts = total.reshape(2, BAND_COUNT) / _get_amplitudes(training_rho)[:, None]
+    # A small batch has the same noise as a large one, so it gets less weight.
+    weight = min(label_count / (BAND_COUNT * PRIOR_LABEL_COUNT), 1)
+    retention = math.exp(-label_count / RETENTION_LABEL_COUNT)
+    return replace(bands, label_counts=retention * bands.label_counts + weight * counts)
+
+
+def estimate_defect_rates(bands: Bands) -> np.ndarray:
+    """The prior is optimistic, so that a band without labels gets some."""
+    normals, defects = np.maximum(bands.label_counts, 0)
+    prior_counts = PRIOR_LABEL_COUNT * np.array(PRIOR_RATES)
+    return np.asarray((defects + prior_counts) / (defects + normals + PRIOR_LABEL_COUNT))
