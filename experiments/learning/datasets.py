@@ -168,6 +168,7 @@ def load_suite_scenario(directory, rng, name, max_round_index=240):
     return Dataset(features, labels.astype(int), table["round"].to_numpy(), *test)
 
 
+DATA_SEED_COUNT = 3
 LABEL_ERROR_RATES = {"noisy": 0.1}
 BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "gaussian": partial(
@@ -199,6 +200,8 @@ BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "fashion": load_fashion,
     "resnet": load_images,
     "wordnet": load_texts,
+    "crowded": partial(generate_product_scenario, unit_count=1_000_000, glitch_rate=0.02),
+    "medium": partial(generate_product_scenario, unit_count=400_000, severity=5),
     "sparse": partial(
         generate_product_scenario, unit_count=1_000_000, max_defect_rate=1e-3, min_defect_rate=1e-4
     ),
@@ -211,6 +214,7 @@ def load_dataset(directory: Path, name: str, seed: int) -> Dataset:
 
     A name that is not in `BUILDERS` is a scenario of the quality benchmark, for all seeds.
     """
+    seed %= DATA_SEED_COUNT
     cache = directory / "cache" / (f"{name}-{seed}" if name in BUILDERS else name)
     if not cache.exists():
         build = BUILDERS.get(name, partial(load_suite_scenario, name=name))

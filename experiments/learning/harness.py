@@ -22,9 +22,9 @@ from experiments.learning.datasets import LABEL_ERROR_RATES, Dataset, load_datas
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 
-SCHEDULES = {"daily": (1, 1750), "shifts": (3, 600), "rounds": (48, 42)}
+SCHEDULES = {"daily": (1, 1500), "shifts": (3, 450), "rounds": (48, 42)}
 """Batches a day, and the picks that each permits."""
-SITE_SHARE, EXCLUSIVE_SHARE = 1 / 9, 0.05
+SITE_SHARE, EXCLUSIVE_SHARE = 1 / 9, 0.025
 
 
 def measure_precisions(classifier: Classifier, dataset: Dataset) -> np.ndarray:
@@ -51,7 +51,7 @@ def run_batch(run: CentralRun, dataset: Dataset, schedule: str, index: int) -> n
     """Train on the previous batch, and return the picks of the next. Uploads are admitted daily."""
     age_days = index / SCHEDULES[schedule][0]
     pool_size = int(np.searchsorted(dataset.arrival_rounds, 48 * int(age_days), "right"))
-    return run.run_round(pool_size, create_limits(schedule), index > 0, age_days)
+    return run.run_round(pool_size, create_limits(schedule), True, age_days)
 
 
 def measure_curve(directory, checkpoints, variant, schedule, name, seed) -> list[float]:

@@ -52,6 +52,8 @@ class Allocation(msgspec.Struct, frozen=True):
     """The number of picks of each group."""
     max_counts: np.ndarray
     """A group may get this many if others have too few units."""
+    candidate_counts: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(1))
+    """The picks that test each candidate cluster, if any do."""
 
 
 class Stage(IntEnum):
@@ -77,6 +79,10 @@ class Calibration(msgspec.Struct, frozen=True):
 def start_calibration(round_index: int, allocation: Allocation) -> Calibration:
     zeros = np.zeros((len(allocation.counts), len(COUNT_FACTORS)))
     return Calibration(round_index, allocation, zeros, zeros, np.zeros(len(COUNT_FACTORS) + 1))
+
+
+def create_calibration() -> Calibration:
+    return start_calibration(-1, Allocation(0.0, np.zeros(1), np.zeros(1)))
 
 
 def _get_amplitudes(calibration: Calibration, settings: LearnerSettings) -> np.ndarray:
@@ -119,7 +125,7 @@ def compute_probabilities(
     return np.asarray(np.minimum(columns @ calibration.mixture, 1))
 
 
-def compute_calibration_vectors(
+def compute_vectors(
     calibration: Calibration,
     settings: LearnerSettings,
     units: UnitScores,
@@ -160,7 +166,7 @@ def _find_thresholds(grid: np.ndarray, counts: np.ndarray, targets: np.ndarray) 
     return np.asarray(grid[rows, upper - 1] + step * fractions)
 
 
-def apply_calibration_sum(
+def apply_sum(
     calibration: Calibration, settings: LearnerSettings, total: np.ndarray
 ) -> Calibration:
     allocation, grid = calibration.allocation, _get_grid(calibration)
@@ -180,7 +186,9 @@ def apply_calibration_sum(
         widths = np.maximum(picks, 2 * count_stds)
         thresholds = np.column_stack([_find_thresholds(grid, counts, row) for row in widths])
         return replace(calibration, thresholds=thresholds, rates=(picks / widths).T)
-    totals = np.maximum.accumulate(np.append(0, counts[0])) + 1e-6 * np.arange(counts.size + 1)
+    # The totals cannot decrease. Either envelope of the noisy ones alone would be biased.
+    totals = (np.maximum.accumulate(counts[0]) + np.minimum.accumulate(counts[0, ::-1])[::-1]) / 2
+    totals = np.append(0, np.maximum(totals, 0)) + 1e-3 * np.arange(counts.size + 1)
     expected_count = min(allocation.total_count, totals[-1])
     mixture = [np.interp(expected_count, totals, row) for row in np.eye(len(totals))[1:]]
     return replace(calibration, mixture=np.array(mixture), expected_count=float(expected_count))

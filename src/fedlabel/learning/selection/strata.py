@@ -6,6 +6,8 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 
+from fedlabel.learning.training.components import get_projection_std
+
 MAX_STRATUM_COUNT = 32
 """Up to this many, the scan is limited by memory bandwidth and not by arithmetic."""
 DIRECTION_UNIT_COUNT = 2000
@@ -25,22 +27,17 @@ class Strata(msgspec.Struct, frozen=True):
     """Each tail reaches down at least to this score. If it is too large then, it is sampled."""
 
 
-def join_strata(*parts: Strata) -> Strata:
-    return Strata(*map(np.hstack, zip(*map(msgspec.structs.astuple, parts), strict=True)))
-
-
-def get_projection_std(direction_count: int) -> float:
-    """Return the standard deviation of the encoded pool along any direction."""
-    return math.sqrt(0.5 / direction_count)
+def estimate_tail_projection(direction_count: int, unit_count: float) -> float:
+    """Return the projection that `DIRECTION_UNIT_COUNT` of `unit_count` Gaussian units exceed."""
+    fraction = DIRECTION_UNIT_COUNT / (unit_count + 2 * DIRECTION_UNIT_COUNT)
+    return min(NormalDist().inv_cdf(1 - fraction) * get_projection_std(direction_count), 0.5)
 
 
 def create_direction_strata(
-    directions: np.ndarray, max_thresholds: np.ndarray, unit_count: float
+    directions: np.ndarray, floors: np.ndarray, max_thresholds: np.ndarray
 ) -> Strata:
-    """Score a pool of `unit_count` units by their projections on the unit rows of `directions`."""
-    quantile = NormalDist().inv_cdf(1 - DIRECTION_UNIT_COUNT / (unit_count + 2 * DIRECTION_UNIT_COUNT))
-    floors = np.minimum(max_thresholds, min(quantile * get_projection_std(directions.shape[1]), 0.5))
-    weights = np.pad(directions.T, ((0, 1), (0, 0)))
+    """Each unit column of `directions` claims the frames whose projection exceeds its floor."""
+    weights = np.pad(directions, ((0, 1), (0, 0)))
     return Strata(weights, -floors, np.ones(len(floors)), floors, max_thresholds)
 
 

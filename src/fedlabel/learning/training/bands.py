@@ -13,14 +13,14 @@ BAND_COUNT = 6
 OUTERMOST_UNIT_COUNT = 200
 """Ten times the noise of the histogram that finds the band's edge."""
 OUTERMOST_FRACTION = 1e-4
-COUNT_SHARES = (0.1, 0.05)
+COUNT_SHARES = (0.1, 0.08)
 """Of the training budget, for a normal and for a defect label. Gradients need more of the second.
 """
 RETENTION_LABEL_COUNT = 3000
 """Counts decay over this many labels, since known defects stop counting and cameras change."""
-PRIOR_RATES = (0.04, 0.08, 0.13, 0.17, 0.17, 0.15)
+PRIOR_RATES = (0.02, 0.05, 0.09, 0.13, 0.17, 0.17)
 """From the innermost band. Defects are outliers, but the most extreme outliers are glitches."""
-PRIOR_LABEL_COUNT = 30
+PRIOR_LABEL_COUNT = 15
 
 
 class Bands(msgspec.Struct, frozen=True):
@@ -56,11 +56,10 @@ def _get_amplitudes(training_rho: float) -> np.ndarray:
 
 
 def compute_count_vectors(
-    bands: Bands, training_rho: float, points: np.ndarray, classes: np.ndarray
+    training_rho: float, indices: np.ndarray, classes: np.ndarray
 ) -> OuterProduct:
     """`classes` has an indicator row for each label that counts, and a zero row for each other."""
     outcomes = np.column_stack([classes[:, 0], classes[:, 1:].sum(axis=1)])
-    indices = np.searchsorted(bands.edges, compute_norm_scores(points))
     return OuterProduct(outcomes * _get_amplitudes(training_rho), np.eye(BAND_COUNT)[indices])
 
 

@@ -11,15 +11,21 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.training.components import get_projection_std
 from fedlabel.learning.training.subspace import normalize_rows
 
 CENTROID_COUNT = 48
 STEP_SHARES = (0.05, 0.05, 0.07, 0.1, 0.14, 0.25)
 """Of what a unit has left of its tail budget. The last step's noise stays in the centroids."""
-SCOPES = ((12_000, 0.005), (40_000, 1.0), (30_000, 0.0), (40_000, 0.05))
-"""Successive searches sample this many units from at least this outer fraction of the pool."""
+MIN_POOL_COUNT = 150_000
+"""In a smaller pool, clusters hardly exceed the noise, and their units' labels need the budget."""
+UNIT_COUNT = 36_000
+POOL_FRACTIONS = (0.01, 0.2, 0.0, 1.0)
+"""Successive searches sample their units from at least this outer fraction of the pool."""
 CORE_SIGNAL = 5.0
 """A cell is trimmed while its mass exceeds the norm of the noise by this factor."""
+MIN_RADIUS_STDS = 3.5
+"""Even an empty cell must not claim a large part of the pool."""
 MASS_WEIGHT = 0.25
 """The column that measures a cell's mass takes a tenth of the budget."""
 
@@ -31,6 +37,8 @@ class Search(msgspec.Struct, frozen=True):
     """A unit whose projection on its centroid is lower does not contribute."""
     radii: np.ndarray
     """The mean projection of the others."""
+    signal_shares: np.ndarray
+    """The share of each centroid's squared norm that is not privacy noise."""
     search_index: int = -1
     step_index: int = len(STEP_SHARES)
     histogram_round_index: int = -1
@@ -43,11 +51,11 @@ class Search(msgspec.Struct, frozen=True):
 
     @property
     def scope(self) -> tuple[float, float]:
-        return SCOPES[self.search_index % len(SCOPES)]
+        return UNIT_COUNT, POOL_FRACTIONS[self.search_index % len(POOL_FRACTIONS)]
 
 
 def create_search(direction_count: int) -> Search:
-    return Search(np.zeros((0, direction_count), np.float32), np.zeros(0), np.zeros(0))
+    return Search(np.zeros((0, direction_count), np.float32), *np.zeros((3, 0)))
 
 
 def start_search(last: Search, assigned_estimate: float) -> Search:
@@ -58,10 +66,15 @@ def start_search(last: Search, assigned_estimate: float) -> Search:
         centroids.astype(np.float32),
         thresholds=np.zeros(CENTROID_COUNT),
         radii=np.zeros(CENTROID_COUNT),
+        signal_shares=np.zeros(CENTROID_COUNT),
         search_index=last.search_index + 1,
         step_index=0,
         assigned_estimate=float(assigned_estimate),
     )
+
+
+def stop_search(search: Search) -> Search:
+    return replace(search, step_index=len(STEP_SHARES))
 
 
 def create_indicators(indices: np.ndarray, values: np.ndarray, column_count: int) -> np.ndarray:
@@ -94,6 +107,7 @@ def apply_search_sum(search: Search, total: np.ndarray) -> Search:
         search,
         centroids=normalize_rows(sums).astype(np.float32),
         thresholds=np.where(is_trimmed, radii, np.minimum(search.thresholds, radii)),
-        radii=radii,
+        radii=np.maximum(radii, min(MIN_RADIUS_STDS * get_projection_std(size), 0.5)),
+        signal_shares=norms**2 / (norms**2 + size),
         step_index=search.step_index + 1,
     )

@@ -6,7 +6,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.embedding import Embedding, embed_features
+from fedlabel.learning.training.state import join_columns, select_columns
 
 MAX_COMPONENTS_PER_CLASS = 4
 GROWTH_CONFIDENCE = 0.65
@@ -22,6 +24,15 @@ BOUNDARY_DIMENSIONS = 48
 """Added to the feature count, so that with few features the boundary stays inside the ball."""
 PRIOR_INFORMATION_PER_FEATURE = 4.0
 PRIOR_INFORMATION_OFFSET = 75.0
+"""A class's mean has about a third of a label's squared norm, against a noise variance of 1.3."""
+TRAINED_NORM = 22.0
+WIDTH_EXPONENT = 0.33
+"""The weights of a known class have this norm at 64 directions, and scale with this power."""
+CLUSTER_CONFIDENCE = 0.4
+"""A named cluster's centroid is about as good a direction as 15 labels give."""
+MERGE_COSINE = 0.35
+PUBLISHED_NORM_WEIGHT = 6.0
+"""The signal that a component's direction still misses shows in the norm of its frames."""
 
 
 class Components(msgspec.Struct, frozen=True):
@@ -34,6 +45,7 @@ class Components(msgspec.Struct, frozen=True):
     """The precision of `weights`: n^2 after one sum in which n labels spend their whole budget."""
     idle_epochs: np.ndarray
     """The number of epochs since the component last received a significant number of labels."""
+    epoch_counts: np.ndarray
 
     @property
     def is_additional(self) -> np.ndarray:
@@ -50,7 +62,8 @@ def create_components(embedding: Embedding, classes: np.ndarray) -> Components:
         weights=weights,
         biases=np.full(len(classes), UNTRAINED_LOGIT, np.float32),
         information=np.zeros(len(classes)),
-        idle_epochs=np.zeros(len(classes), np.int64),
+        idle_epochs=np.zeros(len(classes)),
+        epoch_counts=np.zeros(len(classes), np.int64),
     )
 
 
@@ -59,16 +72,28 @@ def get_prior_information(direction_count: int) -> float:
     return PRIOR_INFORMATION_PER_FEATURE * direction_count + PRIOR_INFORMATION_OFFSET
 
 
+def get_trained_norm(direction_count: int) -> float:
+    return float(TRAINED_NORM * (direction_count / 64) ** WIDTH_EXPONENT)
+
+
+def get_projection_std(direction_count: int) -> float:
+    """Return the standard deviation of the encoded pool along any direction."""
+    return math.sqrt(0.5 / direction_count)
+
+
 def compute_confidences(components: Components, direction_count: int) -> np.ndarray:
     """Return, in [0, 1), the estimated share of signal in each component's squared weights."""
     prior = get_prior_information(direction_count)
     return np.asarray(components.information / (components.information + prior))
 
 
-def compute_published_biases(components: Components, direction_count: int) -> np.ndarray:
+def create_classifier(embedding: Embedding, components: Components) -> Classifier:
     """Lower the bias of each additional component until labels have confirmed it."""
-    penalties = UNCONFIRMED_PENALTY * (1 - compute_confidences(components, direction_count))
-    return np.asarray(components.biases - components.is_additional * penalties, np.float32)
+    doubts = 1 - compute_confidences(components, embedding.direction_count)
+    biases = components.biases - components.is_additional * UNCONFIRMED_PENALTY * doubts
+    weights = components.weights.copy()
+    weights[-1] += PUBLISHED_NORM_WEIGHT * doubts * ~components.is_additional
+    return Classifier(embedding, weights, biases.astype(np.float32), components.classes)
 
 
 def compute_weight_scales(embedding: Embedding) -> np.ndarray:
@@ -98,15 +123,36 @@ def grow_components(components: Components, embedding: Embedding) -> Components:
     counts = np.bincount(components.classes)
     is_known = np.bincount(components.classes, is_confident) == counts
     classes = np.flatnonzero(is_known & (counts > 0) & (counts < MAX_COMPONENTS_PER_CLASS))
-    return join_components(components, create_components(embedding, classes))
+    return join_columns(components, create_components(embedding, classes))
 
 
-def join_components(*parts: Components) -> Components:
-    return Components(*map(np.hstack, zip(*map(msgspec.structs.astuple, parts), strict=True)))
-
-
-def select_components(components: Components, indices: np.ndarray) -> Components:
-    return Components(*(array[..., indices] for array in msgspec.structs.astuple(components)))
+def add_direction(
+    components: Components, embedding: Embedding, class_index: int, direction: np.ndarray
+) -> Components:
+    """Add a cluster's evidence to a similar or weak component of its class, or to a new one."""
+    size, indices = embedding.direction_count, np.flatnonzero(components.classes == class_index)
+    own = select_columns(components, indices)
+    cosines = direction @ own.weights[:size] / np.linalg.norm(own.weights, axis=0)
+    is_suitable = (cosines > MERGE_COSINE) | (
+        compute_confidences(own, size) < CLUSTER_CONFIDENCE / 2
+    )
+    index = int(indices[np.argmax(cosines + 2 * is_suitable)])
+    if not is_suitable.any():
+        if len(indices) >= MAX_COMPONENTS_PER_CLASS:
+            return components
+        index = len(components.classes)
+        components = join_columns(components, create_components(embedding, own.classes[:1]))
+    weights, information = components.weights.copy(), components.information.copy()
+    added = get_prior_information(size) * CLUSTER_CONFIDENCE / (1 - CLUSTER_CONFIDENCE)
+    information[index] += added
+    target = get_trained_norm(size) * direction / math.sqrt(CLUSTER_CONFIDENCE)
+    gain = added / (information[index] + get_prior_information(size))
+    weights[:size, index] += gain * (target - weights[:size, index])
+    biases = components.biases + compute_prior_biases(weights, embedding)[0]
+    biases -= compute_prior_biases(components.weights, embedding)[0]
+    return replace(
+        components, weights=weights, biases=biases.astype(np.float32), information=information
+    )
 
 
 def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:

@@ -1,4 +1,8 @@
-"""Tests candidate clusters with a few labels each, and turns the defective ones into components."""
+"""Tests candidate clusters with a few labels each, and turns the defective ones into components.
+
+The pool has already paid for a cluster's direction. Its labels only have to say which class it is,
+and a handful of them make that class's gradient stand out from the noise along that one direction.
+"""
 
 import math
 
@@ -6,93 +10,89 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.contribution import OuterProduct
-from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.training import components as component_tools
-from fedlabel.learning.training.components import Components
+from fedlabel.learning.training.clustering import Search
+from fedlabel.learning.training.components import Components, add_direction
+from fedlabel.learning.training.state import join_columns, select_columns
+from fedlabel.learning.training.subspace import normalize_rows
 
-BUDGET_SHARE = 0.55
-PRIOR_LOG_ODDS = -4.0
-NAMED_INFORMATION = 0.7
+TEST_PICK_COUNT = 7
+"""The labels of a pure cluster then sum to 4 noise standard deviations along its centroid."""
+PRIOR_LOG_ODDS = -3.5
+"""About one cluster in seven is a defect, and each class gets a fifth of those."""
+NAMING_LOG_ODDS = 2.5
+"""A wrong name misleads its class for many batches, so an uncertain cluster is tested again."""
+PURITIES = (0.4, 1.0)
+"""The equally likely shares of its class among the picks of a defective cluster."""
 DUPLICATE_COSINE = 0.75
 MAX_CANDIDATE_COUNT = 192
-NAMED_WEIGHT_NORM = 16.0
+"""Those of the last four searches. A dismissed cluster is not tested again while it is listed."""
 
 
 class Candidates(msgspec.Struct, frozen=True):
-    """One row for each cluster."""
+    """One column or element for each cluster."""
 
     centroids: np.ndarray
     radii: np.ndarray
+    """A frame belongs to the cluster if its projection on the centroid is at least this."""
     log_odds: np.ndarray
     """That the cluster belongs to each defect class."""
     pick_counts: np.ndarray
     """The expected number of its picks in the open batch."""
 
 
-def create_candidates(centroids: np.ndarray, radii: np.ndarray, class_count: int) -> Candidates:
-    log_odds = np.tile(PRIOR_LOG_ODDS + 4 * (radii[:, None] - 0.4), class_count - 1)
-    return Candidates(centroids, radii, log_odds, np.zeros(len(radii)))
+def create_candidates(search: Search, class_count: int) -> Candidates:
+    """A centroid that is mostly noise is unlikely to be a cluster at all."""
+    log_odds = np.tile(
+        PRIOR_LOG_ODDS + 2 * np.log(np.clip(search.signal_shares / 0.7, 0.01, 1)),
+        (class_count - 1, 1),
+    )
+    candidates = Candidates(search.centroids.T, search.radii, log_odds, 0 * search.radii)
+    return select_columns(candidates, np.argsort(-log_odds[0], kind="stable"))
 
 
-def _select_rows(candidates: Candidates, indices: np.ndarray) -> Candidates:
-    return Candidates(*(array[indices] for array in msgspec.structs.astuple(candidates)))
+def append_classes(candidates: Candidates, count: int) -> Candidates:
+    """A dismissed cluster may belong to one of `count` new classes."""
+    log_odds = np.pad(candidates.log_odds, ((0, count), (0, 0)), constant_values=PRIOR_LOG_ODDS)
+    return replace(candidates, log_odds=log_odds)
 
 
 def merge_candidates(old: Candidates, new: Candidates) -> Candidates:
-    """Add those of `new` that resemble no old or better one, and forget the oldest."""
-    new = _select_rows(new, np.argsort(-new.radii, kind="stable"))
-    parts = zip(*map(msgspec.structs.astuple, (old, new)), strict=True)
-    merged = Candidates(*map(np.concatenate, parts))
-    cosines = np.tril(merged.centroids.astype(np.float64) @ merged.centroids.T, -1)
-    indices = np.flatnonzero(cosines.max(axis=1) < DUPLICATE_COSINE)
-    return _select_rows(merged, indices[-MAX_CANDIDATE_COUNT:])
+    """Add those of `new` that resemble no earlier one, and forget the oldest."""
+    merged = join_columns(old, new)
+    cosines = np.tril(merged.centroids.T.astype(np.float64) @ merged.centroids, -1)
+    indices = np.flatnonzero(cosines.max(axis=1, initial=0) < DUPLICATE_COSINE)
+    return select_columns(merged, indices[-MAX_CANDIDATE_COUNT:])
 
 
-def _get_amplitude(settings: LearnerSettings) -> float:
-    return math.sqrt(2 * BUDGET_SHARE * settings.training_rho)
+def update_log_odds(
+    candidates: Candidates, preconditioner: np.ndarray, gradients: np.ndarray, amplitude: float
+) -> Candidates:
+    """Add the log-likelihood ratio of each class's gradient along each tested centroid.
 
-
-def compute_naming_vectors(
-    candidates: Candidates, settings: LearnerSettings, points: np.ndarray, classes: np.ndarray
-) -> OuterProduct:
-    """`classes` has an indicator row for each new label, and a zero row for each other."""
-    tested = np.flatnonzero(candidates.pick_counts)
-    excess = np.pad(
-        points @ candidates.centroids[tested].T - candidates.radii[tested], ((0, 0), (1, 0))
-    )
-    cells = np.eye(len(tested) + 1)[excess.argmax(axis=1), 1:]
-    return OuterProduct(_get_amplitude(settings) * cells, classes[:, 1:])
-
-
-def apply_naming_sum(
-    candidates: Candidates,
-    components: Components,
-    embedding: Embedding,
-    settings: LearnerSettings,
-    total: np.ndarray,
-) -> tuple[Candidates, Components]:
-    tested = np.flatnonzero(candidates.pick_counts)
-    observed = total.reshape(len(tested), settings.class_count - 1, 1) / settings.noise_std
-    signal = _get_amplitude(settings) / settings.noise_std
-    counts = candidates.pick_counts[tested, None, None] * np.array([0.4, 1.0])
-    variances = 1 + signal**2 * counts * (1 + 0.1 * counts)
+    `gradients` has a column for each defect class, and a label has added `amplitude` to its norm.
+    """
+    is_tested = candidates.pick_counts > 0
+    directions = normalize_rows(candidates.centroids.T[is_tested] @ preconditioner)
+    # The class's other labels count as noise.
+    stds = np.sqrt(np.mean(gradients**2, axis=0))[:, None]
+    observed = np.maximum(gradients.T @ directions.T / stds, 0)
+    signal = amplitude * candidates.radii[is_tested] / stds
+    counts = np.multiply.outer(PURITIES, candidates.pick_counts[None, is_tested])
+    variances = 1 + signal**2 * counts
     ratios = (observed**2 - (observed - signal * counts) ** 2 / variances - np.log(variances)) / 2
-    ratios = np.where(observed > 0, ratios, np.minimum(ratios, -2))
     log_odds = candidates.log_odds.copy()
-    log_odds[tested] += np.logaddexp.reduce(ratios, axis=2) - math.log(2)
-    is_named = log_odds.max(axis=1) > 0
-    named = component_tools.create_components(embedding, 1 + log_odds[is_named].argmax(axis=1))
-    size = embedding.direction_count
-    named.weights[:size] = (
-        NAMED_WEIGHT_NORM * (size / 64) ** 0.33 * candidates.centroids[is_named].T
-    )
-    named.biases[:] = component_tools.compute_prior_biases(named.weights, embedding)[0]
-    named.information[:] = NAMED_INFORMATION * component_tools.get_prior_information(size)
-    is_weak = component_tools.compute_confidences(components, size) < 0.3
-    is_replaced = is_weak & np.isin(components.classes, named.classes)
-    kept = component_tools.select_components(components, ~is_replaced)
-    candidates = replace(candidates, log_odds=log_odds, pick_counts=0 * candidates.pick_counts)
-    candidates = _select_rows(candidates, ~is_named)
-    return candidates, component_tools.join_components(kept, named)
+    log_odds[:, is_tested] += np.logaddexp.reduce(ratios) - math.log(len(PURITIES))
+    return replace(candidates, log_odds=log_odds, pick_counts=0 * candidates.pick_counts)
+
+
+def promote_candidates(
+    candidates: Candidates, components: Components, embedding: Embedding
+) -> tuple[Candidates, Components]:
+    """Move the clusters that are more likely defective than not to the components."""
+    is_named = candidates.log_odds.max(axis=0) > NAMING_LOG_ODDS
+    for index in np.flatnonzero(is_named):
+        class_index = 1 + int(candidates.log_odds[:, index].argmax())
+        direction = candidates.centroids[:, index]
+        components = add_direction(components, embedding, class_index, direction)
+    return select_columns(candidates, ~is_named), components

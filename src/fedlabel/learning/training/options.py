@@ -9,8 +9,10 @@ from fedlabel.errors import InvalidInputError
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    first_batch_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.2
-    """Of the permitted picks. Labels are worth more once a model chooses them. 1 fills all."""
+    learning_rate: Annotated[float, msgspec.Meta(ge=0.1, le=10)] = 1.0
+    """Scales the gradient steps. Lower values are closer to class means and resist bad labels."""
+    ramp_days: Annotated[float, msgspec.Meta(ge=0, le=365)] = 3.0
+    """For this long, batches stay below their limit, since later picks are better ones."""
 
 
 def parse_options(options: Mapping[str, float]) -> Options:

@@ -37,6 +37,16 @@ def read_section(state: LearnerState, section_type: type[SectionT]) -> SectionT:
     return section
 
 
+def join_columns(first: SectionT, *others: SectionT) -> SectionT:
+    """Concatenate structs of arrays along the last axis."""
+    fields = zip(*map(msgspec.structs.astuple, (first, *others)), strict=True)
+    return type(first)(*map(np.hstack, fields))
+
+
+def select_columns(section: SectionT, indices: np.ndarray) -> SectionT:
+    return type(section)(*(array[..., indices] for array in msgspec.structs.astuple(section)))
+
+
 def write_sections(*sections: msgspec.Struct) -> LearnerState:
     """Return the arrays from which `read_section` restores each of `sections`."""
     arrays: LearnerState = {}
