@@ -142,7 +142,8 @@ class CentralRun:
             total, rho = sum_blocks(self.learner.compute_pool_vectors(self.state, query, batch))
         else:
             return self._sum_cohorts(query)
-        assert np.all(rho <= np.minimum(budgets[rows], query.rho) + 1e-9), query.name
+        limits = np.minimum(getattr(query, "max_share", 1) * budgets[rows], query.rho)
+        assert np.all(rho <= 1.0001 * limits + 1e-12), query.name
         budgets[rows] = np.maximum(budgets[rows] - rho, 0)
         return total
 

@@ -152,7 +152,7 @@ def load_images(directory, rng):
 
 def load_suite_scenario(directory, rng, name, max_round_index=240):
     """Read the first frame of each unit."""
-    directory = directory / "scenarios" / name
+    directory = directory / "scenarios" / name.removeprefix("suite-")
     scenario, parts = load_scenario(directory), []
     truth = pq.read_table(directory / "truth.parquet")
     for arrival in scenario.arrival_schedule:
@@ -212,7 +212,7 @@ BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
 def load_dataset(directory: Path, name: str, seed: int) -> Dataset:
     """Build a data set, or map it from the cache in `directory`. Rows are in arrival order.
 
-    A name that is not in `BUILDERS` is a scenario of the quality benchmark, for all seeds.
+    A name that is not in `BUILDERS` is a scenario of the quality benchmark. So is `suite-NAME`.
     """
     seed %= DATA_SEED_COUNT
     cache = directory / "cache" / (f"{name}-{seed}" if name in BUILDERS else name)

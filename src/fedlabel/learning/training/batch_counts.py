@@ -11,6 +11,9 @@ from fedlabel.learning.training.knowledge import Knowledge
 
 TOTAL_SHARE = 0.003
 """Of the training budget. The total only has to reveal imports, so its noise is 20 labels."""
+_MIN_REMAINING_SHARE = 0.8
+MAX_SHARE = (TOTAL_SHARE + max(bands.COUNT_SHARES)) / _MIN_REMAINING_SHARE
+"""Of a label's remaining budget."""
 _SIGNIFICANCE = 3.0
 
 
@@ -24,7 +27,7 @@ def compute_count_vectors(
     frames = knowledge.analyze_frames(batch.features)
     # A corrected label returns with what its unit has left.
     is_new = (batch.versions > counted_version) & (
-        batch.remaining_rho > 0.8 * settings.training_rho
+        batch.remaining_rho > _MIN_REMAINING_SHARE * settings.training_rho
     )
     classes = np.eye(settings.class_count)[batch.labels] * (is_new & frames.is_unexplained)[:, None]
     return [

@@ -87,12 +87,18 @@ def compute_confidences(components: Components, direction_count: int) -> np.ndar
     return np.asarray(components.information / (components.information + prior))
 
 
+def compute_norm_weights(components: Components, direction_count: int) -> np.ndarray:
+    """Return what the published classifier adds to each component's weight of the norm column."""
+    doubts = 1 - compute_confidences(components, direction_count)
+    return np.asarray(PUBLISHED_NORM_WEIGHT * doubts * ~components.is_additional, np.float32)
+
+
 def create_classifier(embedding: Embedding, components: Components) -> Classifier:
     """Lower the bias of each additional component until labels have confirmed it."""
     doubts = 1 - compute_confidences(components, embedding.direction_count)
     biases = components.biases - components.is_additional * UNCONFIRMED_PENALTY * doubts
     weights = components.weights.copy()
-    weights[-1] += PUBLISHED_NORM_WEIGHT * doubts * ~components.is_additional
+    weights[-1] += compute_norm_weights(components, embedding.direction_count)
     return Classifier(embedding, weights, biases.astype(np.float32), components.classes)
 
 
@@ -157,17 +163,20 @@ def add_direction(
 
 def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:
     """Fit the same logits in the embedding `new`, by least squares on synthetic frames."""
+    if np.array_equal(old.projection, new.projection):
+        return components
     if not components.information.any():
         return create_components(new, components.classes)
     # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
-    rng, size = np.random.RandomState(0), new.direction_count
+    rng, wider = np.random.RandomState(0), old if old.direction_count > new.direction_count else new
+    size = wider.direction_count
     row_count = 4000 + 8 * size
     whitened = rng.normal(size=(row_count, size)) * rng.lognormal(0.3, 0.4, (row_count, 1))
-    inverse = np.linalg.pinv(new.projection.astype(np.float64))
-    compressed = (whitened / math.sqrt(size) - new.offsets) @ inverse
+    inverse = np.linalg.pinv(wider.projection.astype(np.float64))
+    compressed = (whitened / math.sqrt(size) - wider.offsets) @ inverse
     if new.outlier_thresholds:
         compressed += rng.normal(0, 3, compressed.shape) * (rng.rand(row_count, size) < 0.2 / size)
-    raw = np.sinh(np.clip(compressed, -20, 20)) * new.scales + new.centers
+    raw = np.sinh(np.clip(compressed, -20, 20)) * wider.scales + wider.centers
     inputs = np.column_stack([embed_features(new, raw), np.ones(row_count)])
     covariance = inputs.T @ inputs + np.eye(new.output_count + 1)
     mapping = np.linalg.solve(covariance, inputs.T @ embed_features(old, raw))

@@ -92,7 +92,7 @@ def create_encoder_fit(feature_count: int) -> EncoderFit:
     projection = subspace.create_initial_projection(feature_count)
     width = projection.shape[1]
     draft = Embedding(zeros, zeros + 4, projection * width**-0.5, zeros[:width])
-    return EncoderFit(draft, np.tile([-2.0, 2.0], (_select_range_features(zeros).size, 1)), zeros)
+    return EncoderFit(draft, np.zeros((0, 2)), zeros)
 
 
 def _select_range_features(features: np.ndarray) -> np.ndarray:
@@ -162,8 +162,6 @@ def plan_fit_query(
         if not _is_count_due(fit, settings, context):
             return None
         return CountQuery("new_units", COUNT_SHARE * settings.statistics_rho, fit.first_round_index)
-    blocks = _compute_unit_vectors(fit, np.zeros((0, settings.feature_count), np.float32))
-    length = sum(left.shape[1] * right.shape[1] for left, right in blocks)
     max_values = _MAX_SAMPLE_VALUES if fit.is_range_final else _MAX_RANGE_VALUES
     sample_count = min(
         fit.unit_count, MAX_SAMPLE_COUNT, max_values / min(settings.feature_count, 512)
@@ -174,7 +172,7 @@ def plan_fit_query(
     else:
         rho = min(0.1 * fit.rho_left, len(fit.ranges) * (_RANGE_SIGNAL / sample_count) ** 2 / 2)
     sample_rate = sample_count / fit.unit_count
-    return SampleQuery(fit.step.value, rho, length, sample_rate, fit.first_round_index)
+    return SampleQuery(fit.step.value, rho, 0, sample_rate, fit.first_round_index)
 
 
 def apply_unit_count(
@@ -188,6 +186,7 @@ def apply_unit_count(
     # A sufficient fit is only whitened again. That is invertible, so the model loses nothing.
     return replace(
         fit,
+        ranges=np.tile([-2.0, 2.0], (_select_range_features(fit.means).size, 1)),
         is_running=True,
         is_range_final=_is_sufficient(fit),
         step_index=_FIRST_WHITENING_INDEX if _is_sufficient(fit) else 0,

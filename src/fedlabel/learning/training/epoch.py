@@ -36,10 +36,14 @@ from fedlabel.learning.training.preconditioner import (
 
 STEP_COUNT_RANGE = (3, 12)
 """Steps grow with the square root of the batch. More steps cost round trips, but no privacy."""
-POOLED_LABEL_COUNT = 300
-"""Earlier labels spend their remaining budget over about this many later ones."""
+POOLED_LABEL_COUNT = 200
+MIN_DOUBT = 0.08
+"""Earlier labels spend their remaining budget over this many later ones, divided by their
+component's share of noise. An unknown class needs fast feedback, and a known one large sums."""
 NEW_LABEL_SHARES = (0.5, 0.75)
 """A misclassified label spends this range of its budget in its first epoch, by batch size."""
+MIN_PRODUCT_GAIN = 0.3
+"""Product columns get their full share of the budget only once a component is known."""
 LEARNING_RATE = 1.5
 MAX_WEIGHT_NORM = 3.0
 """Both are multiples of `get_trained_norm`."""
@@ -84,11 +88,15 @@ class Epoch(msgspec.Struct, frozen=True):
     gradient_sum: np.ndarray
     mass_sum: np.ndarray
     learning_rate: float
-    size: float
-    """From 0 for an empty batch to 1 for one of several times `POOLED_LABEL_COUNT`."""
+    label_count: float
     version: int
     step_count: int
     step_index: int = 0
+
+    @property
+    def size(self) -> float:
+        """From 0 for an empty batch to 1 for one of several times `POOLED_LABEL_COUNT`."""
+        return -math.expm1(-self.label_count / POOLED_LABEL_COUNT)
 
 
 def start_epoch(
@@ -105,10 +113,26 @@ def start_epoch(
         gradient_sum=np.zeros_like(components.weights),
         mass_sum=np.zeros(len(components.biases)),
         learning_rate=LEARNING_RATE * options.learning_rate,
-        size=-math.expm1(-label_count / POOLED_LABEL_COUNT),
+        label_count=label_count,
         version=version,
         step_count=int(np.clip(math.sqrt(label_count) / 3.5, *STEP_COUNT_RANGE)),
     )
+
+
+def _divide_shares(epoch: Epoch, shares: np.ndarray) -> np.ndarray:
+    """Return the share of the remaining budget that spends `shares` in equal steps."""
+    return np.asarray(shares / (epoch.step_count - shares * epoch.step_index))
+
+
+def get_max_step_share(epoch: Epoch) -> float:
+    return float(_divide_shares(epoch, np.array(NEW_LABEL_SHARES[1])))
+
+
+def _compute_column_gains(embedding: Embedding, components: Components) -> np.ndarray:
+    size, gains = embedding.direction_count, np.ones_like(components.weights)
+    confidences = compute_confidences(components, size)
+    gains[size : size + embedding.product_count] = np.maximum(confidences**0.5, MIN_PRODUCT_GAIN)
+    return gains
 
 
 def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarray) -> np.ndarray:
@@ -125,19 +149,23 @@ def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarra
 
 
 def compute_gradient_vectors(
-    epoch: Epoch, embedding: Embedding, classes: np.ndarray, batch: LabelBatch
+    epoch: Epoch, embedding: Embedding, components: Components, batch: LabelBatch
 ) -> list[OuterProduct]:
     """Return each label's gradient, then the positive and the negative part of its residuals."""
     embedded = embed_features(embedding, batch.features)
-    residuals = compute_residuals(embedded @ epoch.weights + epoch.biases, classes, batch.labels)
+    logits = embedded @ epoch.weights + epoch.biases
+    residuals = compute_residuals(logits, components.classes, batch.labels)
+    indices = abs(residuals).argmax(axis=1)
     # The bias is tied to the weights, which centers each frame on its component's boundary. That
     # removes the part that picks share because they were picked, and its cost.
-    embedded += compute_prior_biases(epoch.weights, embedding)[1].T[abs(residuals).argmax(axis=1)]
+    embedded += compute_prior_biases(epoch.weights, embedding)[1].T[indices]
+    embedded *= _compute_column_gains(embedding, components).T[indices]
     rows = apply_preconditioner(epoch.preconditioner, embedded.T).T
     min_shares = (batch.versions == epoch.version) * NEW_LABEL_SHARES[0]
-    shares = np.clip(epoch.size, min_shares, NEW_LABEL_SHARES[1])
-    # With this share of the remaining budget, all steps cost the same.
-    rho = batch.remaining_rho * shares / (epoch.step_count - shares * epoch.step_index)
+    doubts = np.maximum(1 - compute_confidences(components, embedding.direction_count), MIN_DOUBT)
+    shares = -np.expm1(-epoch.label_count * doubts / POOLED_LABEL_COUNT)
+    shares = np.clip(shares[indices], min_shares, NEW_LABEL_SHARES[1])
+    rho = batch.remaining_rho * _divide_shares(epoch, shares)
     amplitudes = np.sqrt(2 * rho / (1 + MASS_WEIGHT**2))[:, None]
     rows /= np.sqrt(compute_squared_norms(rows) + 1e-6)
     masses = np.maximum(np.hstack([residuals, -residuals]), 0)
@@ -189,6 +217,7 @@ def apply_gradient_sum(
     scale = get_trained_norm(embedding.direction_count)
     gains, _, shares = _compute_gains(epoch, components, embedding.direction_count)
     filtered = apply_preconditioner(epoch.preconditioner, epoch.gradient_sum)
+    filtered *= _compute_column_gains(embedding, components)
     weights = components.weights * (1 - WEIGHT_DECAY * shares)
     weights += scale * epoch.learning_rate * gains * filtered
     norms = np.linalg.norm(weights * compute_weight_scales(embedding), axis=0)

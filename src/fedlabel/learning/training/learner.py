@@ -8,7 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
-from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery, SampleQuery, TailQuery
+from fedlabel.core.mechanisms.sums import (
+    HistogramQuery,
+    LabelQuery,
+    LearnerQuery,
+    SampleQuery,
+    TailQuery,
+)
 from fedlabel.learning.interface import (
     LabelBatch,
     LearnerSettings,
@@ -25,10 +31,9 @@ from fedlabel.learning.selection import calibration, tails
 from fedlabel.learning.selection.pick_phase import PickPhase
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.strategies import create_strategy
-from fedlabel.learning.training import encoder_fitting, naming
-from fedlabel.learning.training.components import create_classifier, create_components
+from fedlabel.learning.training import encoder_fitting
+from fedlabel.learning.training.components import Components, create_classifier, create_components
 from fedlabel.learning.training.encoder_fitting import EncoderFit
-from fedlabel.learning.training.knowledge import read_knowledge
 from fedlabel.learning.training.options import parse_options
 from fedlabel.learning.training.phases import EncoderPhase, SearchPhase, TrainingPhase
 from fedlabel.learning.training.schedule import Schedule
@@ -61,13 +66,13 @@ class DefaultLearner:
             components = create_components(fit.draft, np.arange(1, class_count))
             sections = fit, Schedule(), calibration.create_calibration(), tails.create_tail_sample()
             return write_sections(*sections) | self._encoder.install_model(fit.draft, components)
-        embedding, components, candidates, _ = read_knowledge(state)
+        components = read_section(state, Components)
         added_classes = np.arange(components.classes.max() + 1, class_count)
         if not len(added_classes):
             return {}
+        embedding = read_section(state, Embedding)
         return write_sections(
             join_columns(components, create_components(embedding, added_classes)),
-            naming.append_classes(candidates, len(added_classes)),
             replace(read_section(state, Schedule), is_epoch_running=False),
         )
 
@@ -82,6 +87,8 @@ class DefaultLearner:
     ) -> LearnerState:
         phase, name = query.name.split(".")
         arrays = self._phases[phase].apply_sum(state, context, replace(query, name=name), total)
+        if isinstance(query, HistogramQuery):
+            arrays |= self._encoder.record_scan(state, context)
         return {name: array for name, array in arrays.items() if array is not state.get(name)}
 
     def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
@@ -117,8 +124,7 @@ class DefaultLearner:
         return self._picks.compute_probabilities(state, batch)
 
     def export_classifier(self, state: LearnerState) -> Classifier:
-        embedding, components, *_ = read_knowledge(state)
-        return create_classifier(embedding, components)
+        return create_classifier(read_section(state, Embedding), read_section(state, Components))
 
     def _set_length(self, state: LearnerState, query: LearnerQuery) -> LearnerQuery:
         """Take the vector length of a clipped sum from the vectors of an empty batch."""

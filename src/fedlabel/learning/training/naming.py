@@ -51,15 +51,16 @@ def create_candidates(search: Search, class_count: int) -> Candidates:
     return select_columns(candidates, np.argsort(-log_odds[0], kind="stable"))
 
 
-def append_classes(candidates: Candidates, count: int) -> Candidates:
-    """A dismissed cluster may belong to one of `count` new classes."""
-    log_odds = np.pad(candidates.log_odds, ((0, count), (0, 0)), constant_values=PRIOR_LOG_ODDS)
+def _append_classes(candidates: Candidates, defect_class_count: int) -> Candidates:
+    """A dismissed cluster may belong to a class that was added since."""
+    padding = (0, defect_class_count - len(candidates.log_odds)), (0, 0)
+    log_odds = np.pad(candidates.log_odds, padding, constant_values=PRIOR_LOG_ODDS)
     return replace(candidates, log_odds=log_odds)
 
 
 def merge_candidates(old: Candidates, new: Candidates) -> Candidates:
     """Add those of `new` that resemble no earlier one, and forget the oldest."""
-    merged = join_columns(old, new)
+    merged = join_columns(_append_classes(old, len(new.log_odds)), new)
     cosines = np.tril(merged.centroids.T.astype(np.float64) @ merged.centroids, -1)
     indices = np.flatnonzero(cosines.max(axis=1, initial=0) < DUPLICATE_COSINE)
     return select_columns(merged, indices[-MAX_CANDIDATE_COUNT:])
@@ -81,7 +82,7 @@ def update_log_odds(
     counts = np.multiply.outer(PURITIES, candidates.pick_counts[None, is_tested])
     variances = 1 + signal**2 * counts
     ratios = (observed**2 - (observed - signal * counts) ** 2 / variances - np.log(variances)) / 2
-    log_odds = candidates.log_odds.copy()
+    log_odds = _append_classes(candidates, len(stds)).log_odds
     log_odds[:, is_tested] += np.logaddexp.reduce(ratios) - math.log(len(PURITIES))
     return replace(candidates, log_odds=log_odds, pick_counts=0 * candidates.pick_counts)
 

@@ -48,6 +48,7 @@ from fedlabel.learning.training.schedule import (
     record_batch,
 )
 from fedlabel.learning.training.state import read_section, write_sections
+from fedlabel.learning.training.subspace import reduce_embedding
 
 ENCODER_NOTICE_ROUNDS = 3
 """Workers have this long to apply a new encoder in the background."""
@@ -96,7 +97,8 @@ class EncoderPhase(Phase):
     ) -> LearnerState:
         fit, settings = read_section(state, EncoderFit), self.settings
         if query.name == "change":
-            return self._change_embedding(state, fit.draft)
+            draft = reduce_embedding(fit.draft, read_section(state, Components).weights)
+            return write_sections(replace(fit, draft=draft)) | self._change_embedding(state, draft)
         if isinstance(query, CountQuery):
             return write_sections(
                 encoder_fitting.apply_unit_count(fit, settings, context, query.rho, total.item())
@@ -109,6 +111,14 @@ class EncoderPhase(Phase):
             return write_sections(fit) | self._change_embedding(state, fit.draft)
         return write_sections(fit, replace(read_section(state, Schedule), has_next_encoder=True))
 
+    def record_scan(self, state: LearnerState, context: RoundContext) -> LearnerState:
+        """The first scan after a fit announces its encoder to the workers."""
+        schedule = read_section(state, Schedule)
+        if not schedule.has_next_encoder or schedule.encoder_round_index >= 0:
+            return {}
+        round_index = context.round_index + ENCODER_NOTICE_ROUNDS
+        return write_sections(replace(schedule, encoder_round_index=round_index))
+
     def install_model(self, embedding: Embedding, components: Components) -> LearnerState:
         """Return all sections that depend on the embedding."""
         search = clustering.create_search(embedding.direction_count)
@@ -119,7 +129,7 @@ class EncoderPhase(Phase):
         return write_sections(*knowledge, create_preconditioner(embedding), search, strata)
 
     def _change_embedding(self, state: LearnerState, new: Embedding) -> LearnerState:
-        old, components, *_ = read_knowledge(state)
+        old, components = read_section(state, Embedding), read_section(state, Components)
         # An epoch that an aborted round left unfinished is in the old embedding, so it is dropped.
         schedule = replace(
             read_section(state, Schedule),
@@ -138,8 +148,10 @@ class TrainingPhase(Phase):
         if not context.is_training_round or (is_counted and not schedule.is_epoch_running):
             return None
         rho = self.settings.training_rho + self.settings.tail_rho
-        name = "gradient" if is_counted else "counts"
-        return LabelQuery(name, rho, 0, schedule.first_retained_version)
+        name, share = "counts", batch_counts.MAX_SHARE
+        if is_counted:
+            name, share = "gradient", epoch.get_max_step_share(read_section(state, Epoch))
+        return LabelQuery(name, rho, 0, schedule.first_retained_version, share)
 
     def compute_vectors(
         self, state: LearnerState, name: str, batch: LabelBatch
@@ -148,8 +160,8 @@ class TrainingPhase(Phase):
         if name == "counts":
             version = read_section(state, Schedule).version
             return batch_counts.compute_count_vectors(knowledge, self.settings, batch, version)
-        running, classes = read_section(state, Epoch), knowledge.components.classes
-        return epoch.compute_gradient_vectors(running, knowledge.embedding, classes, batch)
+        running, components = read_section(state, Epoch), knowledge.components
+        return epoch.compute_gradient_vectors(running, knowledge.embedding, components, batch)
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray

@@ -38,6 +38,20 @@ def create_initial_projection(feature_count: int) -> np.ndarray:
     return COMPRESSED_GAIN * _create_random_basis(feature_count, MAX_PROJECTED_COUNT)
 
 
+def reduce_embedding(embedding: Embedding, weights: np.ndarray) -> Embedding:
+    """Narrow an embedding of release 0.1.0 to a subspace that contains the columns of `weights`."""
+    size = embedding.direction_count
+    if size <= MAX_PROJECTED_COUNT:
+        return embedding
+    directions = normalize_rows(weights[:size].T.astype(np.float64))
+    basis = _create_random_basis(size, MAX_PROJECTED_COUNT)
+    basis = _orthonormalize_columns(basis + 100 * directions.T @ (directions @ basis))
+    basis *= math.sqrt(size / MAX_PROJECTED_COUNT)
+    return replace(
+        embedding, projection=embedding.projection @ basis, offsets=embedding.offsets @ basis
+    )
+
+
 def compute_iteration_vectors(embedding: Embedding, centered: np.ndarray) -> OuterProduct:
     """Their sum is the covariance of the compressed features `centered`, times the projection."""
     sketched = centered @ _create_random_basis(embedding.feature_count, SKETCH_WIDTH)
