@@ -1,27 +1,29 @@
-"""An example strategy: review the likeliest defects, and explore in every second round.
+"""An example strategy: review the likeliest defects of each component, and some random frames.
 
 Install this package beside fedlabel on every site server and coordinator, then set
 `strategy = "likely-defect"` in the federation file.
 """
 
-from dataclasses import dataclass
+import numpy as np
+from msgspec.structs import replace
 
-from fedlabel.learning.interface import LearnerSettings, LearnerState, RoundContext
-from fedlabel.learning.model.encoder import Encoder
-from fedlabel.learning.model.scorer import Scorer
-from fedlabel.learning.selection import scorers
-from fedlabel.learning.training.components import Components
-from fedlabel.learning.training.state import read_section
+from fedlabel.learning.selection.calibration import Allocation, UnitScores
+from fedlabel.learning.selection.component_groups import allocate_by_component, score_by_component
+from fedlabel.learning.selection.strategies import MarginStrategy
+from fedlabel.learning.training.knowledge import Knowledge
+
+DEFECT_SHARE = 0.7
 
 
-@dataclass(frozen=True)
-class LikelyDefectStrategy:
-    settings: LearnerSettings
+class LikelyDefectStrategy(MarginStrategy):
+    """It inherits one stratum for each component, and one for all other frames."""
 
-    def create_scorer(self, state: LearnerState, context: RoundContext) -> Scorer:
-        encoder, components = read_section(state, Encoder), read_section(state, Components)
-        if context.round_index % 2 == 0:
-            return scorers.create_exploration_scorer(encoder, components, band=2)
-        logits = scorers.get_logit_columns(components)
-        normal, defects = logits[:, :1], logits[:, 1:]
-        return scorers.assemble_scorer(encoder, [defects, normal], head_weights=[1, -1])
+    def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
+        frames = knowledge.analyze_frames(features)
+        return score_by_component(knowledge, frames, peak_logit=4, excess_slope=0)
+
+    def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
+        components, weights = knowledge.components, np.ones(len(knowledge.components.classes))
+        defects = allocate_by_component(components, weights, DEFECT_SHARE * count, class_limit)
+        # Frames that the model calls normal make up the difference, at random.
+        return replace(defects, total_count=count, max_counts=defects.counts)

@@ -13,13 +13,14 @@ def draw_defects(
     class_count: int = 3,
     defect_rate: float = 0.01,
     is_symmetric: bool = False,
+    severity: float = 6.5,
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return unscaled features and labels. `defect_rate` is the share of each defect class."""
     rng = np.random.default_rng(0)
     rates = np.full(class_count - 1, defect_rate)
     labels = rng.choice(class_count, row_count, p=[1 - rates.sum(), *rates])
     shifts = rng.normal(size=(class_count, feature_count))
-    shifts *= 6.5 / np.linalg.norm(shifts, axis=1, keepdims=True)
+    shifts *= severity / np.linalg.norm(shifts, axis=1, keepdims=True)
     signs = rng.choice([-1, 1] if is_symmetric else [1], row_count) * (labels > 0)
     features = rng.normal(size=(row_count, feature_count)) + signs[:, None] * shifts[labels]
     features = (features + rng.normal(0, 100, feature_count)) * np.logspace(-4, 4, feature_count)

@@ -94,15 +94,17 @@ class DefaultStrategy:
         confidences = compute_confidences(components, embedding.direction_count)
         is_trained = bool(components.information.any())
         ignorance = np.mean(1 - confidences[~components.is_additional])
-        test_count = round(
-            np.interp(1 - ignorance**3, (0, 1), CANDIDATE_SHARES) * count / TEST_PICK_COUNT
-        )
+        max_count = class_limit / PURITY
+        # Picks that the classes have no room for cost nothing.
+        spare_count = count - max_count * (components.classes.max() + BAND_COUNT / 2)
+        share = np.interp(1 - ignorance**3, (0, 1), CANDIDATE_SHARES)
+        test_count = round(max(share * count, spare_count) / TEST_PICK_COUNT)
         candidate_counts = np.zeros(len(candidates.radii))
         candidate_counts[_select_candidates(knowledge)[:test_count]] = min(
             TEST_PICK_COUNT, class_limit
         )
         band_share = np.interp(ignorance, (0, 1), BAND_SHARES) if is_trained else 1
-        weights, max_count = estimate_defect_rates(bands) ** 2, class_limit / PURITY
+        weights = estimate_defect_rates(bands) ** 2
         other_count = count - candidate_counts.sum()
         band_counts = np.minimum(band_share * other_count * weights / weights.sum(), max_count)
         needs = (MIN_NEED + (1 - confidences) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)

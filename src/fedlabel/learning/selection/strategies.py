@@ -62,9 +62,9 @@ class MarginStrategy(RandomStrategy):
         return component_groups.score_by_component(knowledge, frames, peak_logit=0, excess_slope=1)
 
     def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
-        """Half of the frames at a class's boundary belong to it."""
+        """Up to two thirds of the frames at a class's boundary belong to it."""
         components, weights = knowledge.components, np.ones(len(knowledge.components.classes))
-        return component_groups.allocate_by_component(components, weights, count, 2 * class_limit)
+        return component_groups.allocate_by_component(components, weights, count, 1.5 * class_limit)
 
 
 _STRATEGIES: dict[str, Factory[Strategy]] = {

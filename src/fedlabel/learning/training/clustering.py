@@ -15,12 +15,14 @@ from fedlabel.learning.training.components import get_projection_std
 from fedlabel.learning.training.subspace import normalize_rows
 
 CENTROID_COUNT = 48
-STEP_SHARES = (0.05, 0.05, 0.07, 0.1, 0.14, 0.25)
+STEP_SHARES = (0.07, 0.07, 0.1, 0.14, 0.2, 0.4)
 """Of what a unit has left of its tail budget. The last step's noise stays in the centroids."""
+RESERVE_SHARE = 0.3
+"""Searches leave this share of the tail budget, which a unit needs to be picked."""
 MIN_POOL_COUNT = 150_000
 """In a smaller pool, clusters hardly exceed the noise, and their units' labels need the budget."""
 UNIT_COUNT = 36_000
-POOL_FRACTIONS = (0.01, 0.2, 0.0, 1.0)
+POOL_FRACTIONS = (0.01, 1.0, 0.0, 1.0, 0.1, 1.0)
 """Successive searches sample their units from at least this outer fraction of the pool."""
 CORE_SIGNAL = 5.0
 """A cell is trimmed while its mass exceeds the norm of the noise by this factor."""

@@ -18,8 +18,8 @@ from fedlabel.learning.model.embedding import Embedding, compress_features, whit
 from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT
 from fedlabel.learning.training import scaling, subspace, whitening
 
-FIT_SHARE = 0.55
-"""Of the statistics budget. Histograms need the rest."""
+FIT_SHARES = (0.75, 0.5)
+"""Of the statistics budget, for a small pool and for a sufficient one. Histograms need the rest."""
 COUNT_SHARE = 0.002
 """Detects a pool of 250 units. The count intervals grow, so a unit pays for about 40 counts."""
 MAX_COUNT_INTERVAL = 96
@@ -51,11 +51,11 @@ _STEPS = (
     (Step.MEANS, 0.03),
     (Step.SUBSPACE, 0.15),
     (Step.SUBSPACE, 0.3),
-    (Step.VARIANCE, 0.05),
-    (Step.COVARIANCE, 0.08),
-    (Step.COVARIANCE, 0.14),
-    (Step.FINAL_COVARIANCE, 0.26),
-    (Step.NORM, 0.02),
+    (Step.VARIANCE, 0.03),
+    (Step.COVARIANCE, 0.06),
+    (Step.COVARIANCE, 0.12),
+    (Step.FINAL_COVARIANCE, 0.34),
+    (Step.NORM, 0.015),
 )
 """The steps after the range search, with their relative budgets. Later ones correct earlier."""
 _FIRST_WHITENING_INDEX = 3
@@ -183,6 +183,7 @@ def apply_unit_count(
     is_significant = total > scaling.SIGNIFICANCE * settings.noise_std
     if not is_significant or unit_count < _get_required_count(fit, settings, context.age_days):
         return replace(fit, count_round_index=context.round_index)
+    share = FIT_SHARES[_is_sufficient(replace(fit, unit_count=unit_count))]
     # A sufficient fit is only whitened again. That is invertible, so the model loses nothing.
     return replace(
         fit,
@@ -190,7 +191,7 @@ def apply_unit_count(
         is_running=True,
         is_range_final=_is_sufficient(fit),
         step_index=_FIRST_WHITENING_INDEX if _is_sufficient(fit) else 0,
-        rho_left=FIT_SHARE * settings.statistics_rho,
+        rho_left=share * settings.statistics_rho,
         unit_count=unit_count,
     )
 

@@ -53,23 +53,23 @@ SATURATION = 0.3
 """A label whose residual is below this spends less, in proportion to the square."""
 LABEL_ERROR_PROBABILITY = 0.0003
 """A defect label to which the model gives less than this is more likely wrong than right."""
-FORGETTING = 0.3
+FORGETTING = 0.7
 """The share of a component's information that an epoch with many labels replaces."""
-WEIGHT_DECAY = 0.1
-"""Earlier weights shrink by this times the epoch's share of all information."""
 INFORMATION_DECAY = 0.04
 """In each epoch, so that months of wrong labels do not slow the learning of a new defect. It
 vanishes as confidence grows, so that they do not erase a defect that has stopped occurring."""
-SAMPLING_VARIANCE = 0.6
-"""Of a label's unit vector, apart from its class's mean."""
+SAMPLING_VARIANCE = 0.2
+"""Of a label's vector. It is low since a label's mass is spread over several epochs."""
 BIAS_DAMPING = 25.0
 """About 7 noise standard deviations of a mass. Smaller masses barely move a bias."""
 BIAS_RATE = 1.5
 """A bias moves by at most this many logits in a step, which is a little less than Newton's step."""
 MIN_BIAS_OFFSET = -4.0
 """Relative to the prior bias. It bounds the random walk of a class that has no labels."""
-WRONG_LABEL_MASSES = (3.0, 8.0)
+WRONG_LABEL_MASSES = (1.5, 6.5)
 """Attributed to noise and wrong labels, for a class's first component and for the others."""
+LABEL_ERROR_RATE = 0.035
+"""The mass that wrong labels add for each label of a batch: 2% of them, over several epochs."""
 MASS_PRIOR = 2.5
 """The estimated mass if only that of wrong labels is observed. Noise hides a few real labels."""
 SIGNIFICANT_MASS = 8.0
@@ -181,6 +181,7 @@ def _estimate_masses(epoch: Epoch, components: Components) -> np.ndarray:
     # An empty batch is as unlikely to hold a class as a long series of idle ones.
     idleness = np.maximum(idleness, np.interp(epoch.size, (0.01, 0.1), (1, 0)))
     floors = np.choose(components.is_additional, WRONG_LABEL_MASSES) + idleness * SIGNIFICANT_MASS
+    floors += LABEL_ERROR_RATE * min(epoch.label_count, 1000) / max(components.classes.max(), 4)
     excess = epoch.mass_sum * math.sqrt(epoch.step_count) / epoch.step_index - floors
     priors = MASS_PRIOR * (1 - idleness) * math.sqrt(epoch.size)
     return np.asarray(excess / 2 + np.hypot(excess / 2, priors))
@@ -188,17 +189,17 @@ def _estimate_masses(epoch: Epoch, components: Components) -> np.ndarray:
 
 def _compute_gains(
     epoch: Epoch, components: Components, direction_count: int
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return each component's Kalman gain, its new information, and the epoch's share of that."""
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return each component's Kalman gain and its new information."""
     masses = _estimate_masses(epoch, components)
-    # Beyond about `direction_count` labels, sampling error exceeds the privacy noise.
+    # With very many labels, sampling error exceeds the privacy noise.
     reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (direction_count + 1))
     prior, added = get_prior_information(direction_count), masses * reliable_masses
     doubts = 1 - compute_confidences(components, direction_count)
     retention = 1 - INFORMATION_DECAY * epoch.size * doubts**2
     retention -= FORGETTING * (added / (added + prior)) ** 2
     information = retention * components.information + added
-    return reliable_masses / (information + prior), information, added / (information + prior)
+    return reliable_masses / (information + prior), information
 
 
 def apply_gradient_sum(
@@ -215,11 +216,10 @@ def apply_gradient_sum(
         step_index=epoch.step_index + 1,
     )
     scale = get_trained_norm(embedding.direction_count)
-    gains, _, shares = _compute_gains(epoch, components, embedding.direction_count)
+    gains, _ = _compute_gains(epoch, components, embedding.direction_count)
     filtered = apply_preconditioner(epoch.preconditioner, epoch.gradient_sum)
     filtered *= _compute_column_gains(embedding, components)
-    weights = components.weights * (1 - WEIGHT_DECAY * shares)
-    weights += scale * epoch.learning_rate * gains * filtered
+    weights = components.weights + scale * epoch.learning_rate * gains * filtered
     norms = np.linalg.norm(weights * compute_weight_scales(embedding), axis=0)
     weights /= np.maximum(norms / (scale * MAX_WEIGHT_NORM), 1)
     damping = BIAS_DAMPING / math.sqrt(epoch.size)
@@ -236,7 +236,7 @@ def finish_epoch(
     embedding: Embedding,
     noise_std: float,
 ) -> tuple[Components, Preconditioner]:
-    gains, information, _ = _compute_gains(epoch, components, embedding.direction_count)
+    gains, information = _compute_gains(epoch, components, embedding.direction_count)
     masses = epoch.mass_sum / math.sqrt(epoch.step_count)
     trained = replace(
         components,

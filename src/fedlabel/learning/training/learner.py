@@ -27,7 +27,6 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.learning.model.scorer import Scorer
-from fedlabel.learning.selection import calibration, tails
 from fedlabel.learning.selection.pick_phase import PickPhase
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.strategies import create_strategy
@@ -64,8 +63,8 @@ class DefaultLearner:
         if not state:
             fit = encoder_fitting.create_encoder_fit(self._settings.feature_count)
             components = create_components(fit.draft, np.arange(1, class_count))
-            sections = fit, Schedule(), calibration.create_calibration(), tails.create_tail_sample()
-            return write_sections(*sections) | self._encoder.install_model(fit.draft, components)
+            arrays = self._encoder.install_model(fit.draft, components)
+            return arrays | write_sections(fit, Schedule())
         components = read_section(state, Components)
         added_classes = np.arange(components.classes.max() + 1, class_count)
         if not len(added_classes):

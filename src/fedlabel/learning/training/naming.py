@@ -25,6 +25,8 @@ NAMING_LOG_ODDS = 2.5
 PURITIES = (0.4, 1.0)
 """The equally likely shares of its class among the picks of a defective cluster."""
 DUPLICATE_COSINE = 0.75
+DISMISSED_RADIUS = 0.75
+"""Relative to the radius, which covers only a cluster's core. Later searches skip these units."""
 MAX_CANDIDATE_COUNT = 192
 """Those of the last four searches. A dismissed cluster is not tested again while it is listed."""
 
@@ -64,6 +66,14 @@ def merge_candidates(old: Candidates, new: Candidates) -> Candidates:
     cosines = np.tril(merged.centroids.T.astype(np.float64) @ merged.centroids, -1)
     indices = np.flatnonzero(cosines.max(axis=1, initial=0) < DUPLICATE_COSINE)
     return select_columns(merged, indices[-MAX_CANDIDATE_COUNT:])
+
+
+def find_dismissed(candidates: Candidates, points: np.ndarray) -> np.ndarray:
+    """Return whether each point is near a cluster that is probably normal."""
+    dismissed = select_columns(candidates, candidates.log_odds.max(axis=0) < PRIOR_LOG_ODDS - 0.1)
+    return np.any(
+        DISMISSED_RADIUS * dismissed.radii[:, None] < dismissed.centroids.T @ points.T, axis=0
+    )
 
 
 def update_log_odds(

@@ -22,7 +22,7 @@ from fedlabel.learning.interface import (
     UnitBatch,
 )
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.selection import tails
+from fedlabel.learning.selection import calibration, tails
 from fedlabel.learning.selection.strata import Strata, create_band_strata
 from fedlabel.learning.selection.strategies import Strategy
 from fedlabel.learning.selection.tails import TailSample
@@ -126,7 +126,8 @@ class EncoderPhase(Phase):
         candidates = naming.create_candidates(search, class_count)
         knowledge = Knowledge(embedding, components, candidates, bands.create_bands())
         strata = self.strategy.create_strata(knowledge)
-        return write_sections(*knowledge, create_preconditioner(embedding), search, strata)
+        picks = strata, tails.create_tail_sample(), calibration.create_calibration()
+        return write_sections(*knowledge, create_preconditioner(embedding), search, *picks)
 
     def _change_embedding(self, state: LearnerState, new: Embedding) -> LearnerState:
         old, components = read_section(state, Embedding), read_section(state, Components)
@@ -225,11 +226,14 @@ class SearchPhase(Phase):
         return self._plan_marker("start") if is_due else None
 
     def compute_vectors(self, state: LearnerState, batch: UnitBatch) -> list[OuterProduct]:
-        frames = read_knowledge(state).analyze_frames(batch.features)
-        search, remaining_rho = (
-            read_section(state, Search),
-            frames.is_unexplained * batch.remaining_rho,
+        knowledge = read_knowledge(state)
+        frames = knowledge.analyze_frames(batch.features)
+        is_open = frames.is_unexplained & ~naming.find_dismissed(
+            knowledge.candidates, frames.points
         )
+        reserve = clustering.RESERVE_SHARE * self.settings.tail_rho
+        remaining_rho = is_open * np.maximum(batch.remaining_rho - reserve, 0)
+        search = read_section(state, Search)
         return clustering.compute_search_vectors(search, frames.points, remaining_rho)
 
     def apply_sum(

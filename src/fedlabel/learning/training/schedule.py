@@ -22,7 +22,7 @@ RETAINED_LABEL_COUNT = 10_000
 MAX_RETAINED_VERSIONS = 100
 """They bound the cost of a label sum. Older labels that the model gets wrong have no budget left.
 """
-SEARCH_LABEL_COUNTS = (500, 1900)
+SEARCH_LABEL_COUNTS = (500, 1000)
 """The labels between two searches, which test the candidates, grow from the first to the second."""
 STRATA_LABEL_COUNT = 160
 """New strata cost a scan of the pool, and fewer labels barely turn their directions."""

@@ -1,0 +1,57 @@
+import numpy as np
+import pytest
+
+from examples.likely_defect_strategy.likely_defect import LikelyDefectStrategy
+from experiments.learning.central_run import CentralRun
+from fedlabel.learning.interface import PickLimits
+from fedlabel.learning.selection import strategies
+from tests.support.defect_data import draw_defects, run_rounds
+
+LIMITS = PickLimits(600, np.array([90.0]), np.array([1 / 9]))
+
+
+@pytest.mark.parametrize("strategy", ["default", "margin", "random"])
+def test_late_batches_fill_the_limit_and_have_the_expected_size(strategy):
+    features, labels = draw_defects(60_000)
+    run, errors = CentralRun(features, labels, strategy=strategy), []
+    for index in range(8):
+        rows = run.run_round(len(labels), LIMITS, age_days=3 + index / 3)
+        assert run.expected_count == LIMITS.max_count
+        errors.append(len(rows) - run.expected_count)
+    assert np.abs(errors).max() < 3.5 * np.hypot(10, 600**0.5)
+    assert run.max_tail_count < 50_000
+
+
+@pytest.mark.parametrize("strategy", ["default", "margin"])
+def test_picks_of_one_class_stay_within_the_exclusive_limit(strategy):
+    features, labels = draw_defects(60_000, feature_count=48, defect_rate=0.01, severity=4)
+    run = CentralRun(features, labels, strategy=strategy)
+    batches = [run.run_round(len(labels), LIMITS, age_days=3 + index) for index in range(12)]
+    counts = np.mean([np.bincount(labels[rows], minlength=3)[1:] for rows in batches[4:]], axis=0)
+    assert np.all((counts > 0.01 * 600) & (counts < LIMITS.compute_exclusive_limit(600)))
+
+
+@pytest.mark.parametrize("pool_size", [150, 600])
+def test_tiny_pool_gets_picks_in_its_first_round(pool_size):
+    features, labels = draw_defects(pool_size, defect_rate=0.05)
+    counts = [
+        len(CentralRun(features, labels, seed).run_round(pool_size, 42)) for seed in range(12)
+    ]
+    assert min(counts) > 0
+    assert 30 < np.mean(counts) < 55
+
+
+def test_random_strategy_ignores_the_model():
+    features, labels = draw_defects(30_000, defect_rate=0.05)
+    run = CentralRun(features, labels, strategy="random", options={"ramp_days": 0})
+    run_rounds(run, 5, 1000)
+    assert run.is_assigned.sum() == pytest.approx(5000, abs=300)
+    assert np.mean(labels[run.is_assigned] > 0) == pytest.approx(0.1, abs=0.015)
+
+
+def test_example_strategy_picks_mostly_defects(monkeypatch):
+    monkeypatch.setitem(strategies._STRATEGIES, "likely-defect", LikelyDefectStrategy)
+    features, labels = draw_defects(20_000, defect_rate=0.03)
+    run = CentralRun(features, labels, strategy="likely-defect")
+    run.add_labels(np.arange(2000))
+    assert 0.5 < np.mean(labels[run.run_round(len(labels), 200)] > 0) < 0.85
