@@ -36,6 +36,84 @@ The targets are in `benchmarks/quality/targets.py`. A generator's difficulty may
 from the baselines' results, and only if full supervision is below 0.5 or random sampling at 6,000
 labels already has 90% of it. The generators were written without reading the learner.
 
+## Building the large tier
+
+**Encoding every unit was too slow.** One core of a busy machine encodes about 600 images a second with
+ResNet-18 at 64 pixels in bfloat16, and 100 with DINOv2-small at 84. The five scenarios have 7.5M
+units with their test sets, which would take about 15 core-hours and several GB. Two views of each
+source take 2 core-hours and 120 MB. Interpolating between two views loses a third of their variance,
+and adding Gaussian noise would leave the encoder's manifold. So the lost variance is restored with
+another source's view difference. The cost is that a normal outlier becomes a clump of 20 to 40 units.
+
+**Wrong guess: that ResNet-18 sees what is obvious in a rendered pack.** A pilot fitted a linear model
+to 100 examples of each defect, and weighted the test set to 0.3% a defect:
+
+| Encoder, input size | AP of the six defects |
+|---|---|
+| ResNet-18, 64, prismatic | 0.08 to 0.77 |
+| ResNet-18, 128, prismatic | 0.20 to 0.91 |
+| ResNet-50, 96, cylindrical | 0.16 to 0.99 |
+| DINOv2-small, 84, cylindrical | 0.65 to 0.97 |
+
+So two thermal scenarios use DINOv2, and `thermal_raw` keeps ResNet-18 as the case of a poor encoder.
+No generator was changed after a baseline or fedlabel had run on it.
+
+**A late defect needs the largest pool.** At 0.01% of arrivals, 300 units take 3M arrivals. So
+`manifold` has 6M units and only 10% at the start.
+
+**Test sets are enriched.** A defect at 0.001% would have 2 of 200,000 test units. Weighting 40 units
+down to that rate would let a single false positive decide the AP, so they are not weighted.
+
+## The first baselines were too weak
+
+On `heating`, release 0.1.0 reached 0.81 with privacy while "full supervision" had 0.77. The baselines
+standardized their features but did not whiten them. Whitened candidates replaced some that seldom or
+never won, and all baselines were run again. With one seed:
+
+| Full supervision | Standardized only | With whitened candidates |
+|---|--:|--:|
+| `heating` | 0.77 | 0.95 |
+| `cylindrical` | 0.91 | 0.93 |
+| `glitches` | 0.86 | 0.88 |
+| `garments` | 0.66 | 0.65 |
+
+The kernel models now take half of their landmarks from labeled defects. Margin sampling is still no
+ceiling: it never finds a class in `manifold`, `clusters` and `rare`, and is below random sampling's
+worst class on `shuttle` and `letter_rare`.
+
+## Release 0.1.0 on this suite
+
+| Median | First suite | Small | Large | Embedding | Unseen |
+|---|--:|--:|--:|--:|--:|
+| Saving against random at 6,000 labels | 4.0x | 4.4x | 3.3x | 2.4x | 4.5x |
+| Share of margin's AP at 2,000 labels | | 89% | 60% | 47% | 82% |
+| Share of margin's AP at 6,000 labels | 96% | 95% | 83% | 81% | 95% |
+| Share of full supervision after day 14 | | 88% | 80% | 83% | 85% |
+
+With unequal teams, the release's first trained model usually comes after one day, with 1,200 to 2,000
+labels. In 13 scenarios that model already qualifies, so the saving there measures how many labels the
+first day produced. Slower teams make it look better, which is why the days stand beside it.
+
+Two findings from the outside workloads did **not** reproduce:
+
+- **The saving of 1.1x.** I expected unequal teams to lower the small tier's saving, and they did not.
+  The cause of the gap is unknown, since those workloads are not available. One untested candidate is
+  the experts' errors: at 2%, 6,000 random labels hold about 120 false defects, against 17 to 53 true
+  ones in the large tier, where random sampling's median AP is only 0.17.
+- **A camera that takes 363 of 369 assignments.** In `heating`, the changed site's share rises from 17%
+  to 30%, which passes the limit of 2. With the same change in a manifold it went from 23% to 38%, and
+  in DINOv2 embeddings from 17% to 26%. The measure has a resolution of one day, so it could miss a
+  capture that ends within hours. Passing it does not show that the fault is gone.
+
+## Limits
+
+- One author wrote all four synthetic generators, without reading the learner.
+- Fashion-MNIST is the only set of real images. Of the unseen scenarios, only `histograms` and
+  `packages` share neither a generator nor a source with a seen one.
+- The sites alone, full supervision and the release's 60 days have one seed. A site's own test rows can
+  hold as few as 3 defects, and its model is the best of six on those rows, so the lowest of about
+  200 such differences is biased against the alliance.
+
 ## The first suite
 
 ### Decisions

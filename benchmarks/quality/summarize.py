@@ -72,7 +72,7 @@ TABLES: dict[str, dict[str, Measure]] = {
 def format_value(value: float) -> str:
     if not math.isfinite(value):
         return "–" if math.isnan(value) else "never"
-    return format(value, ",.0f" if value >= 20 else ".2f")
+    return format(value, ",.0f" if value >= 20 else "z.2f")
 
 
 def print_table(title: str, header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
