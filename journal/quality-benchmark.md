@@ -41,7 +41,7 @@ labels already has 90% of it. The generators were written without reading the le
 **Encoding every unit was too slow.** One core of a busy machine encodes about 600 images a second with
 ResNet-18 at 64 pixels in bfloat16, and 100 with DINOv2-small at 84. The five scenarios have 7.5M
 units with their test sets, which would take about 15 core-hours and several GB. Two views of each
-source take 2 core-hours and 120 MB. Interpolating between two views loses a third of their variance,
+source take 2 core-hours and 90 MB. Interpolating between two views loses a third of their variance,
 and adding Gaussian noise would leave the encoder's manifold. So the lost variance is restored with
 another source's view difference. The cost is that a normal outlier becomes a clump of 20 to 40 units.
 
@@ -91,14 +91,14 @@ worst class on `shuttle` and `letter_rare`.
 | Share of full supervision after day 14 | | 88% | 80% | 83% | 85% |
 
 With unequal teams, the release's first trained model usually comes after one day, with 1,200 to 2,000
-labels. In 13 scenarios that model already qualifies, so the saving there measures how many labels the
+labels. In 14 scenarios that model already qualifies, so the saving there measures how many labels the
 first day produced. Slower teams make it look better, which is why the days stand beside it.
 
 Two findings from the outside workloads did **not** reproduce:
 
 - **The saving of 1.1x.** I expected unequal teams to lower the small tier's saving, and they did not.
   The cause of the gap is unknown, since those workloads are not available. One untested candidate is
-  the experts' errors: at 2%, 6,000 random labels hold about 120 false defects, against 17 to 53 true
+  the experts' errors: at 2%, 6,000 random labels hold about 120 false defects, against 17 to 52 true
   ones in the large tier, where random sampling's median AP is only 0.17.
 - **A camera that takes 363 of 369 assignments.** In `heating`, the changed site's share rises from 17%
   to 30%, which passes the limit of 2. With the same change in a manifold it went from 23% to 38%, and
