@@ -111,7 +111,8 @@ class TrainingReplay:
             remaining_rho=remaining * charge_to_rho(1),
         )
         blocks = get_learner(federation).compute_label_vectors(state.learner, query, batch)
-        vector, charges = sum_contributions(blocks, np.minimum(remaining, query.charge))
+        limits = np.minimum(remaining, (remaining * query.max_share).astype(np.int64))
+        vector, charges = sum_contributions(blocks, np.minimum(limits, query.charge))
         for row, charge in zip(rows, charges.tolist(), strict=True):
             row.remaining_charge -= charge
         return vector, [assignment_ids[index] for index in np.flatnonzero(charges)]

@@ -117,10 +117,11 @@ async def _run_workload(
                 workload.upload_frames(name, INITIAL_FRAME_COUNTS.get(name, _JOINING_FRAME_COUNT))
                 for index in range(_EXPERTS_PER_SITE):
                     tasks.create_task(workload.run_expert(name, f"expert-{index}", stop_event))
+            if round_index:
+                await workload.wait_for_next_round(round_index >= variant.round_count - 2)
             # The last two rounds have no operation, so that every label gets its version.
             if variant.operations and round_index < variant.round_count - 2:
                 await operator.run_operation(tasks.create_task(workload.run_round()))
             else:
                 await workload.run_round()
-            await workload.wait_for_next_round(must_finish=round_index >= variant.round_count - 3)
         stop_event.set()
