@@ -4,6 +4,7 @@ A late batch can suggest which site is busy, so every site must almost always fi
 """
 
 import functools
+import math
 
 import numpy as np
 
@@ -24,6 +25,9 @@ _DELAY_COST = 1.65
 
 It grows with the square root of the duration. With it, 8 experts finish 3 batches a day.
 """
+_MIN_BUDGET_SHARE = 0.6
+_EARLY_SECONDS = 2 * SECONDS_PER_DAY
+"""After this time, labels matter more than feedback: a batch that uses less takes a working day."""
 _ROUND_DURATION_SHARE = 0.125
 """With its reply delays, a scheduled round releases its picks this far into its period."""
 _MIN_WORKING_TIME_SHARE = 0.95
@@ -95,7 +99,7 @@ def _compute_progress(federation: Federation, start_time: int, end_times: np.nda
 
 
 @functools.lru_cache(maxsize=4)
-def plan_deadline(federation: Federation, round_time: int) -> int:
+def plan_deadline(federation: Federation, round_time: int, age_seconds: float = math.inf) -> int:
     """Return the time of the round that best trades use of the budget against fast feedback."""
     period = federation.timing.round_seconds
     day_round_count = SECONDS_PER_DAY // period
@@ -108,6 +112,8 @@ def plan_deadline(federation: Federation, round_time: int) -> int:
     counts = np.minimum(budgets, (capacities / compute_max_shares(federation)).min(axis=1))
     utilities = counts / np.maximum(budgets, 1) * np.exp(-_DELAY_COST * np.sqrt(progress))
     utilities *= counts >= pacing.MIN_PICK_COUNT
+    if age_seconds >= _EARLY_SECONDS:
+        utilities *= (counts >= _MIN_BUDGET_SHARE * budgets) | (progress > 1 - 1e-6)
     if not utilities.any():
         return round_time + day_round_count * period
     return int(deadlines[np.argmax(utilities >= (1 - 1e-6) * utilities.max())])

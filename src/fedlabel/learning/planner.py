@@ -82,7 +82,7 @@ def _find_open_batch(state: PublicState) -> Batch:
         return replace(batch, is_timed=batch.is_timed and current.is_timed)
     deadline = current.time + batching.UNTIMED_CLAIM_SECONDS
     if current.is_timed:
-        deadline = batching.plan_deadline(state.get_federation(), current.time)
+        deadline = batching.plan_deadline(state.get_federation(), current.time, current.age_seconds)
     return state.create_batch(deadline)
 
 
