@@ -46,7 +46,14 @@ def test_label_lifecycle(cluster):
     queue_frames(cluster, "site_0", ["lifecycle"])
     expert = cluster.create_site_client("site_0", 0)
     claim = expert.claim_assignment()
-    assert set(claim) == {"assignment_id", "frame_id", "features", "classes", "captured_at"}
+    assert set(claim) == {
+        "assignment_id",
+        "frame_id",
+        "features",
+        "classes",
+        "captured_at",
+        "image_uri",
+    }
     assert (len(claim["features"]), tuple(claim["classes"])) == (FEATURE_COUNT, CLASSES)
     assert expert.claim_assignment() == claim
     assignment_id = claim["assignment_id"]

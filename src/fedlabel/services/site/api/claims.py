@@ -25,6 +25,7 @@ class Claim(msgspec.Struct, frozen=True, omit_defaults=True):
     features: list[float]
     classes: tuple[str, ...]
     captured_at: datetime | None
+    image_uri: str | None
     image_url: str | None = None
 
 
@@ -53,15 +54,18 @@ class ClaimApi:
         frame, captured_at, image_url = assignment.frame, None, None
         with contextlib.suppress(ValueError):  # A stored time may precede the year 1.
             captured_at = convert_time(frame.captured_at)
-        with contextlib.suppress(NotFoundError):
-            await asyncio.to_thread(resolve_image, services.config.image_directory, frame.image_uri)
-            image_url = f"/v1/assignments/{assignment.assignment_id}/image"
+        if frame.image_uri is not None:
+            with contextlib.suppress(NotFoundError):
+                directory = services.config.image_directory
+                await asyncio.to_thread(resolve_image, directory, frame.image_uri)
+                image_url = f"/v1/assignments/{assignment.assignment_id}/image"
         return Claim(
             assignment.assignment_id,
             frame.frame_id,
             frame.features.tolist(),
             services.get_federation().classes,
             captured_at,
+            frame.image_uri,
             image_url,
         )
 

@@ -12,6 +12,7 @@ const SAMPLE_ARRAYS = { uint8: Uint8Array, uint16: Uint16Array, float32: Float32
 
 /** Return the preview's metadata with `samples` or `bitmap`, or null if the frame names no image. */
 async function loadImage(assignment, maxSide, signal) {
+  if (assignment.image_uri === null) return null;
   const path = `/v1/assignments/${encodeURIComponent(assignment.assignment_id)}/preview`;
   const form = await callApi("GET", `${path}?max_side=${maxSide}`, {
     signal,

@@ -129,7 +129,7 @@ async function loadDefects() {
     formatPercent(item.probability),
   ]);
   const source = `Version ${result.model_version} at ${formatTime(new Date())}, over ${formatPercent(result.coverage)} of the shards.`;
-  const table = createTable(rows, ["Pack", "Frame", "Prediction", "Probability"]);
+  const table = createTable(rows, ["Pack", "Frame", "Prediction", "Any defect"]);
   return createElement("div", {}, createNote(source), table);
 }
 
