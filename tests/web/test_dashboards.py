@@ -97,6 +97,8 @@ def test_quality_and_approval_reach_the_dashboard_the_status_and_the_metrics(
     metrics = send_request(cluster, "GET", f"{site.urls[0]}/metrics", site.operator_token).data
     assert f'average_precision{{series="shared_on_test_file"}} {precision}'.encode() in metrics
     assert b"fedlabel_approved_version 3.0" in metrics
+    client.remove_test_file()
+    assert client.get_quality()["warnings"] == []
 
 
 def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibly(page, cluster):
@@ -129,7 +131,7 @@ def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibl
     check_layout(alliance_page, "alliance-stalled")
     cluster.start()
     for dashboard in (page, alliance_page, site_page):
-        expect(dashboard.locator(".notice.bad")).to_have_count(0)
+        expect(dashboard.locator(".notice.bad")).to_have_text([])
 
 
 def test_a_reload_without_any_server_shows_the_last_status_as_stale(page, cluster):
