@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.interface import (
     ABSENT,
     MAX_TRANSACTION_OPERATIONS,
@@ -27,7 +28,7 @@ from fedlabel.storage.store.interface import (
     iterate_items,
 )
 
-ASSIGNMENT_PREFIX = "labeling/assignments/"
+ASSIGNMENT_PREFIX = ARCHIVED_PREFIX
 QUEUE_PREFIX = "labeling/queue/"
 CLAIM_PREFIX = "labeling/claims/"
 UNPUBLISHED_PREFIX = "labeling/unpublished/"

@@ -92,13 +92,13 @@ def _build_comparison(key: bytes, revision: int) -> dict[str, object]:
     return {"key": key, "target": "MOD", "mod_revision": revision}
 
 
-def _build_write(key: bytes, value: bytes | None) -> dict[str, object]:
+def build_write(key: bytes, value: bytes | None) -> dict[str, object]:
     if value is None:
         return {"request_delete_range": {"key": key}}
     return {"request_put": {"key": key, "value": value}}
 
 
-def _build_range(prefix: str, after: str) -> dict[str, object]:
+def build_range(prefix: str, after: str) -> dict[str, object]:
     return {
         "key": max(prefix, after + "\0").encode(),
         "range_end": prefix.encode() + RESERVED_PREFIX,
@@ -131,24 +131,35 @@ class EtcdStore:
 
     async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
         check_operation_count(keys)
+        return await self._read_latest(keys)
+
+    async def _read_latest(self, keys: Sequence[str]) -> list[Item | None]:
         if not keys:
             return []
         try:
             return await self._read_keys(keys, _LATEST_REVISION)
         except ResponseTooLargeError:
-            response = await self._call("range", {"key": RESERVED_PREFIX}, _RangeResponse)
-            return await self._read_parts(keys, response.header.revision)
+            return await self._read_parts(keys, await self.get_revision())
 
     async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
+        return await self._list_items_at(_LATEST_REVISION, prefix, after, limit)
+
+    async def get_revision(self) -> int:
+        return (await self._call("range", {"key": RESERVED_PREFIX}, _RangeResponse)).header.revision
+
+    async def _list_items_at(
+        self, revision: int, prefix: str, after: str = "", limit: int = 1000
+    ) -> list[Item]:
         if limit == 0:  # etcd would take it as no limit.
             return []
-        request = _build_range(prefix, after) | {"limit": limit}
+        request = build_range(prefix, after) | {"limit": limit, "revision": revision}
         try:
             response = await self._call("range", request, _RangeResponse)
         except ResponseTooLargeError:
             response = await self._call("range", request | {"keys_only": True}, _RangeResponse)
             keys = [pair.key.decode() for pair in response.kvs]
-            return list(filter(None, await self._read_parts(keys, response.header.revision)))
+            items = await self._read_parts(keys, revision or response.header.revision)
+            return list(filter(None, items))
         return [pair.to_item() for pair in response.kvs]
 
     async def _read_keys(self, keys: Sequence[str], revision: int) -> list[Item | None]:
@@ -187,10 +198,10 @@ class EtcdStore:
 
     async def _list_revisions(self) -> tuple[dict[str, int], int]:
         """Return the revision of every key, and the store's revision at that time."""
-        revision = (await self._call("txn", {}, _TransactionResponse)).header.revision
+        revision = await self.get_revision()
         revisions: dict[str, int] = {}
         while True:
-            request = _build_range("", next(reversed(revisions), ""))
+            request = build_range("", next(reversed(revisions), ""))
             request |= {"limit": _KEY_PAGE_SIZE, "revision": revision, "keys_only": True}
             pairs = (await self._call("range", request, _RangeResponse)).kvs
             revisions.update((pair.key.decode(), pair.mod_revision) for pair in pairs)
@@ -198,15 +209,23 @@ class EtcdStore:
                 return revisions, revision
 
     async def count_keys(self, prefix: str) -> int:
-        request = _build_range(prefix, "") | {"count_only": True}
+        return await self._count_keys_at(_LATEST_REVISION, prefix)
+
+    async def _count_keys_at(self, revision: int, prefix: str) -> int:
+        request = build_range(prefix, "") | {"count_only": True, "revision": revision}
         return (await self._call("range", request, _RangeResponse)).count
 
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> int | None:
         check_transaction(expected, writes)
+        return await self._commit_unchecked(expected, writes)
+
+    async def _commit_unchecked(
+        self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> int | None:
         comparisons = [_build_comparison(key.encode(), value) for key, value in expected.items()]
-        operations = [_build_write(key.encode(), value) for key, value in writes.items()]
+        operations = [build_write(key.encode(), value) for key, value in writes.items()]
         return await self._apply_once(comparisons, operations)
 
     async def _apply_once(
@@ -264,5 +283,7 @@ class EtcdStore:
 @contextlib.asynccontextmanager
 async def open_store(config: NodeConfig) -> AsyncIterator[EtcdStore]:
     """Open the store of the node's organization. No connection is made until the first request."""
+    from fedlabel.storage.store.tiered import TieredStore  # It imports this module.
+
     async with open_gateway(config) as gateway:
-        yield EtcdStore(gateway)
+        yield TieredStore(config, gateway)

@@ -15,7 +15,10 @@ class Item(NamedTuple):
     key: str
     value: bytes
     revision: int
-    """The store-wide revision of the transaction that last wrote the key."""
+    """The store-wide revision of the transaction that last wrote the key.
+
+    It becomes negative when the key is archived, as `fedlabel.storage.store.tiered` describes.
+    """
 
 
 class Store(Protocol):

@@ -5,10 +5,10 @@ import asyncio
 import msgspec
 from aiohttp import web
 
-from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.store.gateway import Gateway
 from fedlabel.storage.store.purge import DEFRAGMENT_PATH, FILES_PATH, MemberFiles
+from fedlabel.storage.store_server.archiver import Archiver, create_route
 from fedlabel.storage.store_server.maintenance import defragment_member
 from fedlabel.storage.store_server.process import get_etcd_directory
 
@@ -30,16 +30,18 @@ def clean_member_files(config: NodeConfig) -> MemberFiles:
     )
 
 
-def create_purge_routes(config: NodeConfig, gateway: Gateway) -> list[web.RouteDef]:
-    async def describe_files(_: web.Request) -> web.Response:
-        files = await asyncio.to_thread(clean_member_files, config)
-        return web.json_response(body=msgspec.json.encode(files))
+def create_purge_routes(
+    config: NodeConfig, gateway: Gateway, archiver: Archiver
+) -> list[web.RouteDef]:
+    async def describe_files(_: bytes) -> bytes:
+        await archiver.synchronize_files(retention_seconds=0)
+        return msgspec.json.encode(await asyncio.to_thread(clean_member_files, config))
 
-    async def defragment_database(_: web.Request) -> web.Response:
-        try:
-            await defragment_member(config, gateway)
-        except UnavailableError as error:
-            raise web.HTTPServiceUnavailable(text=str(error)) from error
-        return web.json_response({})
+    async def defragment_data(_: bytes) -> None:
+        await archiver.rewrite_stale_buckets()
+        await defragment_member(config, gateway)
 
-    return [web.post(FILES_PATH, describe_files), web.post(DEFRAGMENT_PATH, defragment_database)]
+    return [
+        create_route(FILES_PATH, describe_files),
+        create_route(DEFRAGMENT_PATH, defragment_data),
+    ]

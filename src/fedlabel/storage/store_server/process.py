@@ -76,7 +76,7 @@ def _build_flags(config: NodeConfig, version: EtcdVersion) -> list[str]:
         "snapshot-count": 1000,  # etcd keeps this many entries, plus 5,000, in memory.
         "max-snapshots": 2,
         "max-wals": 2,
-        "max-txn-ops": 2 * MAX_TRANSACTION_OPERATIONS,  # The client adds a few operations.
+        "max-txn-ops": 8 * MAX_TRANSACTION_OPERATIONS,  # The client adds some for each key.
         "logger": "zap",
         "log-level": "error",
         # Peers are authenticated by the organization's authority, not by their source address.

@@ -21,6 +21,7 @@ from fedlabel.storage.node.tls import create_internal_server_context
 from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
 from fedlabel.storage.store_server.admission import Action, MemberStatus
+from fedlabel.storage.store_server.archiver import Archiver
 from fedlabel.storage.store_server.maintenance import run_maintenance
 from fedlabel.storage.store_server.member_files import create_purge_routes
 from fedlabel.storage.store_server.membership import Membership
@@ -44,6 +45,7 @@ logger = logging.getLogger(__name__)
 
 class _Supervisor:
     def __init__(self, config: NodeConfig, gateway: Gateway) -> None:
+        self.archiver = Archiver(config, gateway)
         self._config = config
         self._gateway = gateway
         self._membership = Membership(config, gateway)
@@ -107,6 +109,7 @@ class _Supervisor:
                     log_time += 12 * _REFUSAL_LOG_SECONDS
                 await asyncio.wait([quorum], timeout=_POLL_SECONDS)
             quorum.result()
+            await self.archiver.catch_up()
             override_path.unlink(missing_ok=True)
             return admission.choose_action_with_quorum(own)
         finally:
@@ -177,7 +180,8 @@ async def _serve_status(
 ) -> AsyncIterator[None]:
     application = web.Application()
     application.router.add_post(STATUS_PATH, supervisor.handle_status)
-    application.add_routes(create_purge_routes(config, gateway))
+    application.add_routes(create_purge_routes(config, gateway, supervisor.archiver))
+    application.add_routes(supervisor.archiver.create_routes())
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=_POLL_SECONDS)
     await runner.setup()
     address = config.control_listen_address
@@ -195,4 +199,8 @@ async def run_store_member(config: NodeConfig) -> None:
     async with open_gateway(config) as gateway:
         supervisor = _Supervisor(config, gateway)
         async with _serve_status(config, gateway, supervisor):
-            await supervisor.supervise_etcd()
+            archiving = asyncio.create_task(supervisor.archiver.run_maintenance())
+            try:
+                await supervisor.supervise_etcd()
+            finally:
+                archiving.cancel()
