@@ -106,7 +106,9 @@ async def test_archive_survives_corruption_and_the_loss_of_every_disk_in_turn(me
         assert (await retry_call(store.get, key)).value == b"saved label"
         cluster.start([config.name])
         # A learner refuses this read, so the member votes before the next disk is lost.
-        await retry_call(gateway.call_member, config.listen_address.url, "/v3/kv/range", {"key": b"a"})
+        await retry_call(
+            gateway.call_member, config.listen_address.url, "/v3/kv/range", {"key": b"a"}
+        )
     for config in configs[:2]:
         (path,) = config.data_directory.glob("archive/22-*")
         path.write_bytes(path.read_bytes().replace(b"saved label", b"wrong label"))

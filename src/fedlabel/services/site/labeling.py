@@ -16,6 +16,7 @@ from fedlabel.services.site.assignments import (
     MISSING_MESSAGE,
     QUEUE_PREFIX,
     REVIEW_PREFIX,
+    UNPUBLISHED_PREFIX,
     WRITE_GUARDS,
     Assignment,
     AssignmentState,
@@ -151,7 +152,9 @@ class LabelingQueue:
                         return old
                     continue
                 expected[CUTOFF_KEY] = cutoff.revision if cutoff else ABSENT
-                _check_replacement(old, replace, item.revision < expected[CUTOFF_KEY])
+                # The record's own revision changes when it is archived.
+                saved_item = await self._store.get(UNPUBLISHED_PREFIX + assignment_id) or item
+                _check_replacement(old, replace, saved_item.revision < expected[CUTOFF_KEY])
             if saved := await self._commit_answer(old, answer, expected):
                 return saved
 

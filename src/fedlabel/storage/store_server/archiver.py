@@ -42,8 +42,9 @@ from fedlabel.storage.store_server.archive_files import (
 )
 
 THRESHOLD_VARIABLE = "FEDLABEL_STORE_ARCHIVE_THRESHOLD"
-"""A bucket is archived when this many of its keys are in etcd."""
-_DEFAULT_THRESHOLD = 128
+"""The fullest buckets are archived while etcd holds more than this many of their keys."""
+_DEFAULT_THRESHOLD = 60_000
+"""Above the size of one import, whose records are all rewritten when they are published."""
 _CONTENT_PATH = "/v1/archive/content"
 _FETCH_PATH = "/v1/archive/fetch"
 _TRANSFER_TIMEOUT_SECONDS = 60.0
@@ -102,20 +103,16 @@ class Archiver:
         return list(itertools.starmap(create_route, handlers.items()))
 
     async def run_maintenance(self) -> NoReturn:
-        """Visit one bucket in each pass. Archiving needs all members, so only the first does it."""
+        """Archiving needs all members, so only the first one does it."""
         threshold = int(os.environ.get(THRESHOLD_VARIABLE, _DEFAULT_THRESHOLD))
-        buckets = itertools.cycle(BUCKETS)
+        scrubbed_buckets = itertools.cycle(BUCKETS)
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
             try:
-                await self._scrub_files(bucket := next(buckets))
+                await self._scrub_files(next(scrubbed_buckets))
                 await self.synchronize_files()
-                while (
-                    self._is_first_member
-                    and await self._etcd.count_keys(ARCHIVED_PREFIX + bucket) >= threshold
-                    and await self.archive_bucket(bucket)
-                ):
-                    bucket = next(buckets)
+                if self._is_first_member:
+                    await self._archive_excess(threshold)
             except (UnavailableError, OSError) as error:
                 logger.debug("postponed archive maintenance: %s", error)
 
@@ -179,6 +176,15 @@ class Archiver:
                 await self.synchronize_files()
                 return
             await asyncio.sleep(1)
+
+    async def _archive_excess(self, threshold: int) -> None:
+        if await self._etcd.count_keys(ARCHIVED_PREFIX) <= threshold:
+            return
+        counts = {name: await self._etcd.count_keys(ARCHIVED_PREFIX + name) for name in BUCKETS}
+        while sum(counts.values()) > threshold:
+            bucket = max(counts, key=counts.__getitem__)
+            await self.archive_bucket(bucket)
+            del counts[bucket]
 
     async def _classify_files(self) -> _FileClasses:
         names = self._files.list_names()

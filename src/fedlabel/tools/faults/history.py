@@ -48,6 +48,15 @@ class LabelSave(Operation, frozen=True):
     assignment_id: str
     label: int | None
     is_acknowledged: bool = True
+    is_trainable: bool = True
+    """False for a correction of which the site said that no model will learn from it."""
+    features: tuple[float, ...] = ()
+    """Of an imported label, which has no claim."""
+
+
+class Erasure(Operation, frozen=True):
+    site: str
+    assignment_id: str
 
 
 class ModelRead(Operation, frozen=True):
@@ -147,6 +156,7 @@ Event = (
     | Upload
     | Claim
     | LabelSave
+    | Erasure
     | ModelRead
     | PrivacyRead
     | RoundRead
@@ -165,6 +175,10 @@ E = TypeVar("E")
 
 def select_events(history: Iterable[Event], event_type: type[E]) -> list[E]:
     return [event for event in history if isinstance(event, event_type)]
+
+
+def list_erased_assignments(history: Iterable[Event]) -> set[tuple[str, str]]:
+    return {(erasure.site, erasure.assignment_id) for erasure in select_events(history, Erasure)}
 
 
 def read_history(path: Path) -> list[Event]:

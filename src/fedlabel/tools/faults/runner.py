@@ -63,7 +63,7 @@ class FaultRunner:
                     end_shifts(self._operator)
             end_shifts(self._operator)
             self._report_progress("Collecting the stored records")
-            self._finish_history()
+            finish_history(testbed)
             return testbed.collector.evidence
         return None
 
@@ -130,24 +130,25 @@ class FaultRunner:
                 stack.callback(time.sleep, self._draw_extra_seconds())
                 time.sleep(self._draw_extra_seconds())
 
-    def _finish_history(self) -> None:
-        """Make the labels due, probe for every uploaded frame, and read what the sites stored."""
-        testbed, workload = self._testbed, self._testbed.workload
-        for _ in range(2):
-            testbed.wait_for_version()
-        for clients in workload.list_clients():
-            clients.join_loops()
-        coordinator = workload.coordinator.get_connection()
-        testbed.wait_until(
-            "the last round is delivered",
-            lambda: next(coordinator.iterate_items("/v1/rounds"))["is_delivered"],
-        )
-        testbed.collector.read_logs()
-        uploads = select_events(read_history(self._history.path), Upload)
-        for name, site in workload.sites.items():
-            batch_ids = {upload.batch_id for upload in uploads if upload.site == name}
-            with ThreadPoolExecutor(4) as executor:
-                list(executor.map(site.upload_batch, batch_ids))
-            site.read_privacy(is_final=True)
-            testbed.collector.read_site_store(name)
-            testbed.record_sent_messages(name)
+
+def finish_history(testbed: Testbed) -> None:
+    """Make the labels due, probe for every uploaded frame, and read what the sites stored."""
+    workload = testbed.workload
+    for _ in range(2):
+        testbed.wait_for_version()
+    for clients in workload.list_clients():
+        clients.join_loops()
+    coordinator = workload.coordinator.get_connection()
+    testbed.wait_until(
+        "the last round is delivered",
+        lambda: next(coordinator.iterate_items("/v1/rounds"))["is_delivered"],
+    )
+    testbed.collector.read_logs()
+    uploads = select_events(read_history(testbed.history.path), Upload)
+    for name, site in workload.sites.items():
+        batch_ids = {upload.batch_id for upload in uploads if upload.site == name}
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(site.upload_batch, batch_ids))
+        site.read_privacy(is_final=True)
+        testbed.collector.read_site_store(name)
+        testbed.record_sent_messages(name)

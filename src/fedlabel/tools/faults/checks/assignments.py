@@ -4,9 +4,17 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
-from fedlabel.tools.faults.history import Claim, Event, LabelSave, select_events
+from fedlabel.tools.faults.history import (
+    Claim,
+    Event,
+    LabelSave,
+    list_erased_assignments,
+    select_events,
+)
 
 
 def check_assignments(
@@ -14,7 +22,7 @@ def check_assignments(
 ) -> Iterator[str]:
     yield from _check_deliveries(evidence, history)
     for name, site in evidence.sites.items():
-        yield from _check_releases(name, site, transitions)
+        yield from _check_releases(name, site, transitions, list_erased_assignments(history))
     budget = transitions[-1].after.get_federation().daily_label_budget
     for day, count in count_daily_assignments(evidence).items():
         if count > budget:
@@ -39,6 +47,7 @@ def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[
         for name, site in evidence.sites.items()
         for item in site.list_all_assignments()
     }
+    erased = list_erased_assignments(history)
     first_claims: dict[tuple[str, object], Claim] = {}
     for claim in select_events(history, Claim):
         if claim.assignment_id is None:
@@ -53,25 +62,31 @@ def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[
             < claim.start_time
         ):
             yield f"{name} was sent again after its label had been saved"
-        if (claim.site, claim.assignment_id, claim.frame_id, claim.expert) not in stored_claims:
+        frame_id = "" if (claim.site, claim.assignment_id) in erased else claim.frame_id
+        if (claim.site, claim.assignment_id, frame_id, claim.expert) not in stored_claims:
             yield f"{name} was sent to {claim.expert} without a matching stored assignment"
 
 
 def _check_releases(
-    name: str, site: SiteEvidence, transitions: Sequence[Transition]
+    name: str, site: SiteEvidence, transitions: Sequence[Transition], erased: set[tuple[str, str]]
 ) -> Iterator[str]:
     """The assignments must be exactly the picks of the committed reservations, on their day."""
+
+    def identify_frame(frame: Frame) -> str:
+        assignment_id = format_assignment_id(frame.unit)
+        return assignment_id if (name, assignment_id) in erased else frame.frame_id
+
     answers, skipped_indexes = site.index_answers(), site.list_skipped_indexes(len(transitions))
     released, group_counts = {}, Counter[str]()
     for step in transitions:
         if step.releases_picks and (reservation := answers.get(step.before.head_digest)):
             for frame in reservation.picks:
-                released[frame.frame_id, step.round_index, step.entry.time // SECONDS_PER_DAY] = (
-                    step.entry.index
-                )
-                group_counts[frame.group_id or frame.frame_id] += 1
+                released[
+                    identify_frame(frame), step.round_index, step.entry.time // SECONDS_PER_DAY
+                ] = step.entry.index
+                group_counts[frame.group_id or identify_frame(frame)] += 1
     assigned = {
-        (item.frame.frame_id, item.round_index, item.budget_day)
+        (identify_frame(item.frame), item.round_index, item.budget_day)
         for item in site.list_all_assignments()
         if item.round_index is not None and item.budget_day is not None
     }

@@ -11,11 +11,13 @@ from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.checks.training import TrainingReplay
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
+    Erasure,
     Event,
     LabelSave,
     RoundRead,
     SiteRestore,
     Upload,
+    list_erased_assignments,
     select_events,
 )
 
@@ -27,19 +29,23 @@ def check_durability(
     yield from training.check_sums(evidence)
     versions = _VersionCheck(evidence, transitions, history, training)
     restores = select_events(history, SiteRestore)
+    erased = list_erased_assignments(history)
+    for erasure in select_events(history, Erasure):
+        yield from versions.check_erasure(erasure)
     for (site, assignment_id), saves in _group_saves(history).items():
         durable = [save for save in saves if _is_durable(save, restores)]
         assignment = evidence.sites[site].assignments.get(assignment_id)
         name = f"the acknowledged label of assignment {assignment_id} at {site}"
-        if not durable:
+        if not durable or (site, assignment_id) in erased:
             continue
-        if assignment is None or assignment.state not in ("labeled", "unlabelable"):
+        if assignment is None or assignment.state not in ("labeled", "unlabelable", "other_defect"):
             yield f"{name} is lost"
         elif assignment.label not in [save.label for save in saves[saves.index(durable[-1]) :]]:
             yield f"{name} changed from {durable[-1].label} to {assignment.label}"
         elif assignment.label is not None:
             save = next((item for item in durable if item.label == assignment.label), durable[-1])
-            yield from (f"{name} {text}" for text in versions.check_label(save, assignment, saves))
+            texts = versions.check_label(save, assignment, saves) if save.is_trainable else ()
+            yield from (f"{name} {text}" for text in texts)
     yield from _check_uploads(select_events(history, Upload))
 
 
@@ -77,6 +83,13 @@ class _VersionCheck:
                 if name in item.site_names and item.entry.index not in skipped_indexes
             }
 
+    def check_erasure(self, erasure: Erasure) -> Iterator[str]:
+        due_version = self._find_due_version(erasure) or math.inf
+        for (site, assignment_id, _), versions in self._trained_versions.items():
+            is_erased = (site, assignment_id) == (erasure.site, erasure.assignment_id)
+            if is_erased and max(versions, default=0) >= due_version:
+                yield f"{site} trained on assignment {assignment_id} after its erasure"
+
     def check_label(
         self, save: LabelSave, assignment: Assignment, saves: Sequence[LabelSave]
     ) -> Iterator[str]:
@@ -100,7 +113,7 @@ class _VersionCheck:
 
 def _create_version_bound(
     transitions: Sequence[Transition], history: Sequence[Event]
-) -> Callable[[LabelSave], int | None]:
+) -> Callable[[LabelSave | Erasure], int | None]:
     """Return a function from a save to the first version of a round that began after it."""
     reads = sorted(select_events(history, RoundRead), key=lambda read: read.start_time)
     # A rolled-back alliance store reports old rounds.
@@ -112,7 +125,7 @@ def _create_version_bound(
     ]
     publications = [item for item in transitions if item.published_version]
 
-    def find_due_version(save: LabelSave) -> int | None:
+    def find_due_version(save: LabelSave | Erasure) -> int | None:
         read_index = bisect.bisect_right(running, save.end_time, key=lambda read: read[0])
         if read_index == len(running):
             return None

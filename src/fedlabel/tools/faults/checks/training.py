@@ -22,7 +22,13 @@ from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence
-from fedlabel.tools.faults.history import Claim, Event, select_events
+from fedlabel.tools.faults.history import (
+    Claim,
+    Event,
+    LabelSave,
+    list_erased_assignments,
+    select_events,
+)
 
 
 @dataclass
@@ -47,6 +53,12 @@ class TrainingReplay:
             (claim.site, claim.assignment_id): claim.features
             for claim in select_events(history, Claim)
         }
+        self._features |= {
+            (save.site, save.assignment_id): save.features
+            for save in select_events(history, LabelSave)
+            if save.features
+        }
+        self._erased = list_erased_assignments(history)
         self._site_sums = defaultdict[int, list[np.ndarray]](list)
         self._active: dict[str, _ActiveLabel] = {}
 
@@ -77,7 +89,10 @@ class TrainingReplay:
             }
         if isinstance(query := step.after.pending_query, LabelQuery) and record.contribution:
             self._add_labels(record.contribution.new_labels or LabelAccounts())
-            vector, paid_ids = self._sum_labels(name, step.during, query)
+            # Only the site's record tells in which step an erasure took effect.
+            skipped_ids = {key for site, key in self._erased if site == name}
+            skipped_ids -= set(map(format_assignment_id, record.contribution.units.tolist()))
+            vector, paid_ids = self._sum_labels(name, step.during, query, skipped_ids)
             if record.message is not None:
                 self._site_sums[index].append(vector + record.noise)
                 self._mark_trained(name, paid_ids, step)
@@ -96,11 +111,13 @@ class TrainingReplay:
                 self.trained_versions[key].add(step.during.lineage.version + 1)
 
     def _sum_labels(
-        self, name: str, state: PublicState, query: LabelQuery
+        self, name: str, state: PublicState, query: LabelQuery, skipped_ids: set[str]
     ) -> tuple[np.ndarray, list[str]]:
         """Return the site's exact vector, and the labels that have a non-zero part in it."""
         federation = state.get_federation()
-        assignment_ids = sorted(key for key in self._active if (name, key) in self._features)
+        assignment_ids = sorted(
+            key for key in self._active.keys() - skipped_ids if (name, key) in self._features
+        )
         rows = [self._active[key] for key in assignment_ids]
         remaining = np.array([max(0, row.remaining_charge) for row in rows], np.int64)
         features = np.array([self._features[name, key] for key in assignment_ids], np.float32)
