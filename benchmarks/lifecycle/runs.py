@@ -16,6 +16,11 @@ ROUNDS_PER_DAY = 48
 MAX_TEST_ROW_COUNT = 200_000
 
 
+def convert_features(table):
+    values = table["features"].combine_chunks().flatten().to_numpy()
+    return values.reshape(len(table), -1).astype(np.float32)
+
+
 class Run:
     def __init__(self, directory, day_count, runner):
         options = SimulationOptions("in-process", day_count * ROUNDS_PER_DAY)
@@ -24,8 +29,7 @@ class Run:
         self.sites = list(self.engine.alliance.sites.values())
         self.wait_for = runner.run
         test = pq.read_table(directory / "test.parquet").slice(0, MAX_TEST_ROW_COUNT)
-        values = test["features"].combine_chunks().flatten().to_numpy()
-        self.test_features = values.reshape(len(test), -1).astype(np.float32)
+        self.test_features = convert_features(test)
         self.test_labels = test["label"].to_numpy().astype(np.int64)
 
     def get_latest_version(self):

@@ -43,7 +43,7 @@ from fedlabel.storage.store_server.archive_files import (
 
 THRESHOLD_VARIABLE = "FEDLABEL_STORE_ARCHIVE_THRESHOLD"
 """The fullest buckets are archived while etcd holds more than this many of their keys."""
-_DEFAULT_THRESHOLD = 60_000
+DEFAULT_THRESHOLD = 60_000
 """Above the size of one import, whose records are all rewritten when they are published."""
 _CONTENT_PATH = "/v1/archive/content"
 _FETCH_PATH = "/v1/archive/fetch"
@@ -104,7 +104,7 @@ class Archiver:
 
     async def run_maintenance(self) -> NoReturn:
         """Archiving needs all members, so only the first one does it."""
-        threshold = int(os.environ.get(THRESHOLD_VARIABLE, _DEFAULT_THRESHOLD))
+        threshold = int(os.environ.get(THRESHOLD_VARIABLE, DEFAULT_THRESHOLD))
         scrubbed_buckets = itertools.cycle(BUCKETS)
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)

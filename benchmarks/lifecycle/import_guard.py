@@ -1,6 +1,6 @@
 """Counts how often the import guard refuses correct files, and files with two classes swapped.
 
-Usage: python -m experiments.lifecycle.import_guard RUN_DIRECTORY
+Usage: python -m benchmarks.lifecycle.import_guard RUN_DIRECTORY
 
 A file has up to 40 test rows of each defect and 400 normal ones, with 2% random errors. Swaps are
 counted for the pairs of defect classes that both have a test AP of at least 0.8.
@@ -11,7 +11,7 @@ import sys
 
 import numpy as np
 
-from experiments.lifecycle.record_runs import SWAP_VERSION, load_runs
+from benchmarks.lifecycle.record_runs import load_runs
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.contradictions import count_confusion, find_contradictions
 from fedlabel.learning.model.metrics import compute_class_average_precision
@@ -40,9 +40,9 @@ def list_outcomes(run, version, generator):
 
 
 for name, run in load_runs(sys.argv[1]):
-    generator = np.random.default_rng(0)
+    generator, versions = np.random.default_rng(0), range(1, run["last_good_version"] + 1)
     is_swapped, is_refused = np.array(
-        [row for key in range(1, SWAP_VERSION) for row in list_outcomes(run, key, generator)]
+        [row for key in versions for row in list_outcomes(run, key, generator)]
     ).T
     print(
         f"{name}: refused {is_refused[~is_swapped].sum()} of {(~is_swapped).sum()} correct files "

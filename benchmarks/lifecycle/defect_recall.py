@@ -1,6 +1,6 @@
 """Compares the top of `defects list` with that of the classifier applied to every frame.
 
-Usage: python -m experiments.lifecycle.defect_recall RUN_DIRECTORY
+Usage: python -m benchmarks.lifecycle.defect_recall RUN_DIRECTORY
 
 Each pool is a scenario's frames. The shortlist shrinks to the share that it has of 40M frames, but
 to no less than `MIN_SHORTLIST_COUNT` units, while the top stays at 100: a harder case than 40M.
@@ -9,7 +9,7 @@ to no less than `MIN_SHORTLIST_COUNT` units, while the top stays at 100: a harde
 import asyncio
 import sys
 
-from experiments.lifecycle.record_runs import convert_features, iterate_files, load_runs
+from benchmarks.lifecycle.record_runs import convert_features, iterate_files, load_runs
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.worker.client import defect_search
 from fedlabel.storage.pool.defect_ranking import rank_shard_frames
@@ -55,6 +55,6 @@ for name, run in load_runs(sys.argv[1]):
             break
     agreements = {
         version: asyncio.run(measure_agreement(pool, frame_count, run["classifiers"][version]))
-        for version in (3, 10, 16)
+        for version in (3, run["last_good_version"], max(run["classifiers"]))
     }
     print(f"{name}: {frame_count:,} frames of {run['features'].shape[1]} features: {agreements}")

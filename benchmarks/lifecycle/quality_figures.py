@@ -1,17 +1,18 @@
 """Compares quality figures by how they rank model versions against a held-out test set.
 
-Usage: python -m experiments.lifecycle.quality_figures RUN_DIRECTORY
+Usage: python -m benchmarks.lifecycle.quality_figures RUN_DIRECTORY
 
 Prints, as the mean over sites: the share of version pairs at least 0.05 apart in test AP that a
 figure orders correctly, and its Spearman correlation with test AP.
 """
 
 import sys
+from collections import Counter
 
 import numpy as np
 from scipy.stats import spearmanr
 
-from experiments.lifecycle.record_runs import load_runs
+from benchmarks.lifecycle.record_runs import load_runs
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.monitoring import compute_macro_precision
 
@@ -78,9 +79,16 @@ def main():
                 for version, model in models.items()
             }
             figures = compute_figures(run["labels"][rows], run["versions"][rows], probabilities)
+            reported = {
+                item.version: item.average_precision for item in run["reports"][site].versions
+            }
+            figures["REPORTED"] = [reported.get(version) or np.nan for version in models]
             for key, values in figures.items():
                 results.setdefault(key, []).append(compare_ranks(np.array(values), truth))
         print(name, "test AP:", " ".join(f"{value:.2f}" for value in truth))
+        for key in ("early_reports", "reports"):
+            warnings = [text.partition(":")[0] for report in run[key] for text in report.warnings]
+            print(f"  warnings in {len(run[key])} {key}: {dict(Counter(warnings))}")
         means = {key: np.nanmean(values, axis=0) for key, values in results.items()}
         print("  " + "  ".join(f"{key} {a:.2f}/{b:.2f}" for key, (a, b) in means.items()))
 

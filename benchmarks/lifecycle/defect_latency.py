@@ -1,0 +1,99 @@
+"""Times `defects list` on a local cluster, and compares it with the model applied to every frame.
+
+Usage: python -m benchmarks.lifecycle.defect_latency DIRECTORY FRAME_COUNT [WORKER_COUNT]
+
+One site holds 8-bit frames of 64 features in groups of 8. The reference is the exported ONNX file.
+"""
+
+import io
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import onnxruntime
+import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+
+CLASSES = ("normal", "hot_spot", "cold_cell", "swelling", "leak", "crack")
+FEATURE_COUNT = 64
+GROUP_SIZE = 8
+FILE_ROW_COUNT = 500_000
+SHIFTS = np.random.default_rng(0).integers(-45, 45, (len(CLASSES), FEATURE_COUNT))
+
+
+def draw_frames(seed, row_count, defect_rate=0.002):
+    generator = np.random.default_rng(seed)
+    values = np.frombuffer(generator.bytes(row_count * FEATURE_COUNT), np.uint8)
+    features = 64 + (values.reshape(row_count, -1) >> 1)
+    labels = generator.integers(1, len(CLASSES), row_count)
+    labels *= generator.random(row_count) < defect_rate
+    features[labels > 0] = features[labels > 0] + SHIFTS[labels[labels > 0]]
+    return features, labels
+
+
+def encode_file(seed, features, **columns):
+    frame_ids = seed * FILE_ROW_COUNT + np.arange(len(features))
+    vectors = pa.FixedSizeListArray.from_arrays(features.ravel(), FEATURE_COUNT)
+    columns = columns or {"group_id": frame_ids // GROUP_SIZE}
+    stream = io.BytesIO()
+    pq.write_table(pa.table({"frame_id": frame_ids, "features": vectors} | columns), stream)
+    return stream.getvalue()
+
+
+def list_expected_groups(model, file_count):
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session, parts = onnxruntime.InferenceSession(model, options), []
+    for seed in range(file_count):
+        for chunk in np.split(draw_frames(seed, FILE_ROW_COUNT)[0], 250):
+            normal = session.run(None, {"features": chunk.astype(np.float32)})[0][:, 0]
+            parts.append(normal.reshape(-1, GROUP_SIZE).min(axis=1))
+    return set(map(str, np.argsort(np.concatenate(parts))[:100]))
+
+
+def get_cpu_seconds(cluster):
+    processes = map(psutil.Process, map(cluster.get_pid, cluster.find_nodes(site="site_0")))
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def main(directory, frame_count, worker_count=2):
+    file_count = frame_count // FILE_ROW_COUNT
+    sites = [SiteSpec(f"site_{index}", 1 if index else worker_count) for index in range(3)]
+    timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=600)
+    spec = ClusterSpec(CLASSES, FEATURE_COUNT, sites, {"timing": timing})
+    with LocalCluster.create(directory, spec) as cluster:
+        site = cluster.create_site_client("site_0")
+        features, labels = draw_frames(file_count, 5000, defect_rate=0.5)
+        site.import_labels(encode_file(file_count, features, label=labels))
+        for seed in range(file_count):
+            site.upload_frames(encode_file(seed, draw_frames(seed, FILE_ROW_COUNT)[0]))
+            if seed == 0:
+                cluster.create_coordinator_client().run_round()
+        previous_seconds = 0
+        while (cpu_seconds := get_cpu_seconds(cluster)) > previous_seconds + 0.4:
+            previous_seconds = cpu_seconds  # Compaction and encoding follow the uploads.
+            time.sleep(5)
+        for _ in range(4):
+            start_time, cpu_seconds = time.perf_counter(), get_cpu_seconds(cluster)
+            result = site.list_defects()
+            cpu_seconds = get_cpu_seconds(cluster) - cpu_seconds
+            print(f"API: {time.perf_counter() - start_time:.2f} s, {cpu_seconds:.2f} s of CPU")
+        command = f"-m fedlabel defects list --site site_0 --directory {directory}".split()
+        start_time = time.perf_counter()
+        subprocess.run([sys.executable, *command, "--output", directory / "top.csv"], check=True)
+        print(
+            f"Command: {time.perf_counter() - start_time:.2f} s; load {psutil.getloadavg()[0]:.0f}"
+        )
+        model = site.download_model(result["model_version"])
+    listed = {item["group_id"] for item in result["items"]}
+    print(f"Agreement: {len(listed & list_expected_groups(model, file_count))} of 100")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), *map(int, sys.argv[2:]))
