@@ -52,7 +52,9 @@ async def write_labels(config, label_count):
 async def wait_for_archive(config):
     start_time = time.perf_counter()
     async with open_gateway(config) as gateway:
-        while await EtcdStore(gateway).count_keys(assignments.ASSIGNMENT_PREFIX) > DEFAULT_THRESHOLD:
+        while (
+            await EtcdStore(gateway).count_keys(assignments.ASSIGNMENT_PREFIX) > DEFAULT_THRESHOLD
+        ):
             await asyncio.sleep(2)
     print(f"Archiving took {time.perf_counter() - start_time:.0f} s")
     await purge_history(config)

@@ -296,10 +296,8 @@ def test_first_year(tmp_path, monkeypatch):
             (rotate_keys, "alliance-store-0"),
             (erase_group, "site_0-worker-2"),
         ]:
-            start_time = time.time()
             with operators.kill_node(node):
                 run_section(operators)
-            print(f"{run_section.__name__}: {time.time() - start_time:.0f} s")
         finish_history(testbed)
     assert operators.remaining_commands == []
     assert check_promises(testbed.collector.evidence, events.read_history(history.path)) == []
