@@ -150,7 +150,7 @@ def load_images(directory, rng):
     return split_rows(features, merge_classes(source["labels"], 4, rng), rng, 0.01)
 
 
-def load_suite_scenario(directory, rng, name, max_round_index=240):
+def load_suite_scenario(directory, rng, name, max_round_index=336):
     """Read the first frame of each unit."""
     directory = directory / "scenarios" / name.removeprefix("suite-")
     scenario, parts = load_scenario(directory), []

@@ -24,6 +24,8 @@ from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 
 SCHEDULES = {"daily": (1, 1500), "shifts": (3, 450), "rounds": (48, 42)}
 """Batches a day, and the picks that each permits."""
+MAX_DAYS = 30
+"""A checkpoint up to this value is a number of days, and a larger one a number of labels."""
 SITE_SHARE, EXCLUSIVE_SHARE = 1 / 9, 0.025
 
 
@@ -55,22 +57,23 @@ def run_batch(run: CentralRun, dataset: Dataset, schedule: str, index: int) -> n
 
 
 def measure_curve(directory, checkpoints, variant, schedule, name, seed) -> list[float]:
-    """Return the macro AP of the last model within each checkpoint's expected label count."""
+    """Return the macro AP of the last model within each checkpoint."""
     dataset = load_dataset(directory, name, seed)
     with contextlib.ExitStack() as stack:
         for target, value in (item.split("=") for item in variant.split(";") if item):
             stack.enter_context(mock.patch(f"fedlabel.learning.{target}", ast.literal_eval(value)))
         run = CentralRun(dataset.features, dataset.labels, seed, LABEL_ERROR_RATES.get(name, 0.02))
-        curve, label_count = [], 0
-        for index in range(7 * SCHEDULES[schedule][0]):
+        curve, label_count, day_batch_count = {}, 0, SCHEDULES[schedule][0]
+        for index in itertools.count():
             run_batch(run, dataset, schedule, index)
             label_count += run.expected_count
-            while len(curve) < len(checkpoints) and label_count > checkpoints[len(curve)]:
-                curve.append(measure_precisions(run.get_classifier(), dataset).mean())
+            for checkpoint in set(checkpoints) - set(curve):
+                is_late = index >= min(checkpoint, MAX_DAYS) * day_batch_count
+                if is_late or MAX_DAYS < checkpoint < round(label_count):
+                    curve[checkpoint] = measure_precisions(run.get_classifier(), dataset).mean()
             if len(curve) == len(checkpoints):
-                return curve
-    last = measure_precisions(run.get_classifier(), dataset).mean()
-    return curve + [last] * (len(checkpoints) - len(curve))
+                break
+    return [curve[checkpoint] for checkpoint in checkpoints]
 
 
 def main() -> None:

@@ -42,8 +42,8 @@ class UnitScores(NamedTuple):
     """Indices into the arrays of `Allocation`."""
     scores: np.ndarray
     """From 0 to 1. Each group's highest ones are picked. Differences under `SOFTNESS` are ties."""
-    is_filler: np.ndarray
-    """Whether the unit may be picked at random, if the groups supply too few picks."""
+    filler_weights: np.ndarray
+    """From 0 to 1. Random picks in this proportion make up for what the groups do not supply."""
 
 
 class Allocation(msgspec.Struct, frozen=True):
@@ -110,7 +110,7 @@ def _compute_availability(remaining_rho: np.ndarray, settings: LearnerSettings) 
 def _compute_probability_columns(calibration: Calibration, units: UnitScores) -> np.ndarray:
     weights = _compute_weights(units.scores[:, None] - calibration.thresholds[units.groups])
     columns = weights * calibration.rates[units.groups]
-    filled = np.minimum(columns[:, -1] + calibration.filler_rate * units.is_filler, 1)
+    filled = np.minimum(columns[:, -1] + calibration.filler_rate * units.filler_weights, 1)
     return np.column_stack([columns, filled])
 
 
@@ -138,10 +138,10 @@ def compute_vectors(
         return [OuterProduct(availability, amplitudes * columns)]
     weights = _compute_weights(units.scores[:, None] - _get_grid(calibration)[units.groups])
     indicators = create_indicators(units.groups, availability[:, 0], len(amplitudes))
-    blocks = [OuterProduct(indicators, np.float32(amplitudes[units.groups] * weights))]
+    blocks = [OuterProduct(indicators, (amplitudes[units.groups] * weights).astype(np.float32))]
     if calibration.stage == Stage.COARSE_THRESHOLDS:
         amplitude = math.sqrt(2 * settings.tail_rho * COARSE_SHARE)
-        blocks.append(OuterProduct(availability, amplitude * units.is_filler[:, None]))
+        blocks.append(OuterProduct(availability, amplitude * units.filler_weights[:, None]))
     return blocks
 
 
@@ -178,7 +178,7 @@ def apply_sum(
         lowest = _find_thresholds(grid, counts, 2 * allocation.counts + 3 * count_stds)
         amplitude = math.sqrt(2 * settings.tail_rho * COARSE_SHARE)
         filler_count = max((total[-1] - 2 * settings.noise_std) / amplitude, 1)
-        filler_rate = min(1, 2 * (allocation.total_count + FULL_PRECISION_PICKS) / filler_count)
+        filler_rate = 2 * (allocation.total_count + FULL_PRECISION_PICKS) / filler_count
         return replace(calibration, thresholds=lowest[:, None], filler_rate=float(filler_rate))
     if stage == Stage.FINE_THRESHOLDS:
         picks = np.minimum(np.outer(COUNT_FACTORS, allocation.counts), allocation.max_counts)

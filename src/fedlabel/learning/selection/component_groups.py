@@ -12,6 +12,8 @@ from fedlabel.learning.selection.strata import (
 from fedlabel.learning.training.components import Components
 from fedlabel.learning.training.knowledge import MIN_DEFECT_LOGIT, FrameAnalysis, Knowledge
 
+FILLER_LOGIT = -4.5
+"""Filler must not add to a class's picks, so it avoids frames with a probability over 1%."""
 _PEAK_RANGE = (0.2, 0.95)
 """Keeps the highest score of a group within the range that calibration searches."""
 
@@ -51,7 +53,8 @@ def score_by_component(
     peaks = np.minimum((peak_logit - components.biases) / gains, np.where(gains < 10, 0.95, np.inf))
     excess = projections[np.arange(len(groups)), groups] - peaks[groups] - rivals / gains[groups]
     scores = np.clip(peaks, *_PEAK_RANGE)[groups] + np.minimum(excess, -excess_slope * excess)
-    return UnitScores(groups, scores, frames.is_unexplained)
+    filler_weights = np.exp(np.clip(2 * (FILLER_LOGIT - logits.max(axis=1)), -8, 0))
+    return UnitScores(groups, scores, filler_weights * frames.is_unexplained)
 
 
 def allocate_by_component(

@@ -26,6 +26,9 @@ CANDIDATE_SHARES = (0.35, 0.1)
 """Of the picks, before and after the first labels."""
 BAND_SHARES = (0.1, 0.25)
 """Of the other picks, when all classes are known and when none is."""
+FILLER_DECAY = 0.4
+"""Filler avoids the outer bands, where unknown defects and changed cameras put one site's frames.
+"""
 MIN_NEED = 0.1
 ADDITIONAL_NEED = 0.4
 IDLE_PENALTY = 0.2
@@ -63,7 +66,7 @@ class DefaultStrategy:
             knowledge.analyze_frames(features),
             get_projection_std(embedding.direction_count),
         )
-        groups, scores, is_unexplained = component_groups.score_by_component(
+        groups, scores, filler_weights = component_groups.score_by_component(
             knowledge, frames, PEAK_LOGIT, EXCESS_SLOPE
         )
         # By Bayes' rule, a band's log rate counts for more while a component is mostly noise.
@@ -72,7 +75,7 @@ class DefaultStrategy:
         log_rates = np.log(estimate_defect_rates(bands))
         scores += slopes[groups] * (log_rates - log_rates.max())[frames.band_indices]
         min_score = min(CLAIM_STDS * std, 0.35)
-        is_banded = is_unexplained & (scores < min_score)
+        is_banded = frames.is_unexplained & (scores < min_score)
         first_band = len(components.classes) + len(candidates.radii)
         groups[is_banded], scores[is_banded] = (
             first_band + frames.band_indices[is_banded],
@@ -82,12 +85,14 @@ class DefaultStrategy:
         for index, values in zip(
             indices, candidates.centroids.T[indices] @ frames.points.T, strict=True
         ):
-            is_member = is_unexplained & (values > np.maximum(scores, candidates.radii[index]))
+            is_member = frames.is_unexplained & (
+                values > np.maximum(scores, candidates.radii[index])
+            )
             groups[is_member], scores[is_member] = (
                 len(components.classes) + index,
                 values[is_member],
             )
-        return UnitScores(groups, scores, is_unexplained)
+        return UnitScores(groups, scores, filler_weights * FILLER_DECAY**frames.band_indices)
 
     def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
         embedding, components, candidates, bands = knowledge
@@ -98,7 +103,7 @@ class DefaultStrategy:
         # Picks that the classes have no room for cost nothing.
         spare_count = count - max_count * (components.classes.max() + BAND_COUNT / 2)
         share = np.interp(1 - ignorance**3, (0, 1), CANDIDATE_SHARES)
-        test_count = round(max(share * count, spare_count) / TEST_PICK_COUNT)
+        test_count = round(min(max(share * count, spare_count) / TEST_PICK_COUNT, class_limit))
         candidate_counts = np.zeros(len(candidates.radii))
         candidate_counts[_select_candidates(knowledge)[:test_count]] = min(
             TEST_PICK_COUNT, class_limit

@@ -10,9 +10,9 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.training.state import join_columns, select_columns
 
-MAX_COMPONENTS_PER_CLASS = 4
+MAX_COMPONENTS_PER_CLASS = 6
 GROWTH_CONFIDENCE = 0.65
-"""A class gets another component once its last one has this confidence."""
+"""A class gets another component once one has this confidence, and all have half of it."""
 UNCONFIRMED_PENALTY = 3.0
 """In logits. An additional component may have learned only noise and wrong labels."""
 UNTRAINED_LOGIT = -5.3
@@ -127,7 +127,9 @@ def grow_components(components: Components, embedding: Embedding) -> Components:
     """Give each well-known class an untrained component, for the labels that the others miss."""
     is_confident = compute_confidences(components, embedding.direction_count) > GROWTH_CONFIDENCE
     counts = np.bincount(components.classes)
-    is_known = np.bincount(components.classes, is_confident) == counts
+    is_started = compute_confidences(components, embedding.direction_count) > GROWTH_CONFIDENCE / 2
+    is_known = np.bincount(components.classes, is_started) == counts
+    is_known &= np.bincount(components.classes, is_confident) > 0
     classes = np.flatnonzero(is_known & (counts > 0) & (counts < MAX_COMPONENTS_PER_CLASS))
     return join_columns(components, create_components(embedding, classes))
 

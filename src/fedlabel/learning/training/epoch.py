@@ -51,8 +51,6 @@ MASS_WEIGHT = 0.3
 """Of the entries that sum the residuals. A mass of n equals n labels at their whole budget."""
 SATURATION = 0.3
 """A label whose residual is below this spends less, in proportion to the square."""
-LABEL_ERROR_PROBABILITY = 0.0003
-"""A defect label to which the model gives less than this is more likely wrong than right."""
 FORGETTING = 0.7
 """The share of a component's information that an epoch with many labels replaces."""
 INFORMATION_DECAY = 0.04
@@ -64,8 +62,8 @@ BIAS_DAMPING = 25.0
 """About 7 noise standard deviations of a mass. Smaller masses barely move a bias."""
 BIAS_RATE = 1.5
 """A bias moves by at most this many logits in a step, which is a little less than Newton's step."""
-MIN_BIAS_OFFSET = -4.0
-"""Relative to the prior bias. It bounds the random walk of a class that has no labels."""
+MIN_BIAS_OFFSETS = (-0.5, -5.0)
+"""From the prior bias, at a confidence of 0 and 1. A new component must stay open to new labels."""
 WRONG_LABEL_MASSES = (1.5, 6.5)
 """Attributed to noise and wrong labels, for a class's first component and for the others."""
 LABEL_ERROR_RATE = 0.035
@@ -141,9 +139,7 @@ def compute_residuals(logits: np.ndarray, classes: np.ndarray, labels: np.ndarra
     probabilities = compute_softmax(np.clip(logits, -100, 100, dtype=np.float64))[:, 1:]
     own = probabilities * (labels[:, None] == classes)
     own_total = np.where(is_defect, own.sum(axis=1, keepdims=True), 1)
-    residuals: np.ndarray = (own - own_total * probabilities) / (
-        own_total + LABEL_ERROR_PROBABILITY
-    )
+    residuals: np.ndarray = own / own_total - probabilities
     residuals /= np.maximum(np.linalg.norm(residuals, axis=1, keepdims=True), SATURATION)
     return residuals
 
@@ -216,7 +212,7 @@ def apply_gradient_sum(
         step_index=epoch.step_index + 1,
     )
     scale = get_trained_norm(embedding.direction_count)
-    gains, _ = _compute_gains(epoch, components, embedding.direction_count)
+    gains, information = _compute_gains(epoch, components, embedding.direction_count)
     filtered = apply_preconditioner(epoch.preconditioner, epoch.gradient_sum)
     filtered *= _compute_column_gains(embedding, components)
     weights = components.weights + scale * epoch.learning_rate * gains * filtered
@@ -225,7 +221,9 @@ def apply_gradient_sum(
     damping = BIAS_DAMPING / math.sqrt(epoch.size)
     bias_steps = BIAS_RATE * (positive - negative) / (abs(positive) + abs(negative) + damping)
     offsets = epoch.biases - compute_prior_biases(epoch.weights, embedding)[0] + bias_steps
-    biases = compute_prior_biases(weights, embedding)[0] + np.maximum(offsets, MIN_BIAS_OFFSET)
+    confidences = information / (information + get_prior_information(embedding.direction_count))
+    offsets = np.maximum(offsets, np.interp(confidences, (0, 1), MIN_BIAS_OFFSETS))
+    biases = compute_prior_biases(weights, embedding)[0] + offsets
     return replace(epoch, weights=weights.astype(np.float32), biases=biases.astype(np.float32))
 
 

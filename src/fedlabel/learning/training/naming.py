@@ -71,9 +71,8 @@ def merge_candidates(old: Candidates, new: Candidates) -> Candidates:
 def find_dismissed(candidates: Candidates, points: np.ndarray) -> np.ndarray:
     """Return whether each point is near a cluster that is probably normal."""
     dismissed = select_columns(candidates, candidates.log_odds.max(axis=0) < PRIOR_LOG_ODDS - 0.1)
-    return np.any(
-        DISMISSED_RADIUS * dismissed.radii[:, None] < dismissed.centroids.T @ points.T, axis=0
-    )
+    projections = dismissed.centroids.T @ points.T
+    return np.asarray(np.any(projections > DISMISSED_RADIUS * dismissed.radii[:, None], axis=0))
 
 
 def update_log_odds(

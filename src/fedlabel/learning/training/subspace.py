@@ -35,7 +35,7 @@ def _create_random_basis(feature_count: int, max_width: int) -> np.ndarray:
 
 
 def create_initial_projection(feature_count: int) -> np.ndarray:
-    return COMPRESSED_GAIN * _create_random_basis(feature_count, MAX_PROJECTED_COUNT)
+    return np.asarray(COMPRESSED_GAIN * _create_random_basis(feature_count, MAX_PROJECTED_COUNT))
 
 
 def reduce_embedding(embedding: Embedding, weights: np.ndarray) -> Embedding:
