@@ -1,5 +1,7 @@
 """The dashboards in Chromium, against a real cluster."""
 
+import re
+
 import pyarrow.parquet
 import pytest
 from playwright.sync_api import expect
@@ -130,8 +132,10 @@ def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibl
     check_layout(page, "no-quorum")
     check_layout(alliance_page, "alliance-stalled")
     cluster.start()
-    for dashboard in (page, alliance_page, site_page):
-        expect(dashboard.locator(".notice.bad")).to_have_text([])
+    # The resumed round finds the queue of site_2 unfinished, and adds picks at every site.
+    expect(alliance_page.locator(".notice.bad")).to_have_text([])
+    for dashboard in (page, site_page):
+        expect(dashboard.locator(".notice.bad")).to_have_text([re.compile("this site's queue")])
 
 
 def test_a_reload_without_any_server_shows_the_last_status_as_stale(page, cluster):
