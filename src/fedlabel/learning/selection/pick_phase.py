@@ -1,5 +1,7 @@
 """The last phase of a round. It finds the tails of the strata, and calibrates the picks in them."""
 
+import functools
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from fedlabel.core.mechanisms.sums import HistogramQuery, LearnerQuery
 from fedlabel.learning.interface import LearnerState, PickPlan, RoundContext, UnitBatch
 from fedlabel.learning.selection import calibration, tails
 from fedlabel.learning.selection.calibration import Calibration, Stage
+from fedlabel.learning.selection.score_cache import ScoreCache
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.tails import TailSample
 from fedlabel.learning.training.knowledge import read_knowledge
@@ -21,6 +24,10 @@ UNITS_PER_PICK = 150
 
 
 class PickPhase(Phase):
+    @functools.cached_property
+    def _score_cache(self) -> ScoreCache:
+        return ScoreCache(self.strategy)
+
     def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
         picks = read_section(state, Calibration)
         is_done = picks.round_index == context.round_index and picks.stage == Stage.DONE
@@ -29,12 +36,12 @@ class PickPhase(Phase):
         return self._plan_tail_query(state, context, picks.stage.name.lower(), picks.round_index)
 
     def compute_vectors(self, state: LearnerState, batch: UnitBatch) -> list[OuterProduct]:
-        units = self.strategy.score_units(read_knowledge(state), batch.features)
+        units = self._score_cache.score_units(read_knowledge(state), batch.features)
         picks = read_section(state, Calibration)
         return calibration.compute_vectors(picks, self.settings, units, batch.remaining_rho)
 
     def compute_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        units = self.strategy.score_units(read_knowledge(state), batch.features)
+        units = self._score_cache.score_units(read_knowledge(state), batch.features)
         picks = read_section(state, Calibration)
         return calibration.compute_probabilities(picks, self.settings, units, batch.remaining_rho)
 

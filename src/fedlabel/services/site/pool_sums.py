@@ -2,7 +2,7 @@
 
 import functools
 import hmac
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -64,6 +64,12 @@ def _create_batch(state: SiteState, candidates: Candidates) -> UnitBatch:
     return UnitBatch(candidates.features, candidates.strata, candidates.scores, remaining_rho)
 
 
+def _split_batch(batch: UnitBatch) -> Iterator[tuple[slice, UnitBatch]]:
+    for start in range(0, max(1, len(batch.features)), _CHUNK_ROW_COUNT):
+        rows = slice(start, start + _CHUNK_ROW_COUNT)
+        yield rows, UnitBatch._make(column[rows] for column in batch)
+
+
 def derive_salt(secret: bytes, purpose: str, index: int) -> int:
     """Return a secret uint64, so that a unit's id says nothing about whether it is sampled."""
     digest = hmac.digest(secret, codec.encode((purpose, index)), "sha256")
@@ -77,8 +83,9 @@ def draw_picks(state: SiteState, secret: bytes, found: Candidates) -> tuple[np.n
         get_learner(public.get_federation()),
         derive_salt(secret, "pick", public.round_index),
     )
-    probabilities = learner.compute_pick_probabilities(public.learner, _create_batch(state, found))
-    return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, probabilities
+    chunks = _split_batch(_create_batch(state, found))
+    parts = [learner.compute_pick_probabilities(public.learner, chunk) for _, chunk in chunks]
+    return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, np.concatenate(parts)
 
 
 def _create_scorer(state: SiteState) -> Scorer:
@@ -98,9 +105,7 @@ def _sum_units(
     state: SiteState, query: SampleQuery | TailQuery, batch: UnitBatch, max_charges: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     learner, results = get_learner(state.public.get_federation()), []
-    for start in range(0, max(1, len(max_charges)), _CHUNK_ROW_COUNT):
-        rows = slice(start, start + _CHUNK_ROW_COUNT)
-        chunk = UnitBatch._make(column[rows] for column in batch)
+    for rows, chunk in _split_batch(batch):
         blocks = learner.compute_pool_vectors(state.public.learner, query, chunk)
         results.append(query.compute_vector(blocks, max_charges[rows]))
     vectors, charges = zip(*results, strict=True)

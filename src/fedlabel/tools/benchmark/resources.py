@@ -87,19 +87,25 @@ def format_usage(usage: dict[Role, RoleUsage]) -> str:
     )
 
 
-def start_cpu_timer(cluster: LocalCluster) -> Callable[[], float]:
+def start_cpu_timer(cluster: LocalCluster) -> Callable[[], dict[Role, float]]:
     """Return a function that gives the CPU seconds since now, of the processes that still run."""
-    processes = [process for _, process in _iterate_processes(cluster)]
+    processes = list(_iterate_processes(cluster))
 
-    def read_times() -> dict[int, float]:
+    def read_times() -> dict[tuple[Role, int], float]:
         times = {}
-        for process in processes:
+        for role, process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
-                times[process.pid] = sum(process.cpu_times()[:2])
+                times[role, process.pid] = sum(process.cpu_times()[:2])
         return times
 
+    def read_elapsed_seconds() -> dict[Role, float]:
+        elapsed = dict.fromkeys(Role, 0.0)
+        for key, seconds in read_times().items():
+            elapsed[key[0]] += seconds - start_times[key]
+        return elapsed
+
     start_times = read_times()
-    return lambda: sum(seconds - start_times[pid] for pid, seconds in read_times().items())
+    return read_elapsed_seconds
 
 
 def is_pool_idle(operator: Client) -> bool:

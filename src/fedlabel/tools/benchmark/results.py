@@ -24,6 +24,7 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     """From the request that starts a round until every site has stored its picks and model."""
     round_cpu_seconds: list[float]
     """Of all nodes together, in the same period."""
+    mean_cpu_seconds: dict[Role, float]
     round_kinds: list[RoundKind]
     scanning_round_count: int
     p50_seconds: float
@@ -74,12 +75,13 @@ def format_result(result: BenchmarkResult) -> str:
     ]
     if result.background_encoding_seconds:
         lines.append(f"Background encoding: {result.background_encoding_seconds:.0f} s")
+    roles = ", ".join(f"{role} {value:.2f}" for role, value in result.mean_cpu_seconds.items())
     return "\n".join(
         [
             *lines,
             f"First round: {result.warmup_round_seconds[0]:.1f} s",
             f"Round time: {format_percentiles(result.round_seconds)}",
-            f"CPU time of a round: mean {statistics.fmean(result.round_cpu_seconds):.2f} s",
+            f"CPU time of a round: {statistics.fmean(result.round_cpu_seconds):.2f} s ({roles})",
             f"Scoring: {result.frames_per_core_second / 1e6:.1f}M frames per core-second",
             f"Top-k recall: mean {result.top_k_recall:.3f}, minimum {result.min_top_k_recall:.3f}",
             f"Against float32 scores: recall {result.float_recall:.3f}, "

@@ -45,7 +45,7 @@ _FIRST_POOL_UNITS_PER_FEATURE = 400
 
 class _Measurement(NamedTuple):
     seconds: float
-    cpu_seconds: float
+    cpu_seconds: dict[Role, float]
     log: RoundLog
     pick_count: int
 
@@ -192,7 +192,10 @@ class _RoundRunner:
             load_seconds=load_seconds,
             warmup_round_seconds=[item.seconds for item in self._rounds[:first]],
             round_seconds=seconds,
-            round_cpu_seconds=[item.cpu_seconds for item in timed],
+            round_cpu_seconds=[sum(item.cpu_seconds.values()) for item in timed],
+            mean_cpu_seconds={
+                role: statistics.fmean(item.cpu_seconds[role] for item in timed) for role in Role
+            },
             round_kinds=[item.log.kind for item in timed],
             scanning_round_count=sum(item.log.kind != "idle" for item in timed),
             p50_seconds=statistics.median(seconds),
