@@ -38,6 +38,8 @@ def _list_rounds(history: Sequence[Event]) -> dict[int, Operation]:
     """Return each round's interval, from its first request to its last answer."""
     rounds: dict[int, Operation] = {}
     for read in select_events(history, events.RoundRead):
+        if read.round_index < next(reversed(rounds), 0):
+            continue  # A lost alliance store starts an old round again.
         start_time = rounds.get(read.round_index, read).start_time
         rounds[read.round_index] = Operation(start_time, read.end_time)
     return rounds
