@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Abort, Commit, Opening, Step
+from fedlabel.core.batches import Batch
+from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ConfirmationQuery, ReservationQuery
@@ -93,7 +94,7 @@ DEVIATIONS = {
     "not this site's last entry": (plans(LabelQuery), lambda r: change_entry(r, index=1)),
     "exactly one round": (plans(BarrierQuery), lambda r: change_entry(r, opening=None)),
     "the sum must have": (opens(LabelQuery), lambda r: change_entry(r, total=np.zeros(0, int))),
-    "an abort cannot change the time": (
+    "cannot change the time": (
         opens(LabelQuery),
         lambda r: change_entry(r, action=Abort(), total=np.zeros(0, int), time=1),
     ),
@@ -191,10 +192,11 @@ async def test_false_release_is_refused():
     assert statuses == ["invalid_sum"] * 3
 
 
-async def test_prepare_replies_from_different_times_are_refused(monkeypatch):
-    monkeypatch.setattr("fedlabel.services.coordinator.exchange.MAX_CLOCK_SKEW_SECONDS", 10**9)
-    alliance = create_alliance()
-    alliance.sites["b"].clock_offset_seconds = 3600
+@pytest.mark.parametrize("offset_seconds", [3600, -30])
+async def test_prepare_replies_from_other_hours_or_days_are_refused(monkeypatch, offset_seconds):
+    monkeypatch.setattr("fedlabel.services.coordinator.exchange.list_clock_outliers", lambda *_: [])
+    alliance = create_alliance(is_scheduled=True)
+    alliance.sites["b"].clock_offset_seconds = offset_seconds
     (await alliance.start_blocked_round()).cancel()
     assert "invalid_time" in alliance.driver.waiting_reasons.values()
     assert await read_site_records(alliance.sites["a"]) == []
@@ -218,6 +220,49 @@ async def test_step_delivered_to_one_site_and_aborted_is_charged_at_all():
         step = (await read_site_records(site))[-2]
         assert len(step.contribution.units) == len(labeled[name]) > 0
         assert (step.message is not None) == (name == "a")
+
+
+async def test_void_step_can_change_neither_the_model_nor_the_time():
+    alliance, statuses = create_alliance(), []
+
+    def append_abort(request, previous_digest=None):
+        step, entry = request.proposal, request.proposal.entry
+        abort = Entry(entry.index + 1, previous_digest or step.digest, entry.time, Abort())
+        proposals = [Proposal(step.data), Proposal(codec.encode(abort))]
+        return SyncRequest(request.versions, proposals[1].digest, proposals)
+
+    async def intercept(site, request):
+        handle = site.participant.handle
+        if site.name == "a" and opens(LabelQuery)(site.participant.log.state.public, request):
+            alliance.intercept, forged = None, scale_model(request)
+            later = change_entry(
+                forged,
+                index=forged.proposal.entry.index + 1,
+                previous_digest=forged.proposal.digest,
+            )
+            for deviation in (
+                append_abort(change_entry(request, time=alliance.time + 1000)),
+                append_abort(forged, previous_digest=b"invalid"),
+                append_abort(later),
+            ):
+                statuses.append((await handle(deviation)).status)
+            assert "only an abort" in (await site.participant.get_status()).last_refusal
+        return await handle(request)
+
+    alliance.intercept = intercept
+    (await alliance.start_blocked_round()).cancel()
+    assert statuses == ["invalid_time", "diverged_log", "invalid_plan"]
+
+
+async def test_member_installs_no_snapshot_that_claims_to_be_a_migration():
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    participant, state = alliance.sites["a"].participant, alliance.driver.log.state
+    index = state.next_index + 1
+    forged = replace(state, next_index=index, first_index=index, head_digest=b"x", batch=Batch())
+    request = SyncRequest(get_versions(state.federation), b"x", snapshot=Snapshot(forged, {}))
+    assert (await participant.handle(request)).status == "diverged_log"
+    assert participant.log.state.public.digest == state.digest
 
 
 async def test_member_installs_no_snapshot_that_omits_it():

@@ -46,6 +46,17 @@ async def test_reply_time_shows_only_the_doubled_interval(monkeypatch, elapsed, 
     assert expected - 0.5 < elapsed + delays[0] <= expected + 1
 
 
+async def test_record_is_not_visible_to_another_replica_before_its_public_time():
+    alliance = create_alliance(frame_count=0)
+    timing = TimingSettings(manual_rounds=True, pool_reply_seconds=600, step_reply_seconds=0)
+    alliance.federation = replace(alliance.federation, timing=timing)
+    task = asyncio.create_task(alliance.run_next_round())
+    await asyncio.sleep(0.5)
+    assert alliance.driver.log.record_count == 1
+    assert await alliance.sites["a"].create_participant().log.fetch_record_count() == 0
+    task.cancel()
+
+
 @pytest.mark.parametrize("is_scheduled", [False, True])
 async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypatch, is_scheduled):
     alliance, intervals = create_alliance(is_scheduled=is_scheduled), []
@@ -61,6 +72,7 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
         return reply
 
     monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
+    monkeypatch.setattr(participant, "wait_for_append_time", record_interval)
     alliance.intercept = intercept
     await alliance.run_next_round()
     assert (set(intervals) == {5}) == is_scheduled

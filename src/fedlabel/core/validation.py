@@ -1,6 +1,6 @@
 """The checks by which a site enforces the privacy rules, whatever the coordinator asks."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_sync_context, list_signers
@@ -26,9 +26,25 @@ def compute_majority_time(site_times: Collection[int]) -> int:
 
 
 def compute_entry_time(state: PublicState, site_times: Collection[int]) -> int:
-    """Time goes back only if most clocks were corrected by more than the usual skew."""
+    """Time goes back only if most clocks were corrected by more than the usual skew.
+
+    It stands still after a learner's sum, whose entry an abort can void without any replies.
+    """
+    if isinstance(state.pending_query, LearnerQuery):
+        return state.time
     time = compute_majority_time(site_times)
     return state.time if 0 < state.time - time <= MAX_CLOCK_SKEW_SECONDS else time
+
+
+def list_clock_outliers(
+    state: PublicState, opening: Opening, times: Mapping[str, int]
+) -> list[str]:
+    """Return the sites whose clock would give them another cutoff for uploads or imports."""
+    time, (federation, _) = compute_entry_time(state, times.values()), state.resolve_roster(opening)
+    if max(times.values()) - min(times.values()) > MAX_CLOCK_SKEW_SECONDS:
+        return [name for name in times if abs(times[name] - time) > MAX_CLOCK_SKEW_SECONDS / 2]
+    get_period, is_timed = federation.timing.get_admission_period, opening.is_timed(federation)
+    return [name for name in times if is_timed and get_period(times[name]) != get_period(time)]
 
 
 def validate_opening(
@@ -78,9 +94,9 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     length = query.get_length() if query and not isinstance(action, Abort) else 0
     is_vector = entry.total.shape == (length,) and entry.total.dtype == np.int64
     require(is_vector, f"the sum must have {length} values", "invalid_sum")
-    if isinstance(action, Abort):
-        require(entry.time == previous.time, "an abort cannot change the time", "invalid_time")
-    else:
+    if isinstance(action, Abort) or isinstance(query, LearnerQuery):
+        require(entry.time == previous.time, "this entry cannot change the time", "invalid_time")
+    if not isinstance(action, Abort):
         is_final = isinstance(query, FinalQuery)
         require(isinstance(action, Commit) == is_final, "only a commit follows a final query")
     if not isinstance(action, Step):
@@ -128,10 +144,10 @@ def verify_replies(
     )
     total = open_sum(reply.vector for reply in replies.values())
     require(np.array_equal(entry.total, total), "the replies give another sum", "invalid_sum")
-    times = [reply.time for reply in replies.values()]
+    times = {signer: reply.time for signer, reply in replies.items()}
     require(
-        entry.time == compute_entry_time(previous, times)
-        and (opening is None or max(times) - min(times) <= MAX_CLOCK_SKEW_SECONDS),
+        entry.time == compute_entry_time(previous, times.values())
+        and not (opening and list_clock_outliers(previous, opening, times)),
         f"time {entry.time} does not follow from the members' clocks {times}",
         "invalid_time",
     )

@@ -17,7 +17,7 @@ from fedlabel.core.messages import (
     Versions,
 )
 from fedlabel.core.state import PublicState
-from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS, compute_majority_time
+from fedlabel.core.validation import list_clock_outliers
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.store.log import ReplicatedLog
 
@@ -53,11 +53,11 @@ class Exchange:
 
     async def collect_replies(self) -> dict[str, Reply]:
         await self._call_all_sites()
-        if self._list_clock_outliers(_MAX_REPLY_AGE_SECONDS):
+        times = [reply.time for reply in self._replies.values()]
+        if max(times) - min(times) > _MAX_REPLY_AGE_SECONDS:
             # After a long wait for one site, the early replies no longer tell the time.
             await self._call_all_sites()
-        is_prepare = isinstance(self._request, SyncRequest) and self._request.opening is not None
-        while is_prepare and (outliers := self._list_clock_outliers(MAX_CLOCK_SKEW_SECONDS)):
+        while outliers := self._list_clock_outliers():
             self.waiting_for.update(dict.fromkeys(outliers, "invalid_time"))
             await asyncio.sleep(_CLOCK_RETRY_SECONDS)
             await self._call_all_sites(is_reported=False)
@@ -99,12 +99,10 @@ class Exchange:
         await asyncio.gather(*map(request_attestation, sorted(names)))
         return replies
 
-    def _list_clock_outliers(self, max_skew_seconds: int) -> list[str]:
+    def _list_clock_outliers(self) -> list[str]:
+        opening = self._request.opening if isinstance(self._request, SyncRequest) else None
         times = {name: reply.time for name, reply in self._replies.items()}
-        if max(times.values()) - min(times.values()) <= max_skew_seconds:
-            return []
-        center = compute_majority_time(times.values())
-        return [name for name, time in times.items() if abs(time - center) > max_skew_seconds / 2]
+        return list_clock_outliers(self._state, opening, times) if opening else []
 
     async def _call_all_sites(self, is_reported: bool = True) -> None:
         reasons = self.waiting_for if is_reported else {}

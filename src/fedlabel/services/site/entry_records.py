@@ -15,6 +15,7 @@ from fedlabel.core.mechanisms.reservation import ConfirmationQuery
 from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.noise import NoiseSource
+from fedlabel.core.refusals import require
 from fedlabel.core.replies import seal_vector
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import validate_entry, verify_replies
@@ -68,6 +69,9 @@ class RecordBuilder:
         A step that is followed by an abort `is_void`. It gets no message, but is charged as if it
         had one. Otherwise the coordinator could drain the units of one site alone.
         """
+        is_answered = state.message is not None or state.public.pending_query is None
+        is_abort = isinstance(proposal.entry.action, Abort)
+        require(is_answered or is_abort, "only an abort follows a step that has no answer")
         public = await self._run_blocking(lambda: self._verify(state.public, proposal, is_void))
         is_short = not isinstance(state.public.pending_query, LearnerQuery)
         record = EntryRecord(proposal if is_short else proposal.drop_replies())

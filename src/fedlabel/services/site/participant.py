@@ -24,7 +24,11 @@ from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import create_release_writes
 from fedlabel.services.site.records import SiteRecord
-from fedlabel.services.site.reply_delay import get_reply_interval, wait_for_reply_time
+from fedlabel.services.site.reply_delay import (
+    get_reply_interval,
+    wait_for_append_time,
+    wait_for_reply_time,
+)
 from fedlabel.services.site.reports import (
     ParticipantStatus,
     PrivacyReport,
@@ -69,12 +73,15 @@ class Participant:
         self._lock = asyncio.Lock()
         self._last_refusal: str | None = None
         self._expired_sequence = 1
+        self._arrival: tuple[float, Request]
+        """The request that holds the lock, and its loop time."""
 
     async def handle(self, request: Request) -> Reply:
         """Answer `request`. A failure becomes a status code, so that no error text leaves."""
         start_time, federation = asyncio.get_running_loop().time(), self._get_federation()
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
         async with self._lock:
+            self._arrival = start_time, request
             try:
                 reply, self._last_refusal = await self._handle_request(request, reply), None
             except RefusalError as error:
@@ -219,7 +226,7 @@ class Participant:
         assert request.snapshot is not None
         own, public, local = state.public, request.snapshot.state, self._get_federation()
         has_joined, is_attested = is_joining(own, public, self.name), True
-        is_upgrading = state.is_upgrading or own.next_index < public.first_index
+        is_upgrading = state.is_upgrading or 0 == own.next_index < public.first_index
         if state.restore or has_joined:
             restore_id = state.restore.restore_id if state.restore else b""
             verdict = verify_snapshot(
@@ -259,6 +266,9 @@ class Participant:
                 writes = await create_release_writes(
                     self._store, next_state.public, self.name, time
                 )
+        start_time, request = self._arrival
+        interval_seconds = get_reply_interval(self._get_federation().timing, public, request)
+        await wait_for_append_time(start_time, interval_seconds)
         return await self._append_record(state, record, writes, next_state)
 
     async def _append_record(

@@ -72,8 +72,7 @@ class RoundPreparer:
             # Another replica has finished this round, and the caller's append will fail.
             await self.prepare_round(public.next_index, timing, reply_time)
         prepared = codec.decode(item.value, _Preparation)
-        admits_all = current.admits_all or prepared.admission.period < public.admission_period
-        return prepared.sequence if admits_all else prepared.admission.sequence, item.revision
+        return (prepared if current.admits_all else prepared.admission).sequence, item.revision
 
     async def delete_old_inputs(self, public: PublicState) -> None:
         if public.round_index != self._cleaned_round_index:

@@ -18,6 +18,8 @@ _SCHEDULED_INTERVALS_PER_ROUND = 360
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 _MAX_JITTER_SHARE = 0.1
+_COMPUTATION_SHARE = 0.6
+"""Of an interval. The rest is for storing the record."""
 
 
 def get_reply_interval(timing: TimingSettings, state: PublicState, request: Request) -> float:
@@ -36,11 +38,21 @@ def get_reply_interval(timing: TimingSettings, state: PublicState, request: Requ
     return seconds
 
 
+def _compute_delay(start_time: float, interval_seconds: float) -> float:
+    elapsed_seconds = asyncio.get_running_loop().time() - start_time
+    exponent = math.ceil(math.log2(max(1.0, elapsed_seconds / interval_seconds)))
+    return math.ldexp(interval_seconds, exponent) - elapsed_seconds
+
+
+async def wait_for_append_time(start_time: float, interval_seconds: float) -> None:
+    """Delay the record too: other requests, also to another replica, show when it was stored."""
+    if interval_seconds:
+        await asyncio.sleep(_compute_delay(start_time, _COMPUTATION_SHARE * interval_seconds))
+
+
 async def wait_for_reply_time(start_time: float, interval_seconds: float) -> None:
     """Sleep until `interval_seconds` times a power of two after the loop time `start_time`."""
     if interval_seconds:
-        elapsed_seconds = asyncio.get_running_loop().time() - start_time
-        exponent = math.ceil(math.log2(max(1.0, elapsed_seconds / interval_seconds)))
         max_jitter_seconds = max(_MAX_JITTER_SECONDS, _MAX_JITTER_SHARE * interval_seconds)
         jitter_seconds = secrets.SystemRandom().uniform(0, max_jitter_seconds)
-        await asyncio.sleep(interval_seconds * 2**exponent - elapsed_seconds + jitter_seconds)
+        await asyncio.sleep(_compute_delay(start_time, interval_seconds) + jitter_seconds)

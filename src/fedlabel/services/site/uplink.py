@@ -117,7 +117,9 @@ class Uplink:
     async def maintain_links(self) -> None:
         """Keep one connection to each configured coordinator URL, until cancelled."""
         tls_context = create_uplink_client_context(self._config.tls, self._get_federation)
-        session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
+        session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls_context), skip_auto_headers=["User-Agent"]
+        )
         links: dict[tuple[str, str], asyncio.Task[None]] = {}
         async with session, asyncio.TaskGroup() as tasks:
             while True:
