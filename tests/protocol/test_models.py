@@ -14,11 +14,11 @@ from fedlabel.services.protocol import models
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.storage.store.memory import MemoryStore
 
-LEARNER = DefaultLearner(LearnerSettings(16, 8, 0.1, 0.5, 1.0))
+LEARNER = DefaultLearner(LearnerSettings(16, 8, 0.1, 0.2, 0.5, 1.0))
 
 
 def create_classifier(version):
-    classifier = LEARNER.export_classifier(LEARNER.create_state())
+    classifier = LEARNER.export_classifier(LEARNER.update_state({}))
     return replace(classifier, weights=np.full_like(classifier.weights, version))
 
 
