@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -42,6 +42,9 @@ from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
 
+ReplyGuard = Callable[[Request, Reply], Awaitable[None]]
+"""Raises an error if the reply must not be sent."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -76,8 +79,11 @@ class Participant:
         self._arrival: tuple[float, Request]
         """The request that holds the lock, and its loop time."""
 
-    async def handle(self, request: Request) -> Reply:
-        """Answer `request`. A failure becomes a status code, so that no error text leaves."""
+    async def handle(self, request: Request, guards: Sequence[ReplyGuard] = ()) -> Reply:
+        """Answer `request`. A failure becomes a status code, so that no error text leaves.
+
+        `guards` run within the reply delay, because their time depends on the load of the disks.
+        """
         start_time, federation = asyncio.get_running_loop().time(), self._get_federation()
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
         async with self._lock:
@@ -96,6 +102,8 @@ class Participant:
                     _logger.exception("failed to answer the coordinator")
                 reply, self._last_refusal = replace(reply, status="failed"), repr(error)
             reply = replace(reply, next_index=self.log.state.public.next_index)
+        for guard in guards:
+            await guard(request, reply)
         interval_seconds = get_reply_interval(federation.timing, self.log.state.public, request)
         await wait_for_reply_time(start_time, interval_seconds)
         return reply

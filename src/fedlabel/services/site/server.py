@@ -1,6 +1,7 @@
 """The site server process. It holds no state that its store and its workers do not."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +25,8 @@ from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.labeling import LabelingQueue
-from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.outbound_log import OutboundLog
+from fedlabel.services.site.participant import Participant, ReplyGuard
 from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.readiness import check_site_readiness
 from fedlabel.services.site.rollback import GuardedStore, guard_store
@@ -76,7 +78,8 @@ async def run_site_server(config: NodeConfig) -> None:
             config.site, get_masking_key, ExactNoise(), is_simulation=config.is_local_cluster
         )
         participant = Participant(identity, get_federation, store, pool, clock)
-        uplink = Uplink(config, get_federation, partial(_answer_request, participant, store))
+        guards = _create_guards(config, participant, store)
+        uplink = Uplink(config, get_federation, partial(participant.handle, guards=guards))
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
             etcd_store,
@@ -95,11 +98,20 @@ async def run_site_server(config: NodeConfig) -> None:
         )
 
 
-async def _answer_request(participant: Participant, store: GuardedStore, request: Request) -> Reply:
-    reply = await participant.handle(request)
-    if reply.vector.size:
-        await store.confirm_log_head(participant.log.revision)
-    return reply
+def _create_guards(
+    config: NodeConfig, participant: Participant, store: GuardedStore
+) -> list[ReplyGuard]:
+    # One thread keeps the replies in order, and a busy disk off the event loop.
+    outbound_log, writer = OutboundLog(config.data_directory), ThreadPoolExecutor(1, "outbound")
+
+    async def confirm_record(_: Request, reply: Reply) -> None:
+        if reply.vector.size:
+            await store.confirm_log_head(participant.log.revision)
+
+    async def log_reply(request: Request, reply: Reply) -> None:
+        await asyncio.wrap_future(writer.submit(outbound_log.append_reply, request, reply))
+
+    return [confirm_record, log_reply]
 
 
 async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:

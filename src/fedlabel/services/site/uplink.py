@@ -1,6 +1,6 @@
 """A site server's only outbound path: one mutual TLS WebSocket to each coordinator.
 
-It sends two kinds of message: the participant's `Reply` to a request, which it logs first, and
+It sends two kinds of message: the participant's `Reply` to a request, and
 the echo of a heartbeat. Nothing that the site's clients do causes a message.
 """
 
@@ -10,7 +10,6 @@ import logging
 import time
 from collections import ChainMap, OrderedDict
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 
 import aiohttp
 import msgspec
@@ -31,7 +30,6 @@ from fedlabel.core.messages import (
     Versions,
 )
 from fedlabel.errors import FormatError, UnavailableError
-from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.link_messages import (
     FAILOVER_SECONDS,
@@ -74,9 +72,6 @@ class Uplink:
         self._config = config
         self._get_federation = get_federation
         self._handle_request = handle_request
-        self._outbound_log = OutboundLog(config.data_directory)
-        # One thread keeps the replies in order, and a busy disk off the event loop.
-        self._log_writer = ThreadPoolExecutor(1, "outbound")
         self._receive_times: dict[str, float] = {}
         self._stalled_sites_by_url: dict[str, dict[str, str]] = {}
         self._call_tasks: set[asyncio.Task[None]] = set()
@@ -183,8 +178,6 @@ class Uplink:
             reply = await self._handle_request(call.request)
             if call.request.versions == FIRST_VERSIONS:  # It cannot decode "version_mismatch".
                 reply = msgspec.structs.replace(reply, status="invalid_plan")
-            write = self._log_writer.submit(self._outbound_log.append_reply, call.request, reply)
-            await asyncio.wrap_future(write)
             await self._send_message(socket, Answer(call.call_id, reply))
         except Exception as error:
             # Closing makes the coordinator fail over. It would otherwise wait for this answer.
