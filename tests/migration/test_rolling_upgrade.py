@@ -8,10 +8,12 @@ import contextlib
 import json
 import os
 import time
+import tomllib
 
 import numpy as np
 import onnxruntime
 import pytest
+import tomli_w
 
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.ports import allocate_ports
@@ -19,6 +21,7 @@ from fedlabel.services.site.assignments import iterate_assignments
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults import history as events
+from fedlabel.tools.faults import site_workload
 from fedlabel.tools.faults import testbed as testbeds
 from fedlabel.tools.faults.checker import check_client_failures
 from fedlabel.tools.faults.checks import assignments, durability, privacy
@@ -75,7 +78,9 @@ class OldDeployment:
         run_old_command(
             "federation", "create", path, *members, "--coordinator", coordinator, *TASK_OPTIONS
         )
-        path.write_text(path.read_text().replace("manual_rounds = false", "manual_rounds = true"))
+        fields = tomllib.loads(path.read_text())
+        fields["timing"].update(manual_rounds=True, pool_reply_seconds=0.5, step_reply_seconds=0.1)
+        path.write_text(tomli_w.dumps(fields))
         for site in self.ORDER:
             run_old_command("federation", "install", path, "--directory", self._get_directory(site))
             self._stacks[site] = cleanup.enter_context(contextlib.ExitStack())
@@ -189,7 +194,9 @@ def upgrade_organizations(old, testbed):
 
 
 @pytest.mark.parametrize("create_old", [OldCluster, OldDeployment])
-def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp_path):
+def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp_path, monkeypatch):
+    if create_old is OldDeployment:  # On real clocks, an open claim holds a batch for an hour.
+        monkeypatch.setattr(site_workload, "_SLOW_EXPERT_VERSION_COUNT", 0)
     history_file = events.HistoryFile(tmp_path / "history.jsonl")
     with contextlib.ExitStack() as cleanup:
         old = create_old(tmp_path / "alliance", cleanup)
