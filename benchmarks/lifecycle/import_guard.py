@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.lifecycle.import_guard RUN_DIRECTORY
 
 A file has up to 40 test rows of each defect and 400 normal ones, with 2% random errors. Swaps are
-counted for the pairs of defect classes that both have a test AP of at least 0.8.
+counted for the pairs of defect classes that both have a test AP of at least 0.7.
 """
 
 import itertools
@@ -13,18 +13,18 @@ import numpy as np
 
 from benchmarks.lifecycle.record_runs import load_runs
 from fedlabel.learning.model.classifier import predict_probabilities
-from fedlabel.learning.model.contradictions import count_confusion, find_contradictions
+from fedlabel.learning.model.contradictions import ScoredLabels, find_contradictions
 from fedlabel.learning.model.metrics import compute_class_average_precision
 
 
 def list_outcomes(run, version, generator):
     model, truth = run["classifiers"][version], run["test_labels"]
     probabilities, count = predict_probabilities(model, run["test_features"]), model.class_count
-    learned = 1 + np.flatnonzero(compute_class_average_precision(truth, probabilities)[1:] >= 0.8)
+    learned = 1 + np.flatnonzero(compute_class_average_precision(truth, probabilities)[1:] >= 0.7)
     for site in range(run["sites"].max() + 1):
         own = (run["sites"] == site) & (run["versions"] <= version)
         own_probabilities = predict_probabilities(model, run["features"][own])
-        known = count_confusion(run["labels"][own], own_probabilities, count)
+        known = ScoredLabels(run["labels"][own], own_probabilities)
         rows = np.concatenate(
             [
                 generator.permutation(np.flatnonzero(truth == label))[: 40 if label else 400]
@@ -35,8 +35,8 @@ def list_outcomes(run, version, generator):
         labels = (truth[rows] + errors) % count
         for first, second in [(0, 0), *itertools.combinations(learned, 2)]:
             swapped = np.select([labels == first, labels == second], [second, first], labels)
-            confusion = count_confusion(swapped, probabilities[rows], count)
-            yield first != second, bool(find_contradictions(confusion, known))
+            scored = ScoredLabels(swapped, probabilities[rows])
+            yield first != second, bool(find_contradictions(scored, known))
 
 
 for name, run in load_runs(sys.argv[1]):

@@ -45,6 +45,7 @@ def compute_figures(labels, first_versions, probabilities):
     return {
         "next batch": [measure(key, first_versions == key + 1) for key in probabilities],
         "all unseen": [measure(key, first_versions > key) for key in probabilities],
+        "all labels": [measure(key, first_versions > 0) for key in probabilities],
         "chained": chain(measure_precision),
         "chained log": chain(measure_log_likelihood),
         "last batch": [measure(key, first_versions > max(probabilities)) for key in probabilities],

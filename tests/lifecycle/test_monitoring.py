@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
-from fedlabel.learning.model.contradictions import count_confusion, find_contradictions
+from fedlabel.learning.model.contradictions import ScoredLabels, find_contradictions
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.protocol import models
@@ -53,15 +53,15 @@ async def read_all_values(store):
 @given(st.permutations(range(5)))
 def test_guard_finds_exactly_the_permuted_classes(permutation):
     truth = np.repeat(range(5), 8)
-    confusion = count_confusion(np.array(permutation)[truth], np.eye(5)[truth], 5)
+    rows = ScoredLabels(np.array(permutation)[truth], 0.1 * np.eye(5)[truth] + 0.9 * np.eye(5)[0])
     expected = {(label, index) for index, label in enumerate(permutation) if label != index}
-    assert set(find_contradictions(confusion, 0 * confusion)) == expected
+    assert set(find_contradictions(rows, known=ScoredLabels(truth[:0], np.zeros((0, 5))))) == expected
 
 
 def test_guard_accepts_a_class_that_the_model_has_not_learned():
     labels = np.full(20, 2)
     as_other_class, as_own_class = (
-        count_confusion(labels, np.eye(3)[[prediction] * 20], 3) for prediction in (1, 2)
+        ScoredLabels(labels, np.eye(3)[[prediction] * 20]) for prediction in (1, 2)
     )
     assert find_contradictions(as_other_class, known=as_other_class) == []
     assert find_contradictions(as_other_class, known=as_own_class) == [(2, 1)]
@@ -80,7 +80,7 @@ async def test_drift_names_the_shifted_feature(shift):
     assert drift.feature_index == 4 or not shift
 
 
-def test_drop_is_reported_on_labels_that_the_version_has_not_seen():
+def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
     good, swapped = create_classifier(0), create_classifier(0, classes=(2, 1))
     features = draw_features(300, 1)
     labels = predict_probabilities(good, features).argmax(axis=1).tolist()

@@ -3,42 +3,70 @@
 See journal/import-guard.md for the thresholds.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
-MIN_ROW_COUNT = 3
-MIN_PROBABILITY = 0.5
-MIN_LEARNED_RECALL = 0.7
-MIN_LEARNED_ROW_COUNT = 10
+from fedlabel.learning.model.metrics import compute_average_precision
+
+_MIN_ROW_COUNT = 3
+_MIN_PRECISION = 0.6
+_MIN_PRECISION_GAP = 0.3
+_MAX_AGREEING_SHARE = 0.05
+_MIN_LEARNED_RECALL = 0.7
+_MIN_LEARNED_ROW_COUNT = 10
 
 
-def count_confusion(labels: np.ndarray, probabilities: np.ndarray, class_count: int) -> np.ndarray:
-    """Return the `[label, prediction]` counts. The extra last column counts uncertain rows."""
-    is_confident = probabilities.max(axis=1) >= MIN_PROBABILITY
-    predictions = np.where(is_confident, probabilities.argmax(axis=1), class_count)
-    confusion = np.zeros((class_count, class_count + 1), np.int64)
-    np.add.at(confusion, (labels, predictions), 1)
-    return confusion
+class ScoredLabels(NamedTuple):
+    labels: np.ndarray
+    probabilities: np.ndarray
+    """`[row_count, class_count]`."""
+
+    def count_confusion(self) -> np.ndarray:
+        """Return the counts by `[label, likeliest class]`."""
+        confusion = np.zeros(2 * self.probabilities.shape[1:], np.int64)
+        np.add.at(confusion, (self.labels, self.probabilities.argmax(axis=1)), 1)
+        return confusion
 
 
-def find_contradictions(confusion: np.ndarray, known: np.ndarray) -> list[tuple[int, int]]:
-    """Return each `(label, prediction)` where most rows of a well-learned class get another class.
+def _find_permuted_classes(rows: ScoredLabels) -> set[tuple[int, int]]:
+    """Find cycles in which each class's probability singles out the rows of the next label.
 
-    `known` is the confusion on labels that the site already has. A class is well learned if the
-    model recognizes it there, or if it confidently finds that class under another label in
-    `confusion`, and so on in a cycle. A class that the model has yet to learn is neither.
+    Only ranks count, because a model that expects rare defects gives them low probabilities.
     """
-    counts = confusion[:, :-1]
-    is_majority = (2 * counts > confusion.sum(axis=1, keepdims=True)) & (counts >= MIN_ROW_COUNT)
-    np.fill_diagonal(is_majority, False)
-    predictions = {int(label): int(prediction) for label, prediction in np.argwhere(is_majority)}
-    min_correct_counts = np.maximum(MIN_LEARNED_ROW_COUNT, MIN_LEARNED_RECALL * known.sum(axis=1))
+    counts = np.bincount(rows.labels)
+    present = np.flatnonzero((counts >= _MIN_ROW_COUNT) & (counts < len(rows.labels))).tolist()
+    shares = counts[present] / len(rows.labels)
+    found_labels: dict[int, int] = {}
+    for position, prediction in enumerate(present):
+        scores = rows.probabilities[:, prediction]
+        precisions = [compute_average_precision(rows.labels == label, scores) for label in present]
+        above_chance = (precisions - shares) / (1 - shares)
+        if above_chance.max() >= max(_MIN_PRECISION, above_chance[position] + _MIN_PRECISION_GAP):
+            found_labels[prediction] = present[above_chance.argmax()]
 
-    def is_in_cycle(label: int) -> bool:
-        current = label
-        return any((current := predictions.get(current, -1)) == label for _ in predictions)
+    def is_in_cycle(start: int) -> bool:
+        current = start
+        return any((current := found_labels.get(current, -1)) == start for _ in found_labels)
 
-    return [
-        (label, prediction)
-        for label, prediction in predictions.items()
-        if known[label, label] >= min_correct_counts[label] or is_in_cycle(label)
-    ]
+    return {(label, key) for key, label in found_labels.items() if is_in_cycle(key)}
+
+
+def _find_unrecognized_classes(rows: ScoredLabels, known: ScoredLabels) -> set[tuple[int, int]]:
+    """Find classes that the model recognizes in `known`, but takes for one other in `rows`."""
+    confusion, known_confusion = rows.count_confusion(), known.count_confusion()
+    counts, known_counts = confusion.sum(axis=1), known_confusion.sum(axis=1)
+    min_correct_counts = np.maximum(_MIN_LEARNED_ROW_COUNT, _MIN_LEARNED_RECALL * known_counts)
+    is_suspect = known_confusion.diagonal() >= min_correct_counts
+    is_suspect &= confusion.diagonal() <= _MAX_AGREEING_SHARE * counts
+    is_majority = (2 * confusion > counts[:, None]) & (confusion >= _MIN_ROW_COUNT)
+    return {(int(label), int(key)) for label, key in np.argwhere(is_majority & is_suspect[:, None])}
+
+
+def find_contradictions(rows: ScoredLabels, known: ScoredLabels) -> list[tuple[int, int]]:
+    """Return each `(label, class)` where the `rows` with that label look like that other class.
+
+    `known` are labels that the site already has. A class that the model has yet to learn is never
+    a contradiction.
+    """
+    return sorted(_find_permuted_classes(rows) | _find_unrecognized_classes(rows, known))

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedlabel.errors import ConflictError
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
-from fedlabel.learning.model.contradictions import count_confusion, find_contradictions
+from fedlabel.learning.model.contradictions import ScoredLabels, find_contradictions
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
@@ -17,24 +17,22 @@ _KNOWN_LABEL_COUNT = 3000
 _CHUNK_ROW_COUNT = 1000
 
 
-def _count_rows(
+def _score_rows(
     classifier: Classifier, rows: Sequence[tuple[Frame, int | None]], class_count: int
-) -> np.ndarray:
+) -> ScoredLabels:
     rows = [row for row in rows if len(row[0].features)]
-    confusion = np.zeros((class_count, class_count + 1), np.int64)
+    probabilities = np.zeros((len(rows), class_count), np.float32)
     for start in range(0, len(rows), _CHUNK_ROW_COUNT):
-        frames, labels = zip(*rows[start : start + _CHUNK_ROW_COUNT], strict=True)
-        features = np.stack([frame.features for frame in frames])
-        probabilities = predict_probabilities(classifier, features)[:, :class_count]
-        confusion += count_confusion(np.array(labels), probabilities, class_count)
-    return confusion
+        chunk = slice(start, start + _CHUNK_ROW_COUNT)
+        features = np.stack([frame.features for frame, _ in rows[chunk]])
+        probabilities[chunk, : classifier.class_count] = predict_probabilities(classifier, features)
+    return ScoredLabels(np.array([label for _, label in rows], np.int64), probabilities)
 
 
 def _format_confusion(confusion: np.ndarray, classes: Sequence[str]) -> str:
-    names = [*classes, "(uncertain)"]
     columns = np.flatnonzero(confusion.any(axis=0))
-    rows = [["file \\ model", *(names[index] for index in columns)]] + [
-        [names[label], *map(str, confusion[label, columns])]
+    rows = [["file \\ model", *(classes[index] for index in columns)]] + [
+        [classes[label], *map(str, confusion[label, columns])]
         for label in np.flatnonzero(confusion.any(axis=1))
     ]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
@@ -54,16 +52,15 @@ async def check_against_model(
     classifier = await models.get_classifier(version)
     stored, _ = await queue.list_labels(limit=_KNOWN_LABEL_COUNT)
     known_rows = [(assignment.frame, assignment.label) for assignment in stored]
-    known = await asyncio.to_thread(_count_rows, classifier, known_rows, len(classes))
-    confusion = await asyncio.to_thread(_count_rows, classifier, labeled_frames, len(classes))
+    known = await asyncio.to_thread(_score_rows, classifier, known_rows, len(classes))
+    rows = await asyncio.to_thread(_score_rows, classifier, labeled_frames, len(classes))
     findings = [
-        f"{confusion[label, prediction]:,} of the {confusion[label].sum():,} frames labeled "
-        f"{classes[label]!r} look like {classes[prediction]!r}"
-        for label, prediction in find_contradictions(confusion, known)
+        f"the frames labeled {classes[label]!r} look like {classes[prediction]!r}"
+        for label, prediction in await asyncio.to_thread(find_contradictions, rows, known)
     ]
     if findings:
         raise ConflictError(
             f"nothing was imported, because the file contradicts model version {version}: "
-            f"{'; '.join(findings)}.\n{_format_confusion(confusion, classes)}\n"
+            f"{'; '.join(findings)}.\n{_format_confusion(rows.count_confusion(), classes)}\n"
             "If the labels are right, repeat the import with --confirm (confirm=true in the API)"
         )
