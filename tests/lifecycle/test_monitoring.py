@@ -55,7 +55,9 @@ def test_guard_finds_exactly_the_permuted_classes(permutation):
     truth = np.repeat(range(5), 8)
     rows = ScoredLabels(np.array(permutation)[truth], 0.1 * np.eye(5)[truth] + 0.9 * np.eye(5)[0])
     expected = {(label, index) for index, label in enumerate(permutation) if label != index}
-    assert set(find_contradictions(rows, known=ScoredLabels(truth[:0], np.zeros((0, 5))))) == expected
+    assert (
+        set(find_contradictions(rows, known=ScoredLabels(truth[:0], np.zeros((0, 5))))) == expected
+    )
 
 
 def test_guard_accepts_a_class_that_the_model_has_not_learned():
@@ -98,7 +100,7 @@ def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
     for classifiers, has_drop in [({1: good, 2: swapped}, True), ({1: swapped, 2: good}, False)]:
         scores = [scorer.score_version(*item) for item in classifiers.items()]
         assert [score.label_count for score in scores] == [300, 150]
-        assert bool(scorer.describe_drop(scores, classifiers)) == has_drop
+        assert bool(scorer.describe_drop(scores)) == has_drop
 
 
 @pytest.mark.parametrize("value_count", [20_000, 10**9])

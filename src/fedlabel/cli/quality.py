@@ -12,7 +12,8 @@ from fedlabel.client import Client, JsonObject
 _PRINTED_VERSION_COUNT = 16
 _FIGURE_HEADINGS = {
     "average_precision": "AP",
-    "local_average_precision": "local AP",
+    "unseen_average_precision": "unseen AP",
+    "local_average_precision": "local unseen AP",
     "test_average_precision": "test AP",
     "local_test_average_precision": "local test AP",
 }

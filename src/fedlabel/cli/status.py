@@ -40,7 +40,7 @@ def _describe_quality(quality: JsonObject) -> str | None:
     for score in reversed(quality["versions"]):
         for field, data_name in (
             ("test_average_precision", "the test file"),
-            ("average_precision", "unseen labels"),
+            ("average_precision", "recent labels"),
         ):
             if score[field] is not None:
                 return f"AP {score[field]:.2f} for version {score['version']} on {data_name}"

@@ -118,7 +118,7 @@ class QualityMonitor:
         def score_all() -> tuple[list[VersionQuality], str | None]:
             scorer = VersionScorer(labeled, held_out)
             scores = [scorer.score_version(*entry) for entry in classifiers.items()]
-            return scores, scorer.describe_drop(scores, classifiers)
+            return scores, scorer.describe_drop(scores)
 
         scores, drop_warning = await asyncio.to_thread(score_all)
         by_version = {score.version: score for score in stored.report.versions + scores}

@@ -1,7 +1,7 @@
-"""Scores model versions on the site's labels that they have not seen, and on its test file."""
+"""Scores model versions on the site's labels and on its test file. See journal/site-quality.md."""
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -13,7 +13,7 @@ from fedlabel.services.site.held_out import HeldOutSet
 
 _MIN_LABEL_COUNT = 20
 _MIN_WARNING_LABEL_COUNT = 50
-_MAX_LABEL_DROP = 0.15
+_MAX_LABEL_DROP = 0.08
 _MAX_TEST_DROP = 0.05
 _CHUNK_ROW_COUNT = 1000
 
@@ -23,20 +23,24 @@ Predictor = Callable[[np.ndarray], np.ndarray]
 class VersionQuality(msgspec.Struct, frozen=True):
     """Mean average precision over the defect classes. A figure is null without enough labels.
 
-    `average_precision` is on `label_count` labels that the version has not seen. The `local`
-    figures are those of a model of only this site's labels up to that version.
+    `average_precision` compares versions, because each is scored on the same recent labels.
+    `unseen_average_precision` is on the `label_count` labels that the version has not seen, and so
+    is `local_average_precision`, of a model of only this site's labels up to that version.
     """
 
     version: int
     label_count: int
     average_precision: float | None
-    test_average_precision: float | None
+    unseen_average_precision: float | None = None
     local_average_precision: float | None = None
+    test_average_precision: float | None = None
     local_test_average_precision: float | None = None
 
 
-def _measure_model(predict: Predictor, features: np.ndarray, labels: np.ndarray) -> float | None:
-    if len(labels) < _MIN_LABEL_COUNT:
+def _measure_model(
+    predict: Predictor | None, features: np.ndarray, labels: np.ndarray
+) -> float | None:
+    if predict is None or len(labels) < _MIN_LABEL_COUNT:
         return None
     chunks = np.array_split(features, 1 + len(features) // _CHUNK_ROW_COUNT)
     return compute_macro_precision(labels, np.concatenate(list(map(predict, chunks))))
@@ -50,48 +54,43 @@ class VersionScorer:
         self._labels = np.array([item.label for item in labeled], np.int64)
         self._first_versions = np.array([item.get_earliest_version() or np.inf for item in labeled])
         self._held_out = held_out
+        # A wrong import would favour the version that it has spoiled.
+        is_common = np.array([item.expert is not None for item in labeled], np.bool_)
+        self._is_common = is_common | (is_common.sum() < _MIN_WARNING_LABEL_COUNT)
 
     def score_version(self, version: int, classifier: Classifier) -> VersionQuality:
         is_seen = self._first_versions <= version
-        predictors: list[Predictor] = [functools.partial(predict_probabilities, classifier)]
+        shared, local = functools.partial(predict_probabilities, classifier), None
         if is_seen.any():
-            features, labels = self._features[is_seen], self._labels[is_seen]
-            predictors.append(fit_local_model(features, labels).predict_scores)
-        samples = (
-            (self._features[~is_seen], self._labels[~is_seen]),
-            (self._held_out.features, self._held_out.labels),
+            local = fit_local_model(*self._select_rows(is_seen)).predict_scores
+        unseen, test = self._select_rows(~is_seen), (self._held_out.features, self._held_out.labels)
+        return VersionQuality(
+            version,
+            label_count=len(unseen[1]),
+            average_precision=_measure_model(shared, *self._select_rows(self._is_common)),
+            unseen_average_precision=_measure_model(shared, *unseen),
+            local_average_precision=_measure_model(local, *unseen),
+            test_average_precision=_measure_model(shared, *test),
+            local_test_average_precision=_measure_model(local, *test),
         )
-        figures = [_measure_model(predict, *sample) for predict in predictors for sample in samples]
-        return VersionQuality(version, int(np.count_nonzero(~is_seen)), *figures)
 
-    def describe_drop(
-        self, scores: Sequence[VersionQuality], classifiers: Mapping[int, Classifier]
-    ) -> str | None:
-        """Compare the newest version that can be judged with the earlier ones, on the same rows."""
-        figures = {score.version: score.test_average_precision for score in scores}
-        if None not in figures.values():
-            return _describe_drop(figures, _MAX_TEST_DROP, "the test file")
-        versions = [item.version for item in scores if item.label_count >= _MIN_WARNING_LABEL_COUNT]
-        is_unseen = self._first_versions > max(versions, default=0)
-        sample = self._features[is_unseen], self._labels[is_unseen]
-        figures = {
-            version: _measure_model(
-                functools.partial(predict_probabilities, classifiers[version]), *sample
-            )
-            for version in versions
-        }
-        return _describe_drop(figures, _MAX_LABEL_DROP, f"{len(sample[1]):,} later labels")
+    def describe_drop(self, scores: Sequence[VersionQuality]) -> str | None:
+        """Compare the newest of `scores` with the best."""
+        figures = {score.version: score.test_average_precision or 0 for score in scores}
+        max_drop, source = _MAX_TEST_DROP, "the test file"
+        if not any(figures.values()) and self._is_common.sum() >= _MIN_WARNING_LABEL_COUNT:
+            figures = {score.version: score.average_precision or 0 for score in scores}
+            max_drop, source = _MAX_LABEL_DROP, f"{self._is_common.sum():,} labels of this site"
+        if not figures:
+            return None
+        newest, best = max(figures), max(figures, key=figures.__getitem__)
+        if figures[best] - figures[newest] <= max_drop:
+            return None
+        return (
+            f"Model quality has dropped: on {source}, version {newest} has an average precision of "
+            f"{figures[newest]:.2f}, and version {best} of {figures[best]:.2f}. Check recent "
+            "imports, and keep a good version in production with `fedlabel model approve`."
+        )
 
-
-def _describe_drop(figures: Mapping[int, float | None], max_drop: float, source: str) -> str | None:
-    known = {version: figure for version, figure in figures.items() if figure is not None}
-    if not known:
-        return None
-    newest, best = max(known), max(known, key=known.__getitem__)
-    if known[best] - known[newest] <= max_drop:
-        return None
-    return (
-        f"Model quality has dropped: on {source}, version {newest} has an average precision of "
-        f"{known[newest]:.2f}, and version {best} of {known[best]:.2f}. Check recent imports, and "
-        "keep a good version in production with `fedlabel model approve`."
-    )
+    def _select_rows(self, mask: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        return self._features[mask], self._labels[mask]

@@ -180,7 +180,8 @@ def _create_quality_gauges(quality: QualityReport) -> list[Metric]:
         for score in quality.versions
         for series, value in (
             ("shared_on_labels", score.average_precision),
-            ("local_on_labels", score.local_average_precision),
+            ("shared_on_unseen_labels", score.unseen_average_precision),
+            ("local_on_unseen_labels", score.local_average_precision),
             ("shared_on_test_file", score.test_average_precision),
             ("local_on_test_file", score.local_test_average_precision),
         )

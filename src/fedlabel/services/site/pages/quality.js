@@ -4,7 +4,8 @@ import { createPanel, createTable } from "./components.js";
 import { createElement, createNote, formatCount } from "./dom.js";
 
 const SERIES = [
-  { field: "average_precision", name: "Shared model, on unseen labels", style: "shared" },
+  { field: "average_precision", name: "Shared model, on recent labels", style: "recent" },
+  { field: "unseen_average_precision", name: "Shared model, on unseen labels", style: "shared" },
   { field: "local_average_precision", name: "Own labels alone, on unseen labels", style: "local" },
   { field: "test_average_precision", name: "Shared model, on the test file", style: "shared test" },
   {
@@ -75,9 +76,7 @@ export function renderQuality({ versions, drift, test_row_count: testRowCount })
     createNote("Average precision over the defect classes. These figures never leave this site."),
     series.length
       ? createChart(series, versions[0].version, versions.at(-1).version)
-      : createNote(
-          "Not measured yet. It needs defect labels that a version has not seen, or a test file.",
-        ),
+      : createNote("Not measured yet. It needs 20 labels with some defects, or a test file."),
     createTable([
       ...legendRows,
       ["Rows in the test file", formatCount(testRowCount)],
