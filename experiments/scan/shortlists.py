@@ -17,8 +17,8 @@ from fedlabel.tools.benchmark.setup import BenchmarkSettings
 from fedlabel.tools.benchmark.verification import RoundVerifier
 from fedlabel.tools.benchmark.workload import Workload, generate_batch
 
-WORKLOAD = Workload(36_000_000)
-SAMPLE_ROWS = 1_000_000
+WORKLOAD = Workload(6_000_000, site_count=3)
+SAMPLE_ROWS = 300_000
 
 
 def record_scans():
@@ -28,7 +28,7 @@ def record_scans():
         scans.append((verifier.scorer, log.reservations[0].query.tails))
         return await check_picks(verifier, log)
 
-    settings = BenchmarkSettings(110, is_scheduled=True, has_reply_delays=False)
+    settings = BenchmarkSettings(60, is_scheduled=True, has_reply_delays=False)
     with mock.patch.object(RoundVerifier, "check_picks", record_and_check):
         run_benchmark(WORKLOAD, settings, lambda _: None)
     return scans
@@ -41,11 +41,14 @@ def measure_costs(old, new, tails, features, starts):
     # Frames have norm 1, so no output exceeds that of the nearest old stratum by more than this.
     distances = np.linalg.norm(new.weights[:, :, None] - old.weights[:, None], axis=0)
     slack = (distances + new.biases[:, None] - old.biases).min(axis=1)
-    is_listed = old_scores >= (tails.min_scores - slack).min()
+    # The bands of distance read only the last column, so they need no product.
+    thresholds = (tails.min_scores - new.score_offsets) / new.score_gains
+    thresholds[~new.weights[:-1].any(axis=0)] = np.inf
+    is_listed = old_scores >= (thresholds - slack).min()
     centers = np.add.reduceat(encoded, starts) / sizes[:, None]
     offsets = np.linalg.norm(encoded - np.repeat(centers, sizes, axis=0), axis=1)
     radii = np.maximum.reduceat(offsets, starts)[:, None] * np.linalg.norm(new.weights, axis=0)
-    is_reachable = (centers @ new.weights + new.biases + radii >= tails.min_scores).any(axis=1)
+    is_reachable = (centers @ new.weights + new.biases + radii >= thresholds).any(axis=1)
     return {
         "shortlist from the last scores": sizes[is_listed].sum() / len(features),
         "one ball for each clip": (len(sizes) + sizes[is_reachable].sum()) / len(features),

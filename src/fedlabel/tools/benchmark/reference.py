@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.encoder import encode_features
-from fedlabel.learning.model.scorer import score_encoded
+from fedlabel.learning.model.scorer import Scorer, score_encoded
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.candidates import merge_candidates
 from fedlabel.storage.pool.hashing import Domain, get_shards, sample_units
@@ -89,3 +89,11 @@ def mask_tail_units(candidates: Candidates, tails: Tails, salt: int) -> np.ndarr
     """The definition of `Tails`."""
     is_sampled = sample_units(candidates.units, Domain.TAIL, salt, tails.rates[candidates.strata])
     return np.asarray(is_sampled & (candidates.scores >= tails.min_scores[candidates.strata]))
+
+
+def measure_score_error(scorer: Scorer, tail: Candidates) -> float:
+    """Return the largest difference from the float32 score of the same frame and stratum."""
+    assert tail.features is not None
+    outputs = encode_features(scorer.encoder, tail.features) @ scorer.weights + scorer.biases
+    scores = outputs * scorer.score_gains + scorer.score_offsets
+    return float(np.abs(scores[np.arange(len(scores)), tail.strata] - tail.scores).max(initial=0))

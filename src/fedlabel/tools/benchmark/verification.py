@@ -28,7 +28,12 @@ from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
-from fedlabel.tools.benchmark.reference import ReferenceScan, ReferenceShard, mask_tail_units
+from fedlabel.tools.benchmark.reference import (
+    ReferenceScan,
+    ReferenceShard,
+    mask_tail_units,
+    measure_score_error,
+)
 
 RoundKind = Literal["encoder_change", "encoder_fit", "training", "selection", "idle"]
 _QUERY_KINDS: dict[type, RoundKind] = {
@@ -140,7 +145,7 @@ class SiteVerifier:
         return _SiteCheck(
             [frame.frame_id for frame in scan.fetch_frames(exact.units)],
             int((is_confirmed & mask_tail_units(exact, query.tails, salt)).sum()),
-            float(np.abs(exact.scores - tail.scores[is_picked]).max(initial=0)),
+            measure_score_error(request.scorer, tail),
             scan.frame_count,
             scan.cpu_seconds,
         )
