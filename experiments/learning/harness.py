@@ -22,8 +22,13 @@ from experiments.learning.datasets import LABEL_ERROR_RATES, Dataset, load_datas
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 
-SCHEDULES = {"daily": (1, 1500), "shifts": (3, 450), "rounds": (48, 42)}
-"""Batches a day, and the picks that each permits."""
+SCHEDULES = {
+    "daily": [(1, 1700)],
+    "shifts": [(3, 480)],
+    "small_teams": [(3, 250), (3, 250), (1, 1300)],
+    "rounds": [(48, 42)],
+}
+"""Each day's number of batches and the picks that each permits. The last day repeats."""
 MAX_DAYS = 30
 """A checkpoint up to this value is a number of days, and a larger one a number of labels."""
 SITE_SHARE, EXCLUSIVE_SHARE = 1 / 9, 0.025
@@ -41,8 +46,17 @@ def measure_precisions(classifier: Classifier, dataset: Dataset) -> np.ndarray:
     return np.array(precisions)
 
 
-def create_limits(schedule: str) -> PickLimits:
-    count = SCHEDULES[schedule][1]
+def find_batch(schedule: str, index: int) -> tuple[float, int]:
+    """Return the batch's age in days, and the picks that it permits."""
+    for day in itertools.count():
+        batch_count, pick_count = SCHEDULES[schedule][: day + 1][-1]
+        if index < batch_count:
+            break
+        index -= batch_count
+    return day + index / batch_count, pick_count
+
+
+def create_limits(schedule: str, count: int) -> PickLimits:
     if schedule == "rounds":
         return PickLimits(count)
     capacity = count * (SITE_SHARE + EXCLUSIVE_SHARE * (1 - SITE_SHARE))
@@ -51,9 +65,9 @@ def create_limits(schedule: str) -> PickLimits:
 
 def run_batch(run: CentralRun, dataset: Dataset, schedule: str, index: int) -> np.ndarray:
     """Train on the previous batch, and return the picks of the next. Uploads are admitted daily."""
-    age_days = index / SCHEDULES[schedule][0]
+    age_days, count = find_batch(schedule, index)
     pool_size = int(np.searchsorted(dataset.arrival_rounds, 48 * int(age_days), "right"))
-    return run.run_round(pool_size, create_limits(schedule), True, age_days)
+    return run.run_round(pool_size, create_limits(schedule, count), True, age_days)
 
 
 def measure_curve(directory, checkpoints, variant, schedule, name, seed) -> list[float]:
@@ -63,12 +77,12 @@ def measure_curve(directory, checkpoints, variant, schedule, name, seed) -> list
         for target, value in (item.split("=") for item in variant.split(";") if item):
             stack.enter_context(mock.patch(f"fedlabel.learning.{target}", ast.literal_eval(value)))
         run = CentralRun(dataset.features, dataset.labels, seed, LABEL_ERROR_RATES.get(name, 0.02))
-        curve, label_count, day_batch_count = {}, 0, SCHEDULES[schedule][0]
+        curve, label_count = {}, 0
         for index in itertools.count():
             run_batch(run, dataset, schedule, index)
             label_count += run.expected_count
             for checkpoint in set(checkpoints) - set(curve):
-                is_late = index >= min(checkpoint, MAX_DAYS) * day_batch_count
+                is_late = find_batch(schedule, index)[0] >= min(checkpoint, MAX_DAYS)
                 if is_late or MAX_DAYS < checkpoint < round(label_count):
                     curve[checkpoint] = measure_precisions(run.get_classifier(), dataset).mean()
             if len(curve) == len(checkpoints):

@@ -18,8 +18,8 @@ from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.training.clustering import create_indicators
 
-SOFTNESS = 0.015
-"""A quarter of the standard deviation of a cosine at the largest width, so ranks decide."""
+SOFTNESS = 0.01
+"""A sixth of the standard deviation of a cosine at the largest width, so ranks decide."""
 COARSE_THRESHOLDS = np.linspace(-0.3, 1.1, 24)
 COARSE_SHARE = 0.0004
 """Of the tail budget, for each threshold. It gives a noise of about 80 units."""

@@ -58,12 +58,19 @@ def score_by_component(
 
 
 def allocate_by_component(
-    components: Components, weights: np.ndarray, count: float, max_class_count: float
+    components: Components,
+    weights: np.ndarray,
+    count: float,
+    class_limit: float,
+    purities: np.ndarray | float = 1.0,
 ) -> Allocation:
-    """Divide `count` picks in proportion to `weights`, up to `max_class_count` for a class."""
+    """Divide `count` picks in proportion to `weights`, within each class's limit.
+
+    `purities` are the expected shares of a component's picks that belong to its class.
+    """
     weights = weights * (components.information > 0)
-    class_weights = np.bincount(components.classes, weights)[components.classes]
-    max_counts = max_class_count * weights / (class_weights + 1e-12)
+    class_weights = np.bincount(components.classes, weights * purities)[components.classes]
+    max_counts = class_limit * weights / (class_weights + 1e-12)
     counts = np.zeros(len(weights))
     # Each pass gives what the full classes could not take to the others.
     for _ in range(4):

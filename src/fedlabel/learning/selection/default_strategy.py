@@ -16,16 +16,18 @@ from fedlabel.learning.training.state import join_columns
 
 PEAK_LOGIT = -0.5
 EXCESS_SLOPE = 0.3
-PURITY = 0.4
-"""A component's picks center on this probability of its class."""
+PURITIES = (0.15, 0.55)
+"""The share of its class among a component's picks, at a confidence of 0 and 1."""
+BAND_PURITY = 0.3
 CLAIM_STDS = 1.8
 """A unit that lies less far along every component belongs to its band's group."""
 CLASS_STDS = 3.0
 """The assumed distance of a class from the pool, which weighs a component against the bands."""
-CANDIDATE_SHARES = (0.35, 0.1)
+CANDIDATE_SHARES = (0.45, 0.1)
 """Of the picks, before and after the first labels."""
-BAND_SHARES = (0.1, 0.25)
+BAND_SHARES = (0.06, 0.12)
 """Of the other picks, when all classes are known and when none is."""
+BAND_EXPONENT = 2.0
 FILLER_DECAY = 0.4
 """Filler avoids the outer bands, where unknown defects and changed cameras put one site's frames.
 """
@@ -99,7 +101,7 @@ class DefaultStrategy:
         confidences = compute_confidences(components, embedding.direction_count)
         is_trained = bool(components.information.any())
         ignorance = np.mean(1 - confidences[~components.is_additional])
-        max_count = class_limit / PURITY
+        max_count = class_limit / BAND_PURITY
         # Picks that the classes have no room for cost nothing.
         spare_count = count - max_count * (components.classes.max() + BAND_COUNT / 2)
         share = np.interp(1 - ignorance**3, (0, 1), CANDIDATE_SHARES)
@@ -109,13 +111,14 @@ class DefaultStrategy:
             TEST_PICK_COUNT, class_limit
         )
         band_share = np.interp(ignorance, (0, 1), BAND_SHARES) if is_trained else 1
-        weights = estimate_defect_rates(bands) ** 2
+        weights = estimate_defect_rates(bands) ** BAND_EXPONENT
         other_count = count - candidate_counts.sum()
         band_counts = np.minimum(band_share * other_count * weights / weights.sum(), max_count)
         needs = (MIN_NEED + (1 - confidences) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
         needs[components.is_additional] *= ADDITIONAL_NEED
+        purities = np.interp(confidences, (0, 1), PURITIES)
         examples = component_groups.allocate_by_component(
-            components, needs, other_count - band_counts.sum(), max_count
+            components, needs, other_count - band_counts.sum(), class_limit, purities
         )
         return Allocation(
             count,

@@ -64,7 +64,9 @@ class MarginStrategy(RandomStrategy):
     def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
         """Up to two thirds of the frames at a class's boundary belong to it."""
         components, weights = knowledge.components, np.ones(len(knowledge.components.classes))
-        return component_groups.allocate_by_component(components, weights, count, 1.5 * class_limit)
+        return component_groups.allocate_by_component(
+            components, weights, count, class_limit, 2 / 3
+        )
 
 
 _STRATEGIES: dict[str, Factory[Strategy]] = {

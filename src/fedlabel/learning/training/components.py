@@ -11,27 +11,27 @@ from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.training.state import join_columns, select_columns
 
 MAX_COMPONENTS_PER_CLASS = 6
-GROWTH_CONFIDENCE = 0.65
+GROWTH_CONFIDENCE = 0.5
 """A class gets another component once one has this confidence, and all have half of it."""
-UNCONFIRMED_PENALTY = 3.0
+UNCONFIRMED_PENALTY = 2.5
 """In logits. An additional component may have learned only noise and wrong labels."""
 UNTRAINED_LOGIT = -5.3
 PRIOR_NORM_WEIGHT = 1.0
 """An untrained component ranks frames by their distance from the pool's mean."""
-BOUNDARY_DISTANCE = 3.7
+BOUNDARY_DISTANCE = 4.6
 """The prior distance of a class boundary from the pool's mean, in standard deviations."""
 BOUNDARY_DIMENSIONS = 48
 """Added to the feature count, so that with few features the boundary stays inside the ball."""
-PRIOR_INFORMATION_PER_FEATURE = 4.0
+PRIOR_INFORMATION_PER_FEATURE = 5.0
 PRIOR_INFORMATION_OFFSET = 75.0
 """A class's mean has about a third of a label's squared norm, against a noise variance of 1.3."""
 TRAINED_NORM = 22.0
 WIDTH_EXPONENT = 0.33
 """The weights of a known class have this norm at 64 directions, and scale with this power."""
-CLUSTER_CONFIDENCE = 0.4
-"""A named cluster's centroid is about as good a direction as 15 labels give."""
+CLUSTER_CONFIDENCE = 0.25
+"""A named cluster's centroid is about as good a direction as 12 labels give."""
 MERGE_COSINE = 0.35
-PUBLISHED_NORM_WEIGHT = 6.0
+PUBLISHED_NORM_WEIGHT = 5.0
 """The signal that a component's direction still misses shows in the norm of its frames."""
 
 

@@ -36,18 +36,19 @@ from fedlabel.learning.training.preconditioner import (
 
 STEP_COUNT_RANGE = (3, 12)
 """Steps grow with the square root of the batch. More steps cost round trips, but no privacy."""
-POOLED_LABEL_COUNT = 200
-MIN_DOUBT = 0.08
+POOLED_LABEL_COUNT = 150
+DOUBT_EXPONENT = 1.6
+MIN_DOUBT = 0.05
 """Earlier labels spend their remaining budget over this many later ones, divided by their
 component's share of noise. An unknown class needs fast feedback, and a known one large sums."""
 NEW_LABEL_SHARES = (0.5, 0.75)
 """A misclassified label spends this range of its budget in its first epoch, by batch size."""
 MIN_PRODUCT_GAIN = 0.3
 """Product columns get their full share of the budget only once a component is known."""
-LEARNING_RATE = 1.5
+LEARNING_RATE = 1.7
 MAX_WEIGHT_NORM = 3.0
 """Both are multiples of `get_trained_norm`."""
-MASS_WEIGHT = 0.3
+MASS_WEIGHT = 0.35
 """Of the entries that sum the residuals. A mass of n equals n labels at their whole budget."""
 SATURATION = 0.3
 """A label whose residual is below this spends less, in proportion to the square."""
@@ -64,11 +65,11 @@ BIAS_RATE = 1.5
 """A bias moves by at most this many logits in a step, which is a little less than Newton's step."""
 MIN_BIAS_OFFSETS = (-0.5, -5.0)
 """From the prior bias, at a confidence of 0 and 1. A new component must stay open to new labels."""
-WRONG_LABEL_MASSES = (1.5, 6.5)
+WRONG_LABEL_MASSES = (1.5, 4.0)
 """Attributed to noise and wrong labels, for a class's first component and for the others."""
-LABEL_ERROR_RATE = 0.035
+LABEL_ERROR_RATE = 0.03
 """The mass that wrong labels add for each label of a batch: 2% of them, over several epochs."""
-MASS_PRIOR = 2.5
+MASS_PRIOR = 3.0
 """The estimated mass if only that of wrong labels is observed. Noise hides a few real labels."""
 SIGNIFICANT_MASS = 8.0
 """Two noise standard deviations."""
@@ -158,7 +159,10 @@ def compute_gradient_vectors(
     embedded *= _compute_column_gains(embedding, components).T[indices]
     rows = apply_preconditioner(epoch.preconditioner, embedded.T).T
     min_shares = (batch.versions == epoch.version) * NEW_LABEL_SHARES[0]
-    doubts = np.maximum(1 - compute_confidences(components, embedding.direction_count), MIN_DOUBT)
+    doubts = np.maximum(
+        (1 - compute_confidences(components, embedding.direction_count)) ** DOUBT_EXPONENT,
+        MIN_DOUBT,
+    )
     shares = -np.expm1(-epoch.label_count * doubts / POOLED_LABEL_COUNT)
     shares = np.clip(shares[indices], min_shares, NEW_LABEL_SHARES[1])
     rho = batch.remaining_rho * _divide_shares(epoch, shares)

@@ -13,6 +13,8 @@ from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.training.whitening import RESTORED_EXPONENT
 
 DECAY = 0.98
+SMOOTHING = 0.7
+"""In standard deviations of the log variances, so about four parts of the spectrum can differ."""
 POWER_FLOOR = 0.075
 """Relative to the pool's variance. It keeps every direction learnable."""
 _SAMPLING_POWER = 1.3
@@ -54,7 +56,8 @@ def update_preconditioner(
     observed = ((directions @ gradients[:size]) ** 2 - noise_std**2) @ weights / scales**2
     signal = observed - _SAMPLING_POWER * variances * (masses @ weights)
     # Smoothing also removes the dependence on the basis chosen among directions of equal variance.
-    kernel = np.exp(-(np.subtract.outer(log_variances, log_variances) ** 2) / 2)
+    positions = log_variances / (SMOOTHING * (log_variances.std() + 0.1))
+    kernel = np.exp(-(np.subtract.outer(positions, positions) ** 2) / 2)
     powers = DECAY * preconditioner.powers + kernel @ signal / (kernel @ variances)
     squares = np.maximum(powers, 0) + POWER_FLOOR
     matrix = (directions.T * np.sqrt(squares / (squares @ variances))) @ directions

@@ -11,12 +11,12 @@ from fedlabel.learning.training.options import Options
 FIRST_BATCH_COUNT = 200
 """At a defect rate of 15%, five classes each get the 6 labels that the noise lets through."""
 FIRST_BATCH_SHARE = 0.3
-RAMP_LABEL_COUNT = 3000
+RAMP_LABEL_COUNT = 2000
 """The share of the permitted picks grows by 1 over this many labels, as the model gets to choose.
 """
 MIN_RELEASE_COUNT = 60
 """A smaller limit is one round's share of the budget. It is always filled."""
-EARLY_CLASS_SHARE = 0.09
+EARLY_CLASS_SHARE = 0.045
 """An early batch is small enough that the sites have time for this share of it in one class."""
 RETAINED_LABEL_COUNT = 10_000
 MAX_RETAINED_VERSIONS = 100
