@@ -6,18 +6,25 @@ import numpy as np
 
 from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.selection import component_groups, strata
-from fedlabel.learning.selection.calibration import Allocation, UnitScores
+from fedlabel.learning.selection.calibration import SOFTNESS, Allocation, UnitScores
 from fedlabel.learning.selection.strata import MAX_STRATUM_COUNT, Strata
-from fedlabel.learning.training.bands import BAND_COUNT, estimate_defect_rates
+from fedlabel.learning.training.bands import (
+    BAND_COUNT,
+    compute_typicalities,
+    estimate_defect_rates,
+    estimate_typicality_slope,
+)
 from fedlabel.learning.training.components import compute_confidences, get_projection_std
 from fedlabel.learning.training.knowledge import Knowledge
 from fedlabel.learning.training.naming import TEST_PICK_COUNT
 from fedlabel.learning.training.state import join_columns
 
-PEAK_LOGIT = -0.5
-EXCESS_SLOPE = 0.3
-PURITIES = (0.15, 0.55)
-"""The share of its class among a component's picks, at a confidence of 0 and 1."""
+PEAK_LOGIT = -1.3
+EXCESS_SLOPE = 0.5
+PURITY_CONFIDENCES = (0.03, 0.3, 0.6, 0.9)
+PURITIES = (0.15, 0.8, 0.8, 0.6)
+"""The share of its class among a component's picks, at those confidences. Until its bias has
+been learned, a component of a large pool may pick hardly anything else."""
 BAND_PURITY = 0.3
 CLAIM_STDS = 1.8
 """A unit that lies less far along every component belongs to its band's group."""
@@ -75,14 +82,15 @@ class DefaultStrategy:
         confidences = compute_confidences(components, embedding.direction_count)
         slopes = (1 - confidences) * std / (CLASS_STDS * np.sqrt(confidences + 0.02))
         log_rates = np.log(estimate_defect_rates(bands))
-        scores += slopes[groups] * (log_rates - log_rates.max())[frames.band_indices]
+        log_factors = estimate_typicality_slope(bands) * compute_typicalities(bands, frames.points)
+        scores += slopes[groups] * (
+            (log_rates - log_rates.max())[frames.band_indices] + log_factors
+        )
         min_score = min(CLAIM_STDS * std, 0.35)
         is_banded = frames.is_unexplained & (scores < min_score)
         first_band = len(components.classes) + len(candidates.radii)
-        groups[is_banded], scores[is_banded] = (
-            first_band + frames.band_indices[is_banded],
-            min_score,
-        )
+        groups[is_banded] = first_band + frames.band_indices[is_banded]
+        scores[is_banded] = min_score + SOFTNESS * BAND_EXPONENT * log_factors[is_banded]
         indices = np.flatnonzero(candidates.pick_counts)
         for index, values in zip(
             indices, candidates.centroids.T[indices] @ frames.points.T, strict=True
@@ -116,7 +124,7 @@ class DefaultStrategy:
         band_counts = np.minimum(band_share * other_count * weights / weights.sum(), max_count)
         needs = (MIN_NEED + (1 - confidences) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
         needs[components.is_additional] *= ADDITIONAL_NEED
-        purities = np.interp(confidences, (0, 1), PURITIES)
+        purities = np.interp(confidences, PURITY_CONFIDENCES, PURITIES)
         examples = component_groups.allocate_by_component(
             components, needs, other_count - band_counts.sum(), class_limit, purities
         )

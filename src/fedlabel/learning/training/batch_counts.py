@@ -12,7 +12,7 @@ from fedlabel.learning.training.knowledge import Knowledge
 TOTAL_SHARE = 0.003
 """Of the training budget. The total only has to reveal imports, so its noise is 20 labels."""
 _MIN_REMAINING_SHARE = 0.8
-MAX_SHARE = (TOTAL_SHARE + max(bands.COUNT_SHARES)) / _MIN_REMAINING_SHARE
+MAX_SHARE = (TOTAL_SHARE + 2 * max(bands.COUNT_SHARES)) / _MIN_REMAINING_SHARE
 """Of a label's remaining budget."""
 _SIGNIFICANCE = 3.0
 
@@ -30,9 +30,12 @@ def compute_count_vectors(
         batch.remaining_rho > _MIN_REMAINING_SHARE * settings.training_rho
     )
     classes = np.eye(settings.class_count)[batch.labels] * (is_new & frames.is_unexplained)[:, None]
+    typicalities = bands.compute_typicalities(knowledge.bands, frames.points)
     return [
         OuterProduct(1.0 * is_new[:, None], _get_total_amplitude(settings) * is_new[:, None]),
-        bands.compute_count_vectors(settings.training_rho, frames.band_indices, classes),
+        bands.compute_count_vectors(
+            settings.training_rho, frames.band_indices, typicalities, classes
+        ),
     ]
 
 

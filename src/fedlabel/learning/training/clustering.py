@@ -15,10 +15,13 @@ from fedlabel.learning.training.components import get_projection_std
 from fedlabel.learning.training.subspace import normalize_rows
 
 CENTROID_COUNT = 48
-STEP_SHARES = (0.07, 0.07, 0.1, 0.14, 0.2, 0.4)
+STEP_SHARES = (0.05, 0.06, 0.08, 0.1, 0.14, 0.2, 0.4)
 """Of what a unit has left of its tail budget. The last step's noise stays in the centroids."""
+UNTRIMMED_STEP_COUNT = 3
 RESERVE_SHARE = 0.3
 """Searches leave this share of the tail budget, which a unit needs to be picked."""
+MIN_SUMMARY_COUNT = 4000
+"""A pool of this size has enough units for the untrimmed steps of the first search."""
 MIN_POOL_COUNT = 150_000
 """In a smaller pool, clusters hardly exceed the noise, and their units' labels need the budget."""
 UNIT_COUNT = 36_000
@@ -30,6 +33,8 @@ MIN_RADIUS_STDS = 3.5
 """Even an empty cell must not claim a large part of the pool."""
 MASS_WEIGHT = 0.25
 """The column that measures a cell's mass takes a tenth of the budget."""
+COSINE_WEIGHT = 0.15
+"""One mean over all units needs only 2% of the budget."""
 
 
 class Search(msgspec.Struct, frozen=True):
@@ -41,6 +46,8 @@ class Search(msgspec.Struct, frozen=True):
     """The mean projection of the others."""
     signal_shares: np.ndarray
     """The share of each centroid's squared norm that is not privacy noise."""
+    mean_cosine: float = 0.0
+    """Between the last step's units and their centroids."""
     search_index: int = -1
     step_index: int = len(STEP_SHARES)
     histogram_round_index: int = -1
@@ -50,10 +57,6 @@ class Search(msgspec.Struct, frozen=True):
     @property
     def is_running(self) -> bool:
         return self.search_index >= 0 and self.step_index < len(STEP_SHARES)
-
-    @property
-    def scope(self) -> tuple[float, float]:
-        return UNIT_COUNT, POOL_FRACTIONS[self.search_index % len(POOL_FRACTIONS)]
 
 
 def create_search(direction_count: int) -> Search:
@@ -75,7 +78,18 @@ def start_search(last: Search, assigned_estimate: float) -> Search:
     )
 
 
-def stop_search(search: Search) -> Search:
+def get_scope(search: Search, pool_count: float) -> tuple[float, float]:
+    """Return how many units to sample, and from at least which outer fraction of the pool."""
+    return min(UNIT_COUNT, pool_count / 3), POOL_FRACTIONS[
+        search.search_index % len(POOL_FRACTIONS)
+    ]
+
+
+def limit_search(search: Search, pool_count: float) -> Search:
+    """Stop the search if the pool is too small for its next step."""
+    is_summary = search.search_index == 0 and search.step_index < UNTRIMMED_STEP_COUNT
+    if pool_count >= min(MIN_POOL_COUNT, MIN_SUMMARY_COUNT if is_summary else math.inf):
+        return search
     return replace(search, step_index=len(STEP_SHARES))
 
 
@@ -91,25 +105,36 @@ def compute_search_vectors(
 ) -> list[OuterProduct]:
     projections = points @ search.centroids.T
     cells = projections.argmax(axis=1)
-    is_core = projections[np.arange(len(cells)), cells] > search.thresholds[cells]
-    amplitudes = is_core * np.sqrt(2 * STEP_SHARES[search.step_index] * remaining_rho)
+    nearest = projections[np.arange(len(cells)), cells]
+    rho = (nearest > search.thresholds[cells]) * STEP_SHARES[search.step_index] * remaining_rho
+    amplitudes = np.sqrt(2 * rho / (1 + COSINE_WEIGHT**2))
+    # The cosine is encoded as an angle, so that its mean needs no separate count.
+    angles = nearest / (np.linalg.norm(points, axis=1) + 1e-6)
     rows = normalize_rows(np.pad(points, ((0, 0), (0, 1)), constant_values=MASS_WEIGHT))
-    return [OuterProduct(create_indicators(cells, amplitudes, len(search.centroids)), rows)]
+    return [
+        OuterProduct(create_indicators(cells, amplitudes, len(search.centroids)), rows),
+        OuterProduct(
+            COSINE_WEIGHT * amplitudes[:, None], np.column_stack([np.sin(angles), np.cos(angles)])
+        ),
+    ]
 
 
 def apply_search_sum(search: Search, total: np.ndarray) -> Search:
     """`total` is in noise standard deviations."""
-    rows, size = total.reshape(len(search.centroids), -1), search.centroids.shape[1]
+    rows, size = total[:-2].reshape(len(search.centroids), -1), search.centroids.shape[1]
     # The added mass keeps the radius of an empty cell low.
     sums, masses = rows[:, :-1], (np.maximum(rows[:, -1], 0) + 2) / MASS_WEIGHT
     norms = np.sqrt(np.maximum(np.sum(sums**2, axis=1) - size, 0))
     radii = np.minimum(norms / masses, 0.9)
-    is_trimmed = (masses > CORE_SIGNAL * math.sqrt(size)) & (search.step_index > 0)
+    is_trimmed = (masses > CORE_SIGNAL * math.sqrt(size)) & (
+        search.step_index + 1 >= UNTRIMMED_STEP_COUNT
+    )
     return replace(
         search,
         centroids=normalize_rows(sums).astype(np.float32),
         thresholds=np.where(is_trimmed, radii, np.minimum(search.thresholds, radii)),
         radii=np.maximum(radii, min(MIN_RADIUS_STDS * get_projection_std(size), 0.5)),
         signal_shares=norms**2 / (norms**2 + size),
+        mean_cosine=math.atan2(*total[-2:]),
         step_index=search.step_index + 1,
     )

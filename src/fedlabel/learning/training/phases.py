@@ -124,7 +124,9 @@ class EncoderPhase(Phase):
         search = clustering.create_search(embedding.direction_count)
         class_count = self.settings.class_count
         candidates = naming.create_candidates(search, class_count)
-        knowledge = Knowledge(embedding, components, candidates, bands.create_bands())
+        knowledge = Knowledge(
+            embedding, components, candidates, bands.create_bands(embedding.direction_count)
+        )
         strata = self.strategy.create_strata(knowledge)
         picks = strata, tails.create_tail_sample(), calibration.create_calibration()
         return write_sections(*knowledge, create_preconditioner(embedding), search, *picks)
@@ -214,7 +216,7 @@ class TrainingPhase(Phase):
 
 
 class SearchPhase(Phase):
-    """Its histogram also positions the bands."""
+    """Its histogram also positions the bands, and its first centroids define typicality."""
 
     def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
         search, schedule = read_section(state, Search), read_section(state, Schedule)
@@ -244,24 +246,25 @@ class SearchPhase(Phase):
             strata = create_band_strata(knowledge.embedding.direction_count, np.zeros(0))
             search = clustering.start_search(search, context.assigned_estimate)
             return write_sections(search, replace(strata, max_thresholds=np.ones(1)))
+        arrays: LearnerState = {}
         if isinstance(query, HistogramQuery):
             histogram = tails.read_histogram(query, self.settings, total)
-            strata, counts_above = read_section(state, Strata), histogram.certain_counts[0]
-            arrays = write_sections(
-                replace(search, histogram_round_index=context.round_index),
-                bands.update_edges(knowledge.bands, query.edges[0], counts_above),
-                tails.choose_tails(
-                    strata, histogram, *search.scope, read_section(state, TailSample).age_days
-                ),
-            )
-            if counts_above[0] >= clustering.MIN_POOL_COUNT:
-                return arrays
-            strata = self.strategy.create_strata(read_knowledge(state | arrays))
-            return arrays | write_sections(clustering.stop_search(search), strata)
-        search = clustering.apply_search_sum(search, total / self.settings.noise_std)
-        if search.is_running:
-            return write_sections(search)
-        found = naming.create_candidates(search, self.settings.class_count)
-        candidates = naming.merge_candidates(knowledge.candidates, found)
-        strata = self.strategy.create_strata(knowledge._replace(candidates=candidates))
-        return write_sections(search, candidates, strata)
+            pool = bands.update_edges(knowledge.bands, query.edges[0], histogram.certain_counts[0])
+            strata, last = read_section(state, Strata), read_section(state, TailSample)
+            scope = clustering.get_scope(search, pool.unit_count)
+            arrays = write_sections(tails.choose_tails(strata, histogram, *scope, last.age_days))
+            search = replace(search, histogram_round_index=context.round_index)
+        else:
+            search = clustering.apply_search_sum(search, total / self.settings.noise_std)
+            pool = knowledge.bands
+            if (search.search_index, search.step_index) == (0, clustering.UNTRIMMED_STEP_COUNT):
+                pool = replace(pool, centroids=search.centroids, mean_cosine=search.mean_cosine)
+        knowledge = knowledge._replace(bands=pool)
+        if not search.is_running:
+            found = naming.create_candidates(search, self.settings.class_count)
+            candidates = naming.merge_candidates(knowledge.candidates, found)
+            knowledge = knowledge._replace(candidates=candidates)
+        search = clustering.limit_search(search, pool.unit_count)
+        if not search.is_running:
+            arrays |= write_sections(self.strategy.create_strata(knowledge))
+        return arrays | write_sections(search, *knowledge)

@@ -16,7 +16,7 @@ RAMP_LABEL_COUNT = 2000
 """
 MIN_RELEASE_COUNT = 60
 """A smaller limit is one round's share of the budget. It is always filled."""
-EARLY_CLASS_SHARE = 0.045
+EARLY_CLASS_SHARE = 0.07
 """An early batch is small enough that the sites have time for this share of it in one class."""
 RETAINED_LABEL_COUNT = 10_000
 MAX_RETAINED_VERSIONS = 100
