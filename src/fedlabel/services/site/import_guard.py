@@ -30,10 +30,10 @@ def _score_rows(
 
 
 def _format_confusion(confusion: np.ndarray, classes: Sequence[str]) -> str:
-    columns = np.flatnonzero(confusion.any(axis=0))
+    columns = np.flatnonzero(confusion.any(axis=0)).tolist()
     rows = [["file \\ model", *(classes[index] for index in columns)]] + [
         [classes[label], *map(str, confusion[label, columns])]
-        for label in np.flatnonzero(confusion.any(axis=1))
+        for label in np.flatnonzero(confusion.any(axis=1)).tolist()
     ]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.rjust, row, widths)) for row in rows)
