@@ -68,7 +68,7 @@ async def time_requests(config):
         for name, send_request in {
             "read": lambda: assignments.get_assignment(store, secrets.choice(ids)),
             "create": lambda: assignments.create_assignments(store, [create_label()]),
-            "count": lambda: assignments.count_assignments(store),
+            "count": lambda: store.count_keys(assignments.ASSIGNMENT_PREFIX),
         }.items():
             seconds = []
             for _ in range(21):

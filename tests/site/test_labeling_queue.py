@@ -99,9 +99,8 @@ async def test_regression_stops_claims_and_saves_that_skip_the_read(alliance):
         await site.queue.save_label(assignment.assignment_id, "y", 0)
 
 
-@pytest.mark.parametrize("max_key_count", [1, 100])
-async def test_split_key_ranges_cover_every_assignment(monkeypatch, max_key_count):
-    monkeypatch.setattr(assignments, "_MAX_RANGE_KEY_COUNT", max_key_count)
+async def test_pages_cover_every_assignment(monkeypatch):
+    monkeypatch.setattr(assignments, "_PAGE_SIZE", 64)
     queue, units = LabelingQueue(MemoryStore()), range(0, 2**64, 2**55)
     await queue.import_labels([(Frame(unit, "", np.ones(1, np.float32)), 1) for unit in units])
     labels, cursor = await queue.list_labels(limit=101)

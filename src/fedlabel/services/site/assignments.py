@@ -59,11 +59,8 @@ GENERATION_KEY = "labeling/generation"
 
 # An update writes at most 4 keys for each assignment, and a transaction holds 128.
 _BATCH_SIZE = 31
-_PAGE_SIZE = 500
+_PAGE_SIZE = 1000
 _CONCURRENT_BATCH_COUNT = 8
-_MAX_RANGE_KEY_COUNT = 10_000
-MAX_EXACT_COUNT = 200_000
-"""Counting visits every key. An extrapolation from this many has a standard error of 0.2%."""
 
 AssignmentState = Literal[
     "queued", "claimed", "labeled", "unlabelable", "other_defect", "cancelled", "erased"
@@ -119,7 +116,6 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class LabelingCounts(msgspec.Struct, frozen=True):
     assignment_count: int
-    """Above 200,000, this and `labeled_count` are estimates with a standard error of 0.2%."""
     queued_count: int
     claimed_count: int
     labeled_count: int
@@ -350,33 +346,11 @@ async def create_assignments(store: Store, assignments: Sequence[Assignment]) ->
     )
 
 
-async def _split_key_range(store: Store) -> list[str]:
-    """Return prefixes that cover all assignments, based on a sample of their uniform ids.
-
-    etcd 3.4 visits every key of a range whatever the limit, and blocks writes meanwhile.
-    """
-    estimate = 256 * await store.count_keys(f"{ASSIGNMENT_PREFIX}00")
-    prefixes = [ASSIGNMENT_PREFIX]
-    while estimate > _MAX_RANGE_KEY_COUNT * len(prefixes) and len(prefixes) < 256:
-        prefixes = [f"{prefix}{digit:x}" for prefix in prefixes for digit in range(16)]
-    return prefixes
-
-
-async def count_assignments(store: Store) -> int:
-    """Above `MAX_EXACT_COUNT`, extrapolate from the first ranges of ids, which are uniform."""
-    prefixes, count = await _split_key_range(store), 0
-    for range_count, prefix in enumerate(prefixes, start=1):
-        count += await store.count_keys(prefix)
-        if count > MAX_EXACT_COUNT:
-            return count * len(prefixes) // range_count
-    return count
-
-
 async def count_states(store: Store) -> LabelingCounts:
     """Count the stored records, including those of an uncommitted import."""
     prefixes = QUEUE_PREFIX, CLAIM_PREFIX, UNPUBLISHED_PREFIX, DISCARDED_PREFIX, REVIEW_PREFIX
     total, queued, claimed, unpublished, discarded, reviews = await asyncio.gather(
-        count_assignments(store), *map(store.count_keys, prefixes)
+        *map(store.count_keys, (ASSIGNMENT_PREFIX, *prefixes))
     )
     labeled = max(0, total - queued - claimed - discarded - reviews)
     return LabelingCounts(total, queued, claimed, labeled, unpublished, discarded, reviews)
@@ -385,12 +359,8 @@ async def count_states(store: Store) -> LabelingCounts:
 async def iterate_assignments(store: Store, after_id: str) -> AsyncIterator[Assignment]:
     """Yield the assignments whose id is greater than `after_id`, in order."""
     after = ASSIGNMENT_PREFIX + after_id
-    for prefix in await _split_key_range(store):
-        while prefix >= after[: len(prefix)]:
-            items = await store.list_items(prefix, after=after, limit=_PAGE_SIZE)
-            records = [codec.decode(item.value, Assignment) for item in items]
-            for assignment in await resolve_imports(store, records):
-                yield assignment
-            if len(items) < _PAGE_SIZE:
-                break
-            after = items[-1].key
+    while items := await store.list_items(ASSIGNMENT_PREFIX, after=after, limit=_PAGE_SIZE):
+        records = [codec.decode(item.value, Assignment) for item in items]
+        for assignment in await resolve_imports(store, records):
+            yield assignment
+        after = items[-1].key

@@ -4,6 +4,7 @@ Archiving changes a key's revision and nothing else that a caller can see. An ar
 negated revision of its bucket's pointer. Until the first bucket is archived, no request is added.
 """
 
+import os.path
 from collections.abc import Iterable, Mapping, Sequence
 
 from fedlabel.core import codec
@@ -70,9 +71,13 @@ class TieredStore(EtcdStore):
         if not _overlaps_archive(prefix):
             return await super().list_items(prefix, after=after, limit=limit)
         revision = await self.get_revision()
-        items = await self._list_items_at(revision, prefix, after, limit)
         pointers = await self._list_pointers(revision, prefix)
+        if get_bucket(after):
+            pointers = [item for item in pointers if item.key >= _format_pointer_key(after)]
         archived = await self._list_archived(revision, pointers, prefix, after, limit)
+        if archived and len(archived) >= limit:  # No later key can be in the result.
+            prefix = os.path.commonprefix([max(prefix, after), archived[-1].key])  # noqa: RUF071
+        items = await self._list_items_at(revision, prefix, after, limit)
         return sorted(_drop_internal_items(items) + archived)[:limit]
 
     async def count_keys(self, prefix: str) -> int:
