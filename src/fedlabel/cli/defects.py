@@ -6,7 +6,13 @@ import click
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE
-from fedlabel.cli.output import format_table, json_option, print_progress, print_result
+from fedlabel.cli.output import (
+    format_table,
+    json_option,
+    print_progress,
+    print_result,
+    warn_about_first_version,
+)
 from fedlabel.client import Client, JsonObject
 
 _TEXT_COLUMNS = ("group_id", "frame_id", "prediction")
@@ -36,6 +42,7 @@ def list_defects(client: Client, output: Path | None, top: int, as_json: bool) -
     """List the groups in a site's pool that the latest model finds most likely defective."""
     result = client.list_defects(top)
     items = result["items"]
+    warn_about_first_version(result["model_version"])
     if result["coverage"] < 1:
         print_progress(f"Warning: only {result['coverage']:.0%} of the pool was reachable.")
     if output is None:

@@ -291,5 +291,7 @@ def set_extractor(
 @json_option
 def install_file(file: Path, directory: Path, as_json: bool) -> None:
     """Accept FILE for this organization. Running nodes apply it without a restart."""
+    if (directory / "cluster.json").exists():
+        directory /= "alliance"
     changes = install_federation(Organization(directory), file)
     _print_summary(read_federation(file), as_json, changes)

@@ -6,7 +6,7 @@ import click
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE
-from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.output import json_option, print_result, warn_about_first_version
 from fedlabel.client import Client
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.files import write_file
@@ -30,6 +30,7 @@ def export_model(
     if approved and version:
         raise click.UsageError("give --version or --approved, not both")
     lineage = client.get_approved_model() if approved else client.get_model(version)
+    warn_about_first_version(lineage["version"])
     content = client.download_model(lineage["version"])
     classes = OnnxModel(content).classes
     write_file(output, content)

@@ -27,3 +27,11 @@ def format_table(rows: Sequence[Sequence[object]]) -> str:
     texts = [["-" if cell is None else str(cell) for cell in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*texts, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in texts)
+
+
+def warn_about_first_version(version: int) -> None:
+    if version == 1:
+        print_progress(
+            "Warning: version 1 precedes every expert's label. Unless labels were imported before "
+            "the first round, it is untrained."
+        )

@@ -106,9 +106,10 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
     """Make `path` the organization's federation file, and return its changes to the previous."""
     federation = read_federation(path)
     _check_own_keys(organization, federation)
-    changes = []
-    if organization.federation_file.exists():
-        previous = read_federation(organization.federation_file)
+    # The organizations of a local cluster share one file.
+    installed_file, changes = organization.read_configs()[0].federation_file, []
+    if installed_file.exists():
+        previous = read_federation(installed_file)
         changes = describe_changes(previous, federation)
         has_started = any(config.data_directory.exists() for config in organization.read_configs())
         if has_started and not federation.can_replace(previous):
@@ -117,5 +118,5 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
                 "the nodes have started, and classes can only be appended or renamed, "
                 f"but in {path}: {'; '.join(changes)}"
             )
-    write_file(organization.federation_file, path.read_bytes())
+    write_file(installed_file, path.read_bytes())
     return changes
