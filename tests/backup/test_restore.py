@@ -69,7 +69,7 @@ def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster,
     result = site.run_command("restore", backup, "--workers-intact")
     running_cluster.start()
     for seed in range(5):
-        site.client.upload_frames(site.write_frames(10 + seed, group_seed=seed))
+        site.client.upload_frames(site.write_frames(10 + seed, seed, captured_at="2099-01-01"))
     assert list_group_seeds(site.run_until_labeled(4)) == {4}
     assert result["recovered_frame_count"] == 4 * ROW_COUNT
     assert site.run_command("audit")["violations"] == []

@@ -25,7 +25,7 @@ def run_delivered_round(cluster):
 
 
 def roll_back_store(cluster, role, site):
-    """Undo one label and one round, and return an expert's client that does not retry."""
+    """Undo one batch and its version, and return an expert's client that does not retry."""
     cluster.start()
     for batch_id in range(5):
         cluster.create_site_client("site_0").upload_frames(create_upload(0, batch_id))
@@ -33,8 +33,7 @@ def roll_back_store(cluster, role, site):
     wait_until(lambda: run_delivered_round(cluster) or operator.list_assignments(), 300)
     restart_with_disk_copy(cluster, role, site, "data", "copy")
     cluster.wait_until_ready()
-    expert = cluster.create_site_client("site_0", 0)
-    expert.save_label(expert.claim_assignment()["assignment_id"], "normal")
+    OperatedSite(cluster, "site_0", cluster.directory).label_queue()
     run_delivered_round(cluster)
     restart_with_disk_copy(cluster, role, site, "copy", "data")
     coordinator = cluster.create_coordinator_client()
@@ -70,12 +69,13 @@ def test_sites_refuse_a_rolled_back_alliance_and_its_older_version(stopped_clust
     expert = roll_back_store(stopped_cluster, Role.ALLIANCE_STORE, None)
     with pytest.raises(UnavailableError):
         expert.get_model()
-    assert expert.claim_assignment()
+    assert expert.save_label(expert.claim_assignment()["assignment_id"], "normal")
 
     version = rebuild_alliance_store(stopped_cluster, tmp_path)
     operator = stopped_cluster.create_site_client("site_0")
     assert operator.get_model()["version"] == version
-    assert operator.list_labels()[0]["first_model_version"] == version
+    assert {label["first_model_version"] for label in operator.list_labels()} == {version, None}
+    OperatedSite(stopped_cluster, "site_0", tmp_path).label_queue()
     assert stopped_cluster.create_coordinator_client().run_round()["model_version"] == version + 1
 
 

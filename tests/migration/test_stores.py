@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from sklearn.metrics import average_precision_score
 
 from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
@@ -82,6 +83,23 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
             classifier = await site.models.get_classifier(version)
             actual = predict_probabilities(classifier, draw_features(5, 4))
             np.testing.assert_allclose(actual, expected, atol=1e-6)
+
+
+async def test_opened_steps_of_an_interrupted_epoch_are_kept():
+    """The release's next version completed that epoch, and is therefore the better reference."""
+    features = draw_features(20_000, 4, seed=99)
+
+    async def compute_precision(alliance):
+        models = alliance.sites["a"].models
+        classifier = await models.get_classifier(await models.get_latest_version())
+        scores = predict_probabilities(classifier, features)[:, 1]
+        return average_precision_score(features[:, 0] > 1, scores)
+
+    alliance = await upgrade_alliance(STOPS["gradient"])
+    before = await compute_precision(alliance)
+    completed = await compute_precision(await upgrade_alliance(IDLE_STOP))
+    await RecordObserver(alliance).run_rounds(1)
+    assert await compute_precision(alliance) > (before + completed) / 2
 
 
 class FailingStore(MemoryStore):

@@ -59,3 +59,14 @@ def test_reload_keeps_the_last_valid_content(stopped_cluster, caplog):
     assert [record.levelname for record in caplog.records] == ["ERROR", "ERROR"]
     write_federation(path, replace(original, daily_label_budget=700))
     assert get_federation().daily_label_budget == 700
+
+
+def test_file_of_the_first_release_is_read_without_being_rewritten(stopped_cluster):
+    expected, path = stopped_cluster.federation, stopped_cluster.federation_file
+    text = path.read_text().replace("format_version = 2", "format_version = 1")
+    text = text.replace(
+        "[privacy]\n", "[privacy]\nshift_defence = false\ncapacity_defence = true\n"
+    )
+    path.write_text(text)
+    assert read_federation(path) == expected
+    assert "shift_defence" in path.read_text()

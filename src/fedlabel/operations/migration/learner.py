@@ -13,6 +13,8 @@ from fedlabel.learning.training.encoder_fitting import EncoderFit
 from fedlabel.learning.training.schedule import Schedule
 from fedlabel.learning.training.state import read_section, write_sections
 
+_GRADIENT_PHASE = 2
+
 
 def convert_learner_state(
     old: LearnerState, settings: LearnerSettings, version: int, assigned_estimate: float
@@ -24,6 +26,8 @@ def convert_learner_state(
     """
     arrays = {name.replace("Encoder.embedding.", "Embedding."): old[name] for name in old}
     arrays["Components.epoch_counts"] = np.zeros_like(old["Components.idle_epochs"])
+    if old["Schedule.phase"] == _GRADIENT_PHASE:  # Labels have paid for the epoch's opened steps.
+        arrays |= {f"Components.{name}": old[f"Epoch.{name}"] for name in ("weights", "biases")}
     embedding, components = read_section(arrays, Embedding), read_section(arrays, Components)
     weights = components.weights.copy()
     weights[-1] -= compute_norm_weights(components, embedding.direction_count)
