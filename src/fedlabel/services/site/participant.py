@@ -177,6 +177,8 @@ class Participant:
         reply, local = replace(reply, restore_id=state.restore_id), self._get_federation()
         if request.restore_id and not state.can_attest:
             reply = replace(reply, status="restored")
+            if self.name not in local.site_names:
+                return reply  # A leaving site's key is pinned in no file, so nobody needs its tags.
             context = compute_restored_context(request.restore_id)
             return sign_reply(reply, context, local, self._identity.get_key(local))
         caught_up = await self._catch_up(state, request)
