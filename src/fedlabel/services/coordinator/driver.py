@@ -40,6 +40,7 @@ from fedlabel.services.coordinator.rounds import (
 )
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
 from fedlabel.services.protocol.models import create_lineage_writes
+from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.store.interface import ABSENT, Store
 from fedlabel.storage.store.log import ReplicatedLog
 
@@ -189,7 +190,9 @@ class RoundDriver:
                 wait_seconds = max(wait_seconds, DELIVERY_WAIT_SECONDS)
             remaining_seconds = start_time + wait_seconds - loop.time()
             if remaining_seconds <= 0:
-                return replace(summary, waiting_for=tuple(self._waiting_for))
+                is_running = summary.state == "running"
+                reasons = self._waiting_for if is_running else select_stalls(self._waiting_for)
+                return replace(summary, waiting_for=tuple(reasons))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(min(remaining_seconds, POLL_SECONDS)):
                     await finish_event.wait()
@@ -206,8 +209,7 @@ class RoundDriver:
             model_version=state.lineage.version or None,
             budget_day=state.budget.day or None,
             budget_upper_bound=state.budget.upper_bound,
-            is_federation_pending=state.federation_file not in (None, self._get_federation())
-            or bool(state.leaving_sites),
+            is_federation_pending=state.federation_file not in (None, self._get_federation()),
             batch=describe_batch(state),
             versions=self._get_versions(),
             site_versions=dict(self._site_versions),

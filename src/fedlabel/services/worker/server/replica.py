@@ -45,7 +45,7 @@ class Replica:
     def handle_heartbeat(self, heartbeat: Heartbeat) -> WorkerReport:
         """Adopt the assignment unless it may be older than the current one.
 
-        The token changes with every adoption and restart. A matching token therefore proves that
+        The token changes with every assignment and restart. A matching token therefore proves that
         the manifest was read after both, so a paused site server cannot cause a deletion.
         """
         assignment = heartbeat.assignment
