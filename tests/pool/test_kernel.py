@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import InvalidInputError
+from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.scorer import score_encoded
 from fedlabel.storage.pool import simd
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.encoding import quantize_frames
@@ -76,6 +78,18 @@ def test_a_run_has_the_result_of_its_first_best_row(mean_length, gain):
     assert np.array_equal(result.get_rows(np.arange(len(lengths))), rows)
     assert np.array_equal(result.strata, strata[rows])
     assert np.array_equal(result.scores, scores[rows])
+
+
+@pytest.mark.parametrize("zero_count", [4, 9])
+def test_strata_that_read_only_the_last_column_are_not_quantized(zero_count):
+    scorer, features = create_scorer(6), draw_features(3000, 6)
+    scorer.weights[:-1, :zero_count], scorer.weights[-1, :zero_count] = 0, 0.9
+    result = score_rows(compile_scorer(scorer), quantize_frames(scorer.encoder, features), 3000)
+    strata, scores = score_encoded(scorer, encode_features(scorer.encoder, features))
+    assert np.mean(result.strata == strata) > 0.98
+    is_exact = (result.strata == strata) & (strata < zero_count)
+    assert is_exact.sum() > 300
+    np.testing.assert_allclose(result.scores[is_exact], scores[is_exact], atol=1e-5)
 
 
 def test_the_first_of_equal_strata_wins():

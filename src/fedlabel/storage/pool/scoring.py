@@ -42,8 +42,8 @@ class CompiledScorer(NamedTuple):
     score_offsets: np.ndarray
     converts_outputs: bool
     """False if all gains are 1 and all offsets 0."""
-    reads_codes: bool
-    """False if only the last column has weights. All frames then use the first block's codes."""
+    reads_codes: np.ndarray
+    """For each tile. If only the last column has weights, one quad gives the zero products."""
 
 
 class RunScores(NamedTuple):
@@ -60,7 +60,7 @@ class RunScores(NamedTuple):
 
 _FLOATS = float32[::1]
 _SCORER_TYPE = types.NamedTuple(
-    [int32[:, :, ::1], float32[:, ::1], _FLOATS, _FLOATS, types.boolean, types.boolean],
+    [int32[:, :, ::1], float32[:, ::1], _FLOATS, _FLOATS, types.boolean, types.boolean[::1]],
     CompiledScorer,
 )
 _INPUT_TYPES = _SCORER_TYPE, declare_input(int32, 3), declare_input(float32, 3)
@@ -91,9 +91,7 @@ def compile_scorer(scorer: Scorer) -> CompiledScorer:
     factors[: len(scales)] = np.column_stack([scales, scorer.weights[-1], scorer.biases])
     gains, offsets = np.array([scorer.score_gains, scorer.score_offsets], np.float32)
     converts_outputs = bool((gains != 1).any() or offsets.any())
-    return CompiledScorer(
-        codes, factors, gains, offsets, converts_outputs, bool(scorer.weights[:-1].any())
-    )
+    return CompiledScorer(codes, factors, gains, offsets, converts_outputs, codes.any(axis=(1, 2)))
 
 
 @inline_function
@@ -121,8 +119,7 @@ def _score_blocks(
     scores: np.ndarray,
 ) -> None:
     """Fill `strata` and `scores` from `first_row` on. All three are whole blocks."""
-    row_size, tile_count = codes.shape[1] * scorer.reads_codes, len(scorer.codes)
-    quad_count = max(1, row_size)
+    row_size, tile_count = codes.shape[1] * int(scorer.reads_codes.any()), len(scorer.codes)
     lines_per_tile = -(-LANE_COUNT * row_size // (_CACHE_LINE_ELEMENTS * tile_count))
     for index in range(0, len(scores), LANE_COUNT):
         lane = index & (BLOCK_ROWS - 1)
@@ -135,7 +132,7 @@ def _score_blocks(
             for _ in range(lines_per_tile):
                 simd.prefetch_element(codes, ahead)
                 ahead += _CACHE_LINE_ELEMENTS
-            output = tile * TILE_OUTPUTS
+            output, quad_count = tile * TILE_OUTPUTS, row_size if scorer.reads_codes[tile] else 1
             indexes = code_index, output * scorer.codes.shape[1]
             for products in simd.multiply_tile(codes, scorer.codes, indexes, quad_count):
                 values = _compute_outputs(scorer, output, products, factors, factor_index)
