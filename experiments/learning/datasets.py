@@ -201,7 +201,7 @@ BUILDERS: dict[str, Callable[[Path, np.random.Generator], Dataset]] = {
     "resnet": load_images,
     "wordnet": load_texts,
     "crowded": partial(generate_product_scenario, unit_count=1_000_000, glitch_rate=0.02),
-    "medium": partial(generate_product_scenario, unit_count=400_000, severity=5),
+    "narrow": partial(generate_product_scenario, unit_count=40_000, feature_count=16),
     "sparse": partial(
         generate_product_scenario, unit_count=1_000_000, max_defect_rate=1e-3, min_defect_rate=1e-4
     ),

@@ -22,9 +22,9 @@ BOUNDARY_DISTANCE = 4.6
 """The prior distance of a class boundary from the pool's mean, in standard deviations."""
 BOUNDARY_DIMENSIONS = 48
 """Added to the feature count, so that with few features the boundary stays inside the ball."""
-PRIOR_INFORMATION_PER_FEATURE = 5.0
-PRIOR_INFORMATION_OFFSET = 75.0
-"""A class's mean has about a third of a label's squared norm, against a noise variance of 1.3."""
+PRIOR_INFORMATION_PER_FEATURE = 4.0
+PRIOR_INFORMATION_OFFSET = 60.0
+"""A class's mean has about a quarter of a label's squared norm, and each column adds noise of 1."""
 TRAINED_NORM = 22.0
 WIDTH_EXPONENT = 0.33
 """The weights of a known class have this norm at 64 directions, and scale with this power."""

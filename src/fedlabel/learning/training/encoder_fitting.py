@@ -41,6 +41,7 @@ class Step(StrEnum):
     RANGES = auto()
     MEANS = auto()
     SUBSPACE = auto()
+    SCALE = auto()
     VARIANCE = auto()
     COVARIANCE = auto()
     FINAL_COVARIANCE = auto()
@@ -51,6 +52,7 @@ _STEPS = (
     (Step.MEANS, 0.03),
     (Step.SUBSPACE, 0.15),
     (Step.SUBSPACE, 0.3),
+    (Step.SCALE, 0.01),
     (Step.VARIANCE, 0.03),
     (Step.COVARIANCE, 0.06),
     (Step.COVARIANCE, 0.12),
@@ -119,7 +121,7 @@ def _compute_unit_vectors(fit: EncoderFit, features: np.ndarray) -> list[OuterPr
             return [subspace.compute_iteration_vectors(fit.draft, compressed - fit.means)]
         case Step.VARIANCE:
             rows = whitening.compute_diagonal_rows(whitened)
-        case Step.NORM:
+        case Step.SCALE | Step.NORM:
             rows = whitening.compute_norm_rows(whitened)
         case _:
             rows = whitening.append_weight_column(whitened)
@@ -229,6 +231,8 @@ def apply_fit_sum(
             fit = replace(fit, means=means.astype(np.float32))
         case Step.SUBSPACE:
             draft = subspace.apply_iteration_sum(draft, fit.means, total)
+        case Step.SCALE:
+            draft = whitening.rescale_embedding(draft, total, math.sqrt(draft.direction_count))
         case Step.VARIANCE:
             draft = whitening.standardize_embedding(draft, total)
         case Step.COVARIANCE:
@@ -238,7 +242,7 @@ def apply_fit_sum(
         case Step.NORM:
             return replace(
                 fit,
-                draft=whitening.rescale_embedding(draft, total),
+                draft=whitening.rescale_embedding(draft, total, 1),
                 is_running=False,
                 first_round_index=context.round_index + 1,
                 count_round_index=context.round_index,

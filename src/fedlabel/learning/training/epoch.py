@@ -49,7 +49,7 @@ LEARNING_RATE = 1.7
 MAX_WEIGHT_NORM = 3.0
 """Both are multiples of `get_trained_norm`."""
 MASS_WEIGHT = 0.35
-"""Of the entries that sum the residuals. A mass of n equals n labels at their whole budget."""
+"""Of the entries that sum the residuals. At the default cap, a whole label has a mass of 1."""
 SATURATION = 0.3
 """A label whose residual is below this spends less, in proportion to the square."""
 FORGETTING = 0.7
@@ -59,19 +59,19 @@ INFORMATION_DECAY = 0.04
 vanishes as confidence grows, so that they do not erase a defect that has stopped occurring."""
 SAMPLING_VARIANCE = 0.2
 """Of a label's vector. It is low since a label's mass is spread over several epochs."""
-BIAS_DAMPING = 25.0
+BIAS_DAMPING = 20.0
 """About 7 noise standard deviations of a mass. Smaller masses barely move a bias."""
 BIAS_RATE = 1.5
 """A bias moves by at most this many logits in a step, which is a little less than Newton's step."""
 MIN_BIAS_OFFSETS = (-0.5, -5.0)
 """From the prior bias, at a confidence of 0 and 1. A new component must stay open to new labels."""
-WRONG_LABEL_MASSES = (1.5, 4.0)
+WRONG_LABEL_MASSES = (1.3, 3.5)
 """Attributed to noise and wrong labels, for a class's first component and for the others."""
-LABEL_ERROR_RATE = 0.03
+LABEL_ERROR_RATE = 0.027
 """The mass that wrong labels add for each label of a batch: 2% of them, over several epochs."""
-MASS_PRIOR = 3.0
+MASS_PRIOR = 2.5
 """The estimated mass if only that of wrong labels is observed. Noise hides a few real labels."""
-SIGNIFICANT_MASS = 8.0
+SIGNIFICANT_MASS = 6.0
 """Two noise standard deviations."""
 IDLE_EPOCH_RANGE = (6, 20)
 """Over this range of idle epochs, the prior fades and `SIGNIFICANT_MASS` is attributed to noise."""
@@ -205,7 +205,10 @@ def _compute_gains(
 def apply_gradient_sum(
     epoch: Epoch, components: Components, embedding: Embedding, total: np.ndarray
 ) -> Epoch:
-    """Take one step. The gain is applied to all steps so far, since its estimate improves."""
+    """Take one step. `total` is in noise standard deviations.
+
+    The gain is applied to all steps so far, since its estimate improves.
+    """
     rows = total.reshape(-1, len(epoch.biases))
     positive, negative = rows[-2:] / MASS_WEIGHT
     gradient_sum = epoch.gradient_sum + rows[:-2] / math.sqrt(epoch.step_count)
@@ -236,7 +239,6 @@ def finish_epoch(
     components: Components,
     preconditioner: Preconditioner,
     embedding: Embedding,
-    noise_std: float,
 ) -> tuple[Components, Preconditioner]:
     gains, information = _compute_gains(epoch, components, embedding.direction_count)
     masses = epoch.mass_sum / math.sqrt(epoch.step_count)
@@ -250,6 +252,6 @@ def finish_epoch(
     )
     weights = gains * masses / (masses**2 + get_prior_information(embedding.direction_count))
     preconditioner = update_preconditioner(
-        preconditioner, embedding, epoch.gradient_sum, masses, weights, noise_std
+        preconditioner, embedding, epoch.gradient_sum, masses, weights
     )
     return grow_components(trained, embedding), preconditioner

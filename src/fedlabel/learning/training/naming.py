@@ -24,7 +24,7 @@ NAMING_LOG_ODDS = 2.5
 """A wrong name misleads its class for many batches, so an uncertain cluster is tested again."""
 PURITIES = (0.4, 1.0)
 """The equally likely shares of its class among the picks of a defective cluster."""
-DUPLICATE_COSINE = 0.75
+DUPLICATE_COSINE = 0.5
 DISMISSED_RADIUS = 0.75
 """Relative to the radius, which covers only a cluster's core. Later searches skip these units."""
 MAX_CANDIDATE_COUNT = 192

@@ -172,7 +172,9 @@ class TrainingPhase(Phase):
         if query.name == "counts":
             return self._start_epoch(state, context, total)
         embedding, components, *_ = read_knowledge(state)
-        running = epoch.apply_gradient_sum(read_section(state, Epoch), components, embedding, total)
+        running = epoch.apply_gradient_sum(
+            read_section(state, Epoch), components, embedding, total / self.settings.noise_std
+        )
         if running.step_index < running.step_count:
             return write_sections(running)
         knowledge, preconditioner = self._finish_epoch(state, running)
@@ -202,14 +204,14 @@ class TrainingPhase(Phase):
     def _finish_epoch(self, state: LearnerState, last: Epoch) -> tuple[Knowledge, Preconditioner]:
         knowledge, preconditioner = read_knowledge(state), read_section(state, Preconditioner)
         components, preconditioner = epoch.finish_epoch(
-            last, knowledge.components, preconditioner, knowledge.embedding, self.settings.noise_std
+            last, knowledge.components, preconditioner, knowledge.embedding
         )
         embedding, old, candidates, _ = knowledge
         # Labels that a class's other components miss go to its weakest one.
         order = np.argsort(old.information, kind="stable")
         weakest = order[np.unique(old.classes[order], return_index=True)[1]]
         gradients = last.gradient_sum[: embedding.direction_count, weakest]
-        amplitude = (2 * self.settings.training_rho) ** 0.5
+        amplitude = (2 * self.settings.training_rho) ** 0.5 / self.settings.noise_std
         candidates = naming.update_log_odds(candidates, last.preconditioner, gradients, amplitude)
         candidates, components = naming.promote_candidates(candidates, components, embedding)
         return knowledge._replace(components=components, candidates=candidates), preconditioner

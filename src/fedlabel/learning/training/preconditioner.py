@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.training.whitening import RESTORED_EXPONENT
+from fedlabel.learning.training import whitening
 
 DECAY = 0.98
 SMOOTHING = 0.7
@@ -44,16 +44,15 @@ def update_preconditioner(
     gradients: np.ndarray,
     masses: np.ndarray,
     weights: np.ndarray,
-    noise_std: float,
 ) -> Preconditioner:
     """Add the weighted power of each column of `gradients`, which sums `masses` labels."""
     size = embedding.direction_count
     _, gains, directions = np.linalg.svd(embedding.projection.astype(np.float64), False)
-    log_variances = -2 * np.log(gains) / (1 - 2 * RESTORED_EXPONENT)
-    variances = np.exp(2 * RESTORED_EXPONENT * log_variances)
+    log_variances = -2 * np.log(gains) / (1 - 2 * whitening.RESTORED_EXPONENT)
+    variances = np.exp(2 * whitening.RESTORED_EXPONENT * log_variances)
     variances /= variances.sum()
     scales = np.sum(directions @ preconditioner.matrix * directions, axis=1)
-    observed = ((directions @ gradients[:size]) ** 2 - noise_std**2) @ weights / scales**2
+    observed = ((directions @ gradients[:size]) ** 2 - 1) @ weights / scales**2
     signal = observed - _SAMPLING_POWER * variances * (masses @ weights)
     # Smoothing also removes the dependence on the basis chosen among directions of equal variance.
     positions = log_variances / (SMOOTHING * (log_variances.std() + 0.1))

@@ -60,8 +60,6 @@ def compute_iteration_vectors(embedding: Embedding, centered: np.ndarray) -> Out
 
 def apply_iteration_sum(embedding: Embedding, means: np.ndarray, total: np.ndarray) -> Embedding:
     basis = _orthonormalize_columns(total.reshape(-1, embedding.direction_count))
-    # The subspace holds most of the variance of all features.
-    basis *= COMPRESSED_GAIN * math.sqrt(basis.shape[1] / basis.shape[0])
     projection = _create_random_basis(embedding.feature_count, SKETCH_WIDTH) @ basis
     offsets = (-means @ projection).astype(np.float32)
     return replace(embedding, projection=projection, offsets=offsets)

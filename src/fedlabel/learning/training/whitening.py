@@ -11,7 +11,7 @@ from fedlabel.learning.model.embedding import Embedding, compute_squared_norms
 
 MIN_VARIANCE = 0.05
 """One refinement amplifies no direction by more than `MIN_VARIANCE ** -0.5`."""
-RESTORED_EXPONENT = 0.13
+RESTORED_EXPONENT = 0.1
 """Full whitening amplifies sensor noise, so each direction regains its variance to this power."""
 _RADIANS_PER_LOG_NORM = 0.25
 
@@ -73,10 +73,12 @@ def whiten_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
     weight_scale = _get_weight_scale(size)
     moments = total.reshape(size + 1, size + 1)
     weight = moments[-1, -1] / weight_scale**2
-    if weight < 2:
+    if moments[-1, -1] < 4:
         return embedding
     moments = (moments + moments.T) / (2 * weight)
     means = moments[-1, :-1] / weight_scale
+    noise_power = size / (2 * (weight * weight_scale) ** 2)
+    means *= 1 - noise_power / max(means @ means, noise_power)  # James-Stein shrinkage.
     eigenvalues, eigenvectors = np.linalg.eigh(moments[:-1, :-1] - np.outer(means, means))
     # The noise is a Wigner matrix with this spectral radius. Within it, an eigenvalue cannot be
     # distinguished from the median, so it is replaced by the median.
@@ -103,10 +105,10 @@ def compute_norm_rows(whitened: np.ndarray) -> np.ndarray:
     return np.hstack([np.sin(angles), np.cos(angles)])
 
 
-def rescale_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
-    """Make the geometric mean norm 1. This works on pools too small for any other refinement."""
+def rescale_embedding(embedding: Embedding, total: np.ndarray, norm: float) -> Embedding:
+    """Set the geometric mean `norm`. This works on pools too small for any other refinement."""
     if np.linalg.norm(total) < 4:
         return embedding
-    gain = np.exp(-np.arctan2(*total) / _RADIANS_PER_LOG_NORM / 2)
+    gain = norm * np.exp(-np.arctan2(*total) / _RADIANS_PER_LOG_NORM / 2)
     size = embedding.direction_count
     return _compose_embedding(embedding, np.zeros(size), gain * np.eye(size))
