@@ -62,3 +62,72 @@ version. If the sum was abandoned, they were in no model and still reported one.
 The public state now holds the index of the last abandoned sum. If there was none since the backup,
 the version follows from the backup's cutoff and from whether its open round committed. Otherwise the
 labels are retired: never used again, and with a null version, even if a model does include them.
+
+## The second pass: operators' own procedures
+
+Running the runbook on real processes broke four promises. Each case below has a test that fails on the
+first release. [The restored ledger](restored-ledger.md) has the cases that involve the protocol.
+
+### Recovery trusted the backup's sequence
+
+A rolled-back manifest lists files that workers have since merged, so `--skip-lost-shards` dropped every
+shard. The restore then took only rows *after* the backup's sequence, rejected those by `captured_at`,
+and stored no hash of a unit that still had rows. In the test, groups of all four old uploads reached an
+expert after the restore.
+
+| Option | Result |
+|---|---|
+| Ingest all surviving rows again | Wrong twice: intact shards hold their fingerprints, so they count as duplicates, and an accepted row would get a new sequence, and so a new cohort budget. |
+| Keep only their hashes | Safe, but discards frames that are on the disks. |
+| **Copy the runs of omitted shards with their sequences, ingest later rows, then add every unknown hash at sequence 1** | Chosen. 12,000 of 12,000 frames are recovered. |
+
+Imports of frames outside the pool left no trace on the workers, so `--workers-intact` said nothing
+about them. An import now registers its units there first.
+
+### A camera's clock
+
+| Option | Result |
+|---|---|
+| Add a margin of 14 hours for time zones | Still rests on the clock, and a later frame of a lost group still passes. |
+| Keep an encrypted record of assigned units at the coordinator | Exact, but a new message would leave the site. |
+| Accept uploads as hashes only, until the operator says otherwise | A running `ingest --watch` would silently retire new frames. |
+| **Refuse uploads until the operator names the lost files** | Chosen. A refusal loses nothing. |
+
+After a total loss, a site that received a file and one that did not are in the same state. No rule at
+the site can accept the file in one case and refuse it in the other, so someone else must know.
+
+### Tokens
+
+The same argument holds for a revocation. The account table became a pair of grow-only sets, merged
+between the store, the servers' disks and the workers. If nobody vouches for those, all tokens are
+revoked. My first version merged a change as generation 0, so after one such revocation no new account
+took effect; the test of the bound on revocations found it.
+
+### The latest version
+
+The site compared the coordinator's version v only with its own v + 1, which a restored site lacks. It
+now uses the version of its log. Two more cases had the same root: a site that is restored while the
+alliance store is rolled back, and one that has answered a training round's last step but not received
+the commit. Both now give 503.
+
+### A restore that destroyed good data
+
+Restoring onto a healthy store discarded its newer labels. The command now takes the store as its base
+if that continues the backup, uses the backup's files only to fill lost shards, and writes differences
+only, so a kill cannot lose the sole copy.
+
+### Large stores
+
+A page of 128 values exceeded the 4 MiB of etcd 3.4's gateway. Smaller pages alone would have left a
+second limit: the revision is compacted after a minute. Values are now copied without a fixed revision,
+and only the changed ones are read at one.
+
+| Command, 64 features, one run on 8 cores at a load average of 11 to 23 | Time |
+|---|---|
+| `backup`, 1,000,000 frames | 3.8 s |
+| `restore`, store kept, 1,250,000 frames | 6.3 s |
+| `restore`, store lost, 250,000 frames recovered from workers | 9.1 s |
+| `restore`, all disks lost | 5.3 s |
+| `resume-uploads`, 250,000 frames | 5.1 s |
+
+Each includes the start of the interpreter.

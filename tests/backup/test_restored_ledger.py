@@ -2,17 +2,24 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 
+import numpy as np
 import pytest
+from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
+from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import BOUND_SCALE, LabelQuery
 from fedlabel.core.messages import Snapshot, StepRequest, SyncRequest
+from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
+from fedlabel.services.site.assignments import REGRESSION_KEY
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.storage.store.interface import iterate_items
 from tests.support.charges import RecordObserver, list_audit_violations, run_round
@@ -23,6 +30,7 @@ from tests.support.protocol import (
     list_assignments,
     upload_frames,
 )
+from tests.support.store import FailingStore
 
 
 async def create_backup(site):
@@ -36,9 +44,9 @@ async def restore_backup(site, backup, is_store_lost=True):
     site.participant = site.create_participant()
 
 
-async def start_alliance(**settings):
+async def start_alliance(**options):
     """Return an alliance whose first batch is labeled, its observer, site a, and a's labels."""
-    alliance = create_alliance(**settings)
+    alliance = create_alliance(**options)
     observer = RecordObserver(alliance)
     await run_round(alliance)
     labels = (await alliance.finish_queues())["a"]
@@ -207,6 +215,40 @@ async def test_restore_keeps_the_labels_that_the_store_still_holds():
     await restore_backup(site, backup, is_store_lost=False)
     await observer.run_rounds(1)
     assert await get_label_versions(site, later_labels) == {3}
+
+
+async def test_killed_restore_blocks_the_site_and_can_be_repeated():
+    alliance, observer, site, _ = await start_alliance()
+    backup = await create_backup(site)
+    await run_round(alliance)
+    later_labels = await label_queue(site)
+    store = FailingStore(await create_backup(site))
+    for write_count in itertools.count(1):
+        store.write_count = write_count
+        with contextlib.suppress(UnavailableError):
+            await restore_store(store, backup, pool_sequence=1)
+            break
+        assert await store.get(REGRESSION_KEY)
+    assert write_count > 2
+    await restore_backup(site, [item async for item in iterate_items(store, "")])
+    await observer.run_rounds(1)
+    assert await get_label_versions(site, later_labels) == {3}
+    await observer.check_spend(site)
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    rho=strategies.floats(1e-6, 1),
+    max_share=strategies.floats(1e-3, 0.99) | strategies.just(1.0),
+    remaining_charge=strategies.integers(0, 2**50),
+)
+def test_public_bound_covers_any_label_charge(rho, max_share, remaining_charge):
+    query = LabelQuery("test", rho, length=1, max_share=max_share)
+    blocks = [OuterProduct(np.full((1, 1), 100.0), np.ones((1, 1)))]
+    _, (charge,) = query.compute_vector(blocks, np.array([remaining_charge]))
+    charge_bound, decay_bound = query.compute_bounds()
+    min_remaining = remaining_charge * math.exp(-decay_bound / BOUND_SCALE)
+    assert remaining_charge - charge >= min_remaining - charge_bound * BOUND_SCALE
 
 
 async def test_replayed_attestation_and_replayed_opening_are_refused():

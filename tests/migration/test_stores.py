@@ -27,6 +27,7 @@ from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import RecordObserver, list_audit_violations, run_round
 from tests.support.pools import draw_features
 from tests.support.protocol import create_alliance, create_member, get_label_versions
+from tests.support.store import FailingStore
 
 FIXTURE_FILE = Path(__file__).with_name("release_stores.xz")
 FIXTURE = msgspec.msgpack.decode(lzma.decompress(FIXTURE_FILE.read_bytes()))
@@ -100,26 +101,6 @@ async def test_opened_steps_of_an_interrupted_epoch_are_kept():
     completed = await compute_precision(await upgrade_alliance(IDLE_STOP))
     await RecordObserver(alliance).run_rounds(1)
     assert await compute_precision(alliance) > (before + completed) / 2
-
-
-class FailingStore(MemoryStore):
-    """Fails after `write_count` writes, and lets other tasks run before each one."""
-
-    write_count = 10**6
-
-    async def _count_write(self):
-        await asyncio.sleep(0)
-        self.write_count -= 1
-        if self.write_count < 0:
-            raise UnavailableError("the server was killed")
-
-    async def commit(self, expected, writes):
-        await self._count_write()
-        return await super().commit(expected, writes)
-
-    async def delete_range(self, start, end):
-        await self._count_write()
-        await super().delete_range(start, end)
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ import shutil
 
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.memory import MemoryStore
 from tests.support.cluster import create_test_cluster
 
 
@@ -40,3 +41,23 @@ def copy_disks(cluster, names, source_name, target_name):
         ignore = shutil.ignore_patterns("*.tmp")
         shutil.copytree(directory / source_name, directory / target_name, ignore=ignore)
     cluster.start(names)
+
+
+class FailingStore(MemoryStore):
+    """Fails after `write_count` writes, and lets other tasks run before each one."""
+
+    write_count = 10**6
+
+    async def _count_write(self):
+        await asyncio.sleep(0)
+        self.write_count -= 1
+        if self.write_count < 0:
+            raise UnavailableError("the server was killed")
+
+    async def commit(self, expected, writes):
+        await self._count_write()
+        return await super().commit(expected, writes)
+
+    async def delete_range(self, start, end):
+        await self._count_write()
+        await super().delete_range(start, end)

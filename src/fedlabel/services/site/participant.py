@@ -254,10 +254,12 @@ class Participant:
         else:
             await self._refuse_regression(state, public.next_index)
         record = await prepare_installation(self._store, state, request, is_attested)
-        writes = None
+        writes: dict[str, bytes | None] = {}
         if public.batch.releases and self.name in public.get_federation().site_names:
             time = public.batch.releases[-1].time
             writes = await create_release_writes(self._store, public, self.name, time)
+        if self.name in public.departed_sites:
+            writes[DEPARTURE_KEY] = codec.encode(public.next_index)
         return await self._append_record(state, record, writes)
 
     async def _apply_proposal(
