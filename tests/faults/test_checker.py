@@ -21,6 +21,7 @@ from fedlabel.tools.faults.history import (
     Refusal,
     RefusalPeriod,
     RosterChange,
+    SentMessage,
     Upload,
     select_events,
 )
@@ -145,3 +146,15 @@ def test_only_the_last_unanswered_save_may_change_a_label(correct_run, is_last):
         LabelSave(attempt_time, attempt_time, SITE, stored.assignment_id, stored.label, False),
     ]
     assert (check_promises(evidence, history) == []) == is_last
+
+
+@pytest.mark.parametrize("was_sent", [False, True])
+def test_a_lost_answer_may_be_replaced_only_if_it_was_never_sent(correct_run, was_sent):
+    evidence, history = copy.deepcopy(correct_run)
+    site = evidence.sites[SITE]
+    first = site.list_entry_records()[0]
+    lost = replace(first, message=first.message + 1)
+    site.generations.insert(0, Generation([lost]))
+    history += [SentMessage.from_reply(SITE, 1, lost.message)] * was_sent
+    messages = [item.message for item in check_promises(evidence, history)]
+    assert messages == [f"{SITE} was charged 2 times for entry 0"] * was_sent

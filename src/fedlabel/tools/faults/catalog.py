@@ -24,6 +24,8 @@ class FaultKind(NamedTuple):
     """The fault lasts until a whole round has run under it, within the scoring deadline."""
     is_site_cut_off: bool = False
     can_overlap: bool = False
+    waiting_reason: str | None = None
+    """The fault lasts until the alliance's status gives this reason for the site."""
 
 
 def _create_node_chooser(*roles: Role) -> NodeChooser:
@@ -104,7 +106,14 @@ FAULT_KINDS = {
         requires_progress=True,
     ),
     # The prepare phase waits until each site has a server whose clock agrees with the others'.
-    "wrong-organization-clock": FaultKind(_choose_organization, injection.skew_clocks, 8.0),
+    "wrong-organization-clock": FaultKind(
+        _choose_site, injection.skew_clocks, waiting_reason="invalid_time"
+    ),
+    "wrong-coordinator-clock": FaultKind(
+        lambda cluster, _: cluster.find_nodes(Role.COORDINATOR),
+        injection.skew_clocks,
+        requires_progress=True,
+    ),
     "midnight": FaultKind(_choose_site, injection.change_date),
     "new-year": FaultKind(_choose_site, partial(injection.change_date, is_new_year=True)),
     "simultaneous-ticks": FaultKind(

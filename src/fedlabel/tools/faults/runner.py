@@ -13,6 +13,7 @@ from fedlabel.tools.faults.history import (
     Fault,
     HistoryFile,
     RosterChange,
+    SiteRestore,
     Upload,
     read_history,
     select_events,
@@ -62,6 +63,9 @@ class FaultRunner:
                 if "shifts" not in fault_names[: index + 1][-_SHIFT_FAULT_COUNT:]:
                     end_shifts(self._operator)
             end_shifts(self._operator)
+            for restore in select_events(read_history(self._history.path), SiteRestore):
+                if restore.site in testbed.workload.sites:
+                    testbed.wait_for_frame(restore.site, restore.end_time)
             self._report_progress("Collecting the stored records")
             finish_history(testbed)
             return testbed.collector.evidence
@@ -83,20 +87,25 @@ class FaultRunner:
         return self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS)
 
     @contextlib.contextmanager
-    def _inject_fault(self, name: str, kind: FaultKind) -> Iterator[None]:
+    def _inject_fault(self, name: str, kind: FaultKind) -> Iterator[str | None]:
         target = self._testbed.create_target(kind.choose_nodes(self._cluster, self._random))
         start_time = time.time()
         with kind.inject_fault(target):
             try:
-                yield
+                yield target.site
             finally:
                 fault = Fault(start_time, time.time(), name, target.site, (*target.nodes,))
                 self._history.append_event(fault)
 
     def _run_single_fault(self, name: str, kind: FaultKind) -> None:
         self._testbed.wait_for_round()
-        with self._inject_fault(name, kind):
+        with self._inject_fault(name, kind) as site:
             end_time = time.monotonic() + kind.min_seconds + self._draw_extra_seconds()
+            if reason := kind.waiting_reason:
+                self._testbed.wait_until(
+                    f"a round waits for {site} with {reason}",
+                    lambda: (site, reason) in self._testbed.fetch_waiting_reasons().items(),
+                )
             if kind.requires_progress:
                 timeout_seconds = self._cluster.federation.timing.scoring_deadline_seconds
                 for _ in range(2):  # The first round began before the fault.

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -12,7 +13,7 @@ from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.collector import Collector
-from fedlabel.tools.faults.history import HistoryFile, RefusalPeriod, Stall
+from fedlabel.tools.faults.history import HistoryFile, RefusalPeriod, SentMessage, Stall
 from fedlabel.tools.faults.injection import Target
 from fedlabel.tools.faults.layout import list_configs, read_sent_messages
 from fedlabel.tools.faults.network import Network, move_listeners
@@ -33,6 +34,7 @@ class Testbed:
         self.clocks = ClusterClocks(cluster)
         self.workload = Workload(cluster, history, self.clocks, seed)
         self.collector = Collector(cluster, self.retry_call)
+        self._recorded_messages = Counter[SentMessage]()
 
     def create_target(self, nodes: list[str]) -> Target:
         return Target(self.cluster, self.network, self.clocks, self.random, nodes)
@@ -54,7 +56,10 @@ class Testbed:
         self.clocks.advance_time()
 
     def record_sent_messages(self, site: str) -> None:
-        for message in read_sent_messages(self.cluster, site):
+        """Call it often: the servers' logs are rotated."""
+        messages = Counter(read_sent_messages(self.cluster, site)) - self._recorded_messages
+        self._recorded_messages += messages
+        for message in messages.elements():
             self.history.append_event(message)
 
     @contextlib.contextmanager
@@ -108,16 +113,23 @@ class Testbed:
             "a version is published", lambda: workload.latest_version > version, timeout_seconds
         )
 
+    def wait_for_frame(self, site: str, start_time: float) -> None:
+        workload, condition = self.workload.sites[site], f"an expert at {site} receives a frame"
+        self.wait_until(condition, lambda: workload.busy_time > start_time, BATCH_TIMEOUT_SECONDS)
+
     def wait_for_recovery(self) -> None:
         """A second disk may fail only when every copy of the data has been restored."""
         self.retry_call("every node is ready", self._check_readiness)
         if self.workload.are_rounds_scheduled:
             self.wait_for_commit()
         else:
+            start_time = time.time()
             self.wait_for_version()
+            self.wait_until("picks are released", lambda: self.workload.release_time > start_time)
         for name in self.workload.sites:
             is_replicated = partial(self._is_pool_replicated, name)
             self.wait_until(f"every shard of {name} has all its replicas", is_replicated)
+            self.record_sent_messages(name)
         self.collector.read_logs()
 
     def _check_readiness(self) -> None:

@@ -31,6 +31,7 @@ class Workload:
         """Scheduled rounds have deadlines, the barrier's noise and daily admission."""
         self.committed_round_index = -1
         self.latest_version = 0
+        self.release_time = 0.0
         self.is_round_running = False
         self._training_round_seconds = [1.0]
         self._cluster = cluster
@@ -78,6 +79,8 @@ class Workload:
         if summary["state"] == "committed":
             self.committed_round_index = max(round_index, self.committed_round_index)
             self.latest_version = max(summary["model_version"] or 0, self.latest_version)
+            if summary["releases_picks"]:
+                self.release_time = time.time()
             if summary["model_version"]:
                 self._training_round_seconds.append(time.time() - start_time)
             is_waiting = summary["releases_picks"] and not is_scheduled

@@ -29,6 +29,8 @@ def _list_servers(testbed: Testbed, site: str | None) -> list[str]:
 def _stop_servers(testbed: Testbed, site: str | None) -> Iterator[None]:
     servers = _list_servers(testbed, site)
     testbed.cluster.kill(servers)
+    if site:
+        testbed.record_sent_messages(site)
     with testbed.network.close_listeners(servers):
         yield
     testbed.cluster.start(servers)
@@ -99,8 +101,6 @@ def restore_site(operator: Operator, lost_roles: Sequence[Role]) -> str:
         with _stop_servers(testbed, site):
             testbed.collector.read_pool(site)
             testbed.collector.read_site_store(site)
-            if Role.SITE_SERVER in lost_roles:
-                testbed.record_sent_messages(site)
             if lost_roles:
                 _lose_disks(testbed, testbed.list_nodes(site, *lost_roles))
             options = [] if are_workers_lost else ["--workers-intact"]
