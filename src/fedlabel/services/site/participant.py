@@ -186,6 +186,8 @@ class Participant:
             return replace(reply, status=caught_up)
         public, opening = caught_up.public, request.opening
         federation = public.resolve_roster(opening)[0] if opening else public.get_federation()
+        is_member = self.name in federation.site_names
+        require(is_member, "this site is not in the round's roster", "unapproved_federation")
         if opening:
             validate_opening(public, opening, local, self.name, self._identity.is_simulation)
             if opening.is_timed(federation):
