@@ -25,7 +25,7 @@ from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 SCHEDULES = {
     "daily": [(1, 1700)],
     "shifts": [(3, 480)],
-    "small_teams": [(3, 250), (3, 250), (1, 1300)],
+    "small_teams": [(2, 260), (2, 260), (1, 500), (1, 900)],
     "rounds": [(48, 42)],
 }
 """Each day's number of batches and the picks that each permits. The last day repeats."""

@@ -1,4 +1,7 @@
-"""The default strategy: examples of each component, tests of candidate clusters, and outliers."""
+"""The default strategy: examples of each component, tests of candidate clusters, and outliers.
+
+journal/batch-learner.md has the measurements behind the constants.
+"""
 
 from dataclasses import dataclass
 
@@ -14,41 +17,63 @@ from fedlabel.learning.training.bands import (
     estimate_defect_rates,
     estimate_typicality_slope,
 )
-from fedlabel.learning.training.components import compute_confidences, get_projection_std
+from fedlabel.learning.training.components import compute_strengths, get_projection_std
 from fedlabel.learning.training.knowledge import Knowledge
 from fedlabel.learning.training.naming import TEST_PICK_COUNT
 from fedlabel.learning.training.state import join_columns
 
 PEAK_LOGIT = -1.3
 EXCESS_SLOPE = 0.5
-PURITY_CONFIDENCES = (0.03, 0.3, 0.6, 0.9)
-PURITIES = (0.15, 0.8, 0.8, 0.6)
-"""The share of its class among a component's picks, at those confidences. Until its bias has
-been learned, a component of a large pool may pick hardly anything else."""
+"""Picks just outside a boundary teach as much as those on it, and hold fewer of the class."""
+PURITY_STRENGTHS = (0.04, 0.13, 0.35, 0.9)
+PURITIES = (0.1, 0.2, 0.7, 0.6)
+"""The share of its class among a component's picks. It peaks before the bias has been learned."""
 BAND_PURITY = 0.3
+"""The share of a band's picks that one class may have."""
 CLAIM_STDS = 1.8
-"""A unit that lies less far along every component belongs to its band's group."""
+MAX_CLAIM_SCORE = 0.35
+"""A component claims its top 4% of the pool. The other units belong to their band's group."""
 CLASS_STDS = 3.0
 """The assumed distance of a class from the pool, which weighs a component against the bands."""
-CANDIDATE_SHARES = (0.45, 0.1)
-"""Of the picks, before and after the first labels."""
+RATE_EXPONENT = 2
+"""Outliers are picked with this power of their rate, since information grows with the square."""
+CANDIDATE_SHARES = (0.1, 0.45)
 BAND_SHARES = (0.06, 0.12)
-"""Of the other picks, when all classes are known and when none is."""
-BAND_EXPONENT = 2.0
+"""Of the picks, when all classes are known and when none is. A changed camera fills the outer
+bands, so their share also bounds what it can capture."""
+DISMISSAL_COUNT = 40
+"""Once about one search's candidates have been dismissed, further ones are half as promising."""
 FILLER_DECAY = 0.4
-"""Filler avoids the outer bands, where unknown defects and changed cameras put one site's frames.
-"""
+"""From band to band. In the outer ones, filler could be one site's unknown defect."""
 MIN_NEED = 0.1
 ADDITIONAL_NEED = 0.4
 IDLE_PENALTY = 0.2
+"""A class needs picks by its squared weakness. A second mode or an absent class may not exist."""
 MIN_CANDIDATE_STRATA = 8
+"""Enough for the tests of one batch."""
 
 
 def _select_candidates(knowledge: Knowledge) -> np.ndarray:
     """Return the indices of the likeliest candidates that have room for a stratum."""
     count = MAX_STRATUM_COUNT - BAND_COUNT - np.count_nonzero(knowledge.components.information)
     order = np.argsort(-knowledge.candidates.log_odds.max(axis=0), kind="stable")
-    return order[: max(count, MIN_CANDIDATE_STRATA)]
+    return order[: max(int(count), MIN_CANDIDATE_STRATA)]
+
+
+def _allocate_tests(
+    knowledge: Knowledge, weakness: float, count: float, class_limit: float
+) -> np.ndarray:
+    """Return the picks of each candidate. `weakness` is the mean over the classes."""
+    candidates, class_count = knowledge.candidates, knowledge.components.classes.max()
+    promise = weakness**2 / (1 + (candidates.is_dismissed.sum() / DISMISSAL_COUNT) ** 2)
+    # Picks that the classes and the better bands have no room for cost nothing.
+    spare_count = count - class_limit / BAND_PURITY * (class_count + BAND_COUNT / 2)
+    pick_count = max(np.interp(promise, (0, 1), CANDIDATE_SHARES) * count, spare_count)
+    # A test yields less than one frame of any given class, on average.
+    test_count = round(min(pick_count / TEST_PICK_COUNT, class_limit))
+    counts = np.zeros(len(candidates.radii))
+    counts[_select_candidates(knowledge)[:test_count]] = min(TEST_PICK_COUNT, class_limit)
+    return counts
 
 
 @dataclass(frozen=True)
@@ -59,78 +84,62 @@ class DefaultStrategy:
     uses_search = True
 
     def create_strata(self, knowledge: Knowledge) -> Strata:
-        indices, bands = _select_candidates(knowledge), knowledge.bands
-        centroids = knowledge.candidates.centroids[:, indices]
-        radii = knowledge.candidates.radii[indices]
+        indices, candidates = _select_candidates(knowledge), knowledge.candidates
+        radii = candidates.radii[indices]
         component_count = MAX_STRATUM_COUNT - BAND_COUNT - len(indices)
         return join_columns(
             component_groups.create_component_strata(knowledge, component_count),
-            strata.create_direction_strata(centroids, radii, radii),
-            strata.create_band_strata(knowledge.embedding.direction_count, bands.edges),
+            strata.create_direction_strata(candidates.centroids[:, indices], radii, radii),
+            strata.create_band_strata(knowledge.embedding.direction_count, knowledge.bands.edges),
         )
 
     def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
         embedding, components, candidates, bands = knowledge
-        frames, std = (
-            knowledge.analyze_frames(features),
-            get_projection_std(embedding.direction_count),
-        )
+        frames = knowledge.analyze_frames(features)
         groups, scores, filler_weights = component_groups.score_by_component(
             knowledge, frames, PEAK_LOGIT, EXCESS_SLOPE
         )
-        # By Bayes' rule, a band's log rate counts for more while a component is mostly noise.
-        confidences = compute_confidences(components, embedding.direction_count)
-        slopes = (1 - confidences) * std / (CLASS_STDS * np.sqrt(confidences + 0.02))
-        log_rates = np.log(estimate_defect_rates(bands))
+        # By Bayes' rule, an outlier's log rate counts for more while a component is mostly noise.
+        std = get_projection_std(embedding.direction_count)
+        strengths = compute_strengths(components, embedding.direction_count)
+        slopes = (1 - strengths) * std / (CLASS_STDS * np.sqrt(strengths + 0.02))
+        rates = estimate_defect_rates(bands)
         log_factors = estimate_typicality_slope(bands) * compute_typicalities(bands, frames.points)
-        scores += slopes[groups] * (
-            (log_rates - log_rates.max())[frames.band_indices] + log_factors
-        )
-        min_score = min(CLAIM_STDS * std, 0.35)
-        is_banded = frames.is_unexplained & (scores < min_score)
-        first_band = len(components.classes) + len(candidates.radii)
-        groups[is_banded] = first_band + frames.band_indices[is_banded]
-        scores[is_banded] = min_score + SOFTNESS * BAND_EXPONENT * log_factors[is_banded]
+        scores += slopes[groups] * (np.log(rates / rates.max())[frames.band_indices] + log_factors)
+
+        min_score = min(CLAIM_STDS * std, MAX_CLAIM_SCORE)
+        rows = frames.is_unexplained & (scores < min_score)
+        groups[rows] = len(components.classes) + len(candidates.radii) + frames.band_indices[rows]
+        scores[rows] = min_score + SOFTNESS * RATE_EXPONENT * log_factors[rows]
+
         indices = np.flatnonzero(candidates.pick_counts)
-        for index, values in zip(
-            indices, candidates.centroids.T[indices] @ frames.points.T, strict=True
-        ):
-            is_member = frames.is_unexplained & (
-                values > np.maximum(scores, candidates.radii[index])
-            )
-            groups[is_member], scores[is_member] = (
-                len(components.classes) + index,
-                values[is_member],
-            )
+        projections = candidates.centroids.T[indices] @ frames.points.T
+        for index, values in zip(indices, projections, strict=True):
+            rows = frames.is_unexplained & (values > np.maximum(scores, candidates.radii[index]))
+            groups[rows], scores[rows] = len(components.classes) + index, values[rows]
         return UnitScores(groups, scores, filler_weights * FILLER_DECAY**frames.band_indices)
 
     def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
-        embedding, components, candidates, bands = knowledge
-        confidences = compute_confidences(components, embedding.direction_count)
-        is_trained = bool(components.information.any())
-        ignorance = np.mean(1 - confidences[~components.is_additional])
-        max_count = class_limit / BAND_PURITY
-        # Picks that the classes have no room for cost nothing.
-        spare_count = count - max_count * (components.classes.max() + BAND_COUNT / 2)
-        share = np.interp(1 - ignorance**3, (0, 1), CANDIDATE_SHARES)
-        test_count = round(min(max(share * count, spare_count) / TEST_PICK_COUNT, class_limit))
-        candidate_counts = np.zeros(len(candidates.radii))
-        candidate_counts[_select_candidates(knowledge)[:test_count]] = min(
-            TEST_PICK_COUNT, class_limit
-        )
-        band_share = np.interp(ignorance, (0, 1), BAND_SHARES) if is_trained else 1
-        weights = estimate_defect_rates(bands) ** BAND_EXPONENT
-        other_count = count - candidate_counts.sum()
-        band_counts = np.minimum(band_share * other_count * weights / weights.sum(), max_count)
-        needs = (MIN_NEED + (1 - confidences) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
+        components = knowledge.components
+        strengths = compute_strengths(components, knowledge.embedding.direction_count)
+        weakness = float(np.mean(1 - strengths[~components.is_additional]))
+        test_counts = _allocate_tests(knowledge, weakness, count, class_limit)
+        other_count = count - test_counts.sum()
+
+        share = np.interp(weakness, (0, 1), BAND_SHARES) if components.information.any() else 1
+        weights = estimate_defect_rates(knowledge.bands) ** RATE_EXPONENT
+        max_band_counts = np.full(BAND_COUNT, class_limit / BAND_PURITY)
+        band_counts = np.minimum(share * other_count * weights / weights.sum(), max_band_counts)
+
+        needs = (MIN_NEED + (1 - strengths) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
         needs[components.is_additional] *= ADDITIONAL_NEED
-        purities = np.interp(confidences, PURITY_CONFIDENCES, PURITIES)
+        purities = np.interp(strengths, PURITY_STRENGTHS, PURITIES)
         examples = component_groups.allocate_by_component(
             components, needs, other_count - band_counts.sum(), class_limit, purities
         )
         return Allocation(
             count,
-            np.concatenate([examples.counts, candidate_counts, band_counts]),
-            np.concatenate([examples.max_counts, candidate_counts, np.full(BAND_COUNT, max_count)]),
-            candidate_counts,
+            np.concatenate([examples.counts, test_counts, band_counts]),
+            np.concatenate([examples.max_counts, test_counts, max_band_counts]),
+            test_counts,
         )

@@ -14,23 +14,26 @@ from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import compute_squared_norms
 
 BAND_COUNT = 6
+"""A first batch gives each about 30 labels."""
 OUTERMOST_UNIT_COUNT = 200
 """Ten times the noise of the histogram that finds the band's edge."""
 OUTERMOST_FRACTION = 1e-4
+"""In a large pool, it keeps the ratio between the sizes of adjacent bands under 7."""
 COUNT_SHARES = (0.06, 0.06)
-"""Of the training budget, for a normal and for a defect label. Gradients need more of the second.
-"""
+"""Of the training budget, for a normal and for a defect label. Counts get a noise of 4."""
 RETENTION_LABEL_COUNT = 3000
 """Counts decay over this many labels, since known defects stop counting and cameras change."""
 PRIOR_RATES = (0.02, 0.05, 0.09, 0.13, 0.17, 0.17)
 """From the innermost band. Defects are outliers, but the most extreme outliers are glitches."""
 PRIOR_LABEL_COUNT = 20
+"""About the variance of a count's privacy noise."""
 TYPICALITY_RANGE = 0.15
 """A cosine this far from the mean has a typicality of 1 or -1. It is about 1.5 deviations."""
-PRIOR_SLOPE = -0.6
+PRIOR_SLOPE = -0.4
 SLOPE_VARIANCE = 0.6
 """The prior of the change of log rate with typicality, as measured on the tuning data."""
 TYPICALITY_VARIANCE = 0.35
+"""It follows from `TYPICALITY_RANGE`."""
 
 
 class Bands(msgspec.Struct, frozen=True):

@@ -15,11 +15,13 @@ from fedlabel.learning.training.components import get_projection_std
 from fedlabel.learning.training.subspace import normalize_rows
 
 CENTROID_COUNT = 48
+"""Two or three batches can test this many."""
 STEP_SHARES = (0.05, 0.06, 0.08, 0.1, 0.14, 0.2, 0.4)
 """Of what a unit has left of its tail budget. The last step's noise stays in the centroids."""
 UNTRIMMED_STEP_COUNT = 3
-RESERVE_SHARE = 0.3
-"""Searches leave this share of the tail budget, which a unit needs to be picked."""
+"""Random centroids need these to reach their clusters."""
+RESERVE_SHARE = 0.5
+"""Searches leave this share of the tail budget, for being picked and for the label."""
 MIN_SUMMARY_COUNT = 4000
 """A pool of this size has enough units for the untrimmed steps of the first search."""
 MIN_POOL_COUNT = 150_000

@@ -11,11 +11,13 @@ from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.training.state import join_columns, select_columns
 
 MAX_COMPONENTS_PER_CLASS = 6
+"""It bounds the length of a gradient."""
 GROWTH_CONFIDENCE = 0.5
 """A class gets another component once one has this confidence, and all have half of it."""
-UNCONFIRMED_PENALTY = 2.5
+UNCONFIRMED_PENALTY = 3.0
 """In logits. An additional component may have learned only noise and wrong labels."""
 UNTRAINED_LOGIT = -5.3
+"""A class starts at a rate of 0.5%."""
 PRIOR_NORM_WEIGHT = 1.0
 """An untrained component ranks frames by their distance from the pool's mean."""
 BOUNDARY_DISTANCE = 4.6
@@ -30,7 +32,10 @@ WIDTH_EXPONENT = 0.33
 """The weights of a known class have this norm at 64 directions, and scale with this power."""
 CLUSTER_CONFIDENCE = 0.25
 """A named cluster's centroid is about as good a direction as 12 labels give."""
+SEPARATED_NORM = 0.9
+"""Of `TRAINED_NORM`. Weights that hold only noise reach about 0.3."""
 MERGE_COSINE = 0.35
+"""About three standard deviations of the cosine between unrelated directions."""
 PUBLISHED_NORM_WEIGHT = 5.0
 """The signal that a component's direction still misses shows in the norm of its frames."""
 
@@ -87,6 +92,21 @@ def compute_confidences(components: Components, direction_count: int) -> np.ndar
     return np.asarray(components.information / (components.information + prior))
 
 
+def compute_separations(components: Components, direction_count: int) -> np.ndarray:
+    """Return each squared weight norm as a share of that of a known class."""
+    norms = np.linalg.norm(components.weights, axis=0) / get_trained_norm(direction_count)
+    return np.asarray(np.minimum(norms / SEPARATED_NORM, 1) ** 2)
+
+
+def compute_strengths(components: Components, direction_count: int) -> np.ndarray:
+    """Return the confidences as far as the weights bear them out.
+
+    Wrong labels and a diffuse class add information, but their gradients cancel.
+    """
+    confidences = compute_confidences(components, direction_count)
+    return np.asarray(np.minimum(confidences, compute_separations(components, direction_count)))
+
+
 def compute_norm_weights(components: Components, direction_count: int) -> np.ndarray:
     """Return what the published classifier adds to each component's weight of the norm column."""
     doubts = 1 - compute_confidences(components, direction_count)
@@ -95,7 +115,7 @@ def compute_norm_weights(components: Components, direction_count: int) -> np.nda
 
 def create_classifier(embedding: Embedding, components: Components) -> Classifier:
     """Lower the bias of each additional component until labels have confirmed it."""
-    doubts = 1 - compute_confidences(components, embedding.direction_count)
+    doubts = (1 - compute_strengths(components, embedding.direction_count)) ** 3
     biases = components.biases - components.is_additional * UNCONFIRMED_PENALTY * doubts
     weights = components.weights.copy()
     weights[-1] += compute_norm_weights(components, embedding.direction_count)
@@ -125,9 +145,9 @@ def compute_prior_biases(
 
 def grow_components(components: Components, embedding: Embedding) -> Components:
     """Give each well-known class an untrained component, for the labels that the others miss."""
-    is_confident = compute_confidences(components, embedding.direction_count) > GROWTH_CONFIDENCE
+    confidences = compute_confidences(components, embedding.direction_count)
+    is_confident, is_started = confidences > GROWTH_CONFIDENCE, confidences > GROWTH_CONFIDENCE / 2
     counts = np.bincount(components.classes)
-    is_started = compute_confidences(components, embedding.direction_count) > GROWTH_CONFIDENCE / 2
     is_known = np.bincount(components.classes, is_started) == counts
     is_known &= np.bincount(components.classes, is_confident) > 0
     classes = np.flatnonzero(is_known & (counts > 0) & (counts < MAX_COMPONENTS_PER_CLASS))

@@ -22,6 +22,7 @@ from fedlabel.learning.training.components import (
     Components,
     compute_confidences,
     compute_prior_biases,
+    compute_separations,
     compute_weight_scales,
     get_prior_information,
     get_trained_norm,
@@ -37,10 +38,9 @@ from fedlabel.learning.training.preconditioner import (
 STEP_COUNT_RANGE = (3, 12)
 """Steps grow with the square root of the batch. More steps cost round trips, but no privacy."""
 POOLED_LABEL_COUNT = 150
-DOUBT_EXPONENT = 1.6
-MIN_DOUBT = 0.05
-"""Earlier labels spend their remaining budget over this many later ones, divided by their
-component's share of noise. An unknown class needs fast feedback, and a known one large sums."""
+MIN_DOUBT = 0.04
+"""Earlier labels spend their remaining budget over this many later ones, divided by the square of
+their component's share of noise. An unknown class needs fast feedback, a known one large sums."""
 NEW_LABEL_SHARES = (0.5, 0.75)
 """A misclassified label spends this range of its budget in its first epoch, by batch size."""
 MIN_PRODUCT_GAIN = 0.3
@@ -54,9 +54,9 @@ SATURATION = 0.3
 """A label whose residual is below this spends less, in proportion to the square."""
 FORGETTING = 0.7
 """The share of a component's information that an epoch with many labels replaces."""
-INFORMATION_DECAY = 0.04
+INFORMATION_DECAY = 0.08
 """In each epoch, so that months of wrong labels do not slow the learning of a new defect. It
-vanishes as confidence grows, so that they do not erase a defect that has stopped occurring."""
+vanishes as the weights grow, so that they do not erase a defect that has stopped occurring."""
 SAMPLING_VARIANCE = 0.2
 """Of a label's vector. It is low since a label's mass is spread over several epochs."""
 BIAS_DAMPING = 20.0
@@ -160,7 +160,7 @@ def compute_gradient_vectors(
     rows = apply_preconditioner(epoch.preconditioner, embedded.T).T
     min_shares = (batch.versions == epoch.version) * NEW_LABEL_SHARES[0]
     doubts = np.maximum(
-        (1 - compute_confidences(components, embedding.direction_count)) ** DOUBT_EXPONENT,
+        (1 - compute_confidences(components, embedding.direction_count)) ** 2,
         MIN_DOUBT,
     )
     shares = -np.expm1(-epoch.label_count * doubts / POOLED_LABEL_COUNT)
@@ -195,7 +195,7 @@ def _compute_gains(
     # With very many labels, sampling error exceeds the privacy noise.
     reliable_masses = masses / (1 + SAMPLING_VARIANCE * masses / (direction_count + 1))
     prior, added = get_prior_information(direction_count), masses * reliable_masses
-    doubts = 1 - compute_confidences(components, direction_count)
+    doubts = 1 - compute_separations(components, direction_count)
     retention = 1 - INFORMATION_DECAY * epoch.size * doubts**2
     retention -= FORGETTING * (added / (added + prior)) ** 2
     information = retention * components.information + added

@@ -42,7 +42,7 @@ from fedlabel.learning.training.state import join_columns, read_section, write_s
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`. A query's name starts with its phase."""
 
-    version = 3
+    version = 2
 
     def __init__(self, settings: LearnerSettings) -> None:
         arguments = settings, parse_options(settings.options), create_strategy(settings)

@@ -25,6 +25,7 @@ NAMING_LOG_ODDS = 2.5
 PURITIES = (0.4, 1.0)
 """The equally likely shares of its class among the picks of a defective cluster."""
 DUPLICATE_COSINE = 0.5
+"""One kind of glitch takes many similar centroids, and one test dismisses them all."""
 DISMISSED_RADIUS = 0.75
 """Relative to the radius, which covers only a cluster's core. Later searches skip these units."""
 MAX_CANDIDATE_COUNT = 192
@@ -41,6 +42,10 @@ class Candidates(msgspec.Struct, frozen=True):
     """That the cluster belongs to each defect class."""
     pick_counts: np.ndarray
     """The expected number of its picks in the open batch."""
+
+    @property
+    def is_dismissed(self) -> np.ndarray:
+        return np.asarray(self.log_odds.max(axis=0) < PRIOR_LOG_ODDS - 0.1)
 
 
 def create_candidates(search: Search, class_count: int) -> Candidates:
@@ -70,7 +75,7 @@ def merge_candidates(old: Candidates, new: Candidates) -> Candidates:
 
 def find_dismissed(candidates: Candidates, points: np.ndarray) -> np.ndarray:
     """Return whether each point is near a cluster that is probably normal."""
-    dismissed = select_columns(candidates, candidates.log_odds.max(axis=0) < PRIOR_LOG_ODDS - 0.1)
+    dismissed = select_columns(candidates, candidates.is_dismissed)
     projections = dismissed.centroids.T @ points.T
     return np.asarray(np.any(projections > DISMISSED_RADIUS * dismissed.radii[:, None], axis=0))
 
@@ -99,7 +104,7 @@ def update_log_odds(
 def promote_candidates(
     candidates: Candidates, components: Components, embedding: Embedding
 ) -> tuple[Candidates, Components]:
-    """Move the clusters that are more likely defective than not to the components."""
+    """Move the clusters that are almost surely defective to the components."""
     is_named = candidates.log_odds.max(axis=0) > NAMING_LOG_ODDS
     for index in np.flatnonzero(is_named):
         class_index = 1 + int(candidates.log_odds[:, index].argmax())

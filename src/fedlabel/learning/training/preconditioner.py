@@ -13,6 +13,7 @@ from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.training import whitening
 
 DECAY = 0.98
+"""In each epoch, so that later classes can change the result."""
 SMOOTHING = 0.7
 """In standard deviations of the log variances, so about four parts of the spectrum can differ."""
 POWER_FLOOR = 0.075

@@ -11,7 +11,8 @@ from fedlabel.learning.training.options import Options
 FIRST_BATCH_COUNT = 200
 """At a defect rate of 15%, five classes each get the 6 labels that the noise lets through."""
 FIRST_BATCH_SHARE = 0.3
-RAMP_LABEL_COUNT = 2000
+"""Where batches are a day apart, a larger first one saves a day."""
+RAMP_LABEL_COUNT = 2600
 """The share of the permitted picks grows by 1 over this many labels, as the model gets to choose.
 """
 MIN_RELEASE_COUNT = 60
