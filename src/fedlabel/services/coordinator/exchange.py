@@ -89,13 +89,13 @@ class Exchange:
         self, site_name: str, request: SyncRequest, restore_id: bytes
     ) -> dict[str, Reply]:
         """Ask the other members to sign the head of the log for a restored site."""
-        federation, replies = self._state.federation, {}
+        replies = {}
 
         async def request_attestation(name: str) -> None:
             with contextlib.suppress(UnavailableError):
                 replies[name] = await self.call_site(name, replace(request, restore_id=restore_id))
 
-        names = {*self._site_names, *(federation.site_names if federation else ())} - {site_name}
+        names = set(self._site_names or self._state.get_federation().site_names) - {site_name}
         await asyncio.gather(*map(request_attestation, sorted(names)))
         return replies
 
