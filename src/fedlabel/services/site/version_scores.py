@@ -15,6 +15,8 @@ _MIN_LABEL_COUNT = 20
 _MIN_WARNING_LABEL_COUNT = 50
 _MAX_LABEL_DROP = 0.08
 _MAX_TEST_DROP = 0.05
+_MIN_WARNING_PRECISION = 0.2
+"""A site whose only defect labels are errors gets random figures below this."""
 _CHUNK_ROW_COUNT = 1000
 
 Predictor = Callable[[np.ndarray], np.ndarray]
@@ -84,7 +86,7 @@ class VersionScorer:
         if not figures:
             return None
         newest, best = max(figures), max(figures, key=figures.__getitem__)
-        if figures[best] - figures[newest] <= max_drop:
+        if figures[best] < _MIN_WARNING_PRECISION or figures[best] - figures[newest] <= max_drop:
             return None
         return (
             f"Model quality has dropped: on {source}, version {newest} has an average precision of "

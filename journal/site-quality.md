@@ -1,0 +1,61 @@
+# A site's own quality figure
+
+## Problem
+
+One import with two classes swapped spoiled the model for every site, and nothing showed it. A site
+needs a figure that orders versions as a held-out test set would, from its own labels alone.
+
+## Method
+
+`python -m benchmarks.lifecycle.record_runs` runs five days of a scenario with simulated experts and a
+swapped import on day 4. `quality_figures` then takes the pairs of versions that are at least 0.05
+apart in test AP, and prints the share that a figure orders correctly, as the mean over eight sites
+with 34 to about 1,500 labels. The design was chosen on six scenarios, and then checked on five others.
+
+| Figure | Six scenarios, mean (range) |
+|---|---|
+| AP on the version's next batch | 0.76 (0.63 to 0.90) |
+| AP on all labels that the version has not seen | 0.86 (0.75 to 0.95) |
+| The same with AUC | 0.71 |
+| The same with class-balanced log likelihood | 0.86 |
+| The same with 5,000 random frames added as normal | 0.78 |
+| Summed differences of consecutive versions on their common unseen labels | 0.86 (0.65 to 0.98) |
+| AP on the labels that no version has seen | 0.62 (0.37 to 0.83) |
+| **AP on all labels, seen or not** | **0.98 (0.93 to 1.00)** |
+
+The wrong guess was that a fair figure must leave out training labels. Each version then gets its own
+test, and later picks are harder, which outweighs the differences between versions. A differentially
+private model can hardly memorize a label, so the same labels for all cost little. Both figures are
+reported. The comparison with the local model, which does memorize, uses only unseen labels.
+
+| Later scenario | Unseen labels | All labels |
+|---|---|---|
+| heating | 0.88 | 0.99 |
+| letter | 0.99 | 1.00 |
+| letter_rare | 0.70 | 0.97 |
+| thermal | 0.73 | 0.71 |
+| wordnet | no pair 0.05 apart | |
+
+In thermal, five of the eight sites hold no defects, so their defect labels are all errors, and every
+figure is below 0.1. Such a site needs a test file. The other three order the last four versions
+correctly.
+
+## The warning
+
+On the six scenarios, 72 site and version pairs were at least 0.05 below an earlier version in test
+AP, and 256 were within 0.02.
+
+| Rows compared | Threshold | Drops found | False warnings |
+|---|---|---|---|
+| The next batch, which arrives a version late | 0.08 | 14 | 3 |
+| All labels so far | 0.15 | 40 | 0 |
+| **All labels so far** | **0.08** | **57** | **1** |
+| All labels so far | 0.05 | 59 | 4 |
+
+Two of thermal's sites without defects then warned of a drop from 0.09, so the better version must
+now reach 0.2.
+
+Drift is the largest Kolmogorov-Smirnov distance over the features, which needs no scale and no stored
+baseline. It warned at all eight sites of the one scenario that drifts in those days, and at none in
+the other ten. The local model is kernel ridge regression on 256 landmarks, which has a closed form.
+No alternative was measured for either.
