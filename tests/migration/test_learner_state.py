@@ -14,7 +14,9 @@ from tests.support.defect_data import draw_defects, measure_precisions
 def test_first_new_model_is_as_good_as_the_last_old_one(feature_count):
     features, labels = draw_defects(10_000, feature_count, severity=4)
     projection = np.eye(feature_count, dtype=np.float32) / feature_count**0.5
-    embedding = Embedding(features.mean(axis=0), 4 * features.std(axis=0), 4 * projection, 0 * projection[0])
+    embedding = Embedding(
+        features.mean(axis=0), 4 * features.std(axis=0), 4 * projection, 0 * projection[0]
+    )
     embedded, classes = embed_features(embedding, features), np.array([1, 2])
     weights = np.column_stack([120 * embedded[labels == index].mean(axis=0) for index in classes])
     old = Classifier(embedding, weights, np.full(2, -8, np.float32), classes)

@@ -7,6 +7,7 @@ import functools
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation, Member
@@ -25,6 +26,10 @@ _DELAY_COST = 1.65
 
 It grows with the square root of the duration. With it, 8 experts finish 3 batches a day.
 """
+_FIRST_EXCLUSIVE_SHARE = 0.6
+"""A defect that filled the pool's outer bands took half of the first batch."""
+_MIN_EARLY_PICK_COUNT = 150
+"""Fewer first labels show no class above the noise, so small teams get up to a day for them."""
 _MIN_BUDGET_SHARE = 0.6
 _EARLY_SECONDS = 2 * SECONDS_PER_DAY
 """After this time, labels matter more than feedback: a batch that uses less takes a working day."""
@@ -38,6 +43,13 @@ _MIN_ADDITION_SHARE = 0.1
 
 def list_staffed_members(federation: Federation) -> list[Member]:
     return [member for member in federation.members if member.has_experts]
+
+
+@functools.lru_cache(maxsize=4)
+def widen_exclusive_share(federation: Federation) -> Federation:
+    """Return the settings for the first batch, most of whose outliers may be one unknown defect."""
+    share = max(federation.max_exclusive_share, _FIRST_EXCLUSIVE_SHARE)
+    return replace(federation, max_exclusive_share=share)
 
 
 def compute_site_shares(federation: Federation) -> np.ndarray:
@@ -112,8 +124,9 @@ def plan_deadline(federation: Federation, round_time: int, age_seconds: float = 
     counts = np.minimum(budgets, (capacities / compute_max_shares(federation)).min(axis=1))
     utilities = counts / np.maximum(budgets, 1) * np.exp(-_DELAY_COST * np.sqrt(progress))
     utilities *= counts >= pacing.MIN_PICK_COUNT
-    if age_seconds >= _EARLY_SECONDS:
-        utilities *= (counts >= _MIN_BUDGET_SHARE * budgets) | (progress > 1 - 1e-6)
+    min_count = _MIN_EARLY_PICK_COUNT if age_seconds < _EARLY_SECONDS else math.inf
+    is_large = counts >= np.minimum(min_count, _MIN_BUDGET_SHARE * budgets)
+    utilities *= is_large | (progress > 1 - 1e-6)
     if not utilities.any():
         return round_time + day_round_count * period
     return int(deadlines[np.argmax(utilities >= (1 - 1e-6) * utilities.max())])

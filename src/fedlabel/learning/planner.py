@@ -9,7 +9,7 @@ from msgspec.structs import astuple, replace
 from fedlabel.core.accounting import NOISE_STD, Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.batches import Batch
 from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
-from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.mechanisms.reservation import (
     ConfirmationQuery,
     FinalQuery,
@@ -59,7 +59,11 @@ def create_context(state: PublicState) -> RoundContext:
     limits = PickLimits()
     if not state.leaving_sites:
         limits = batching.compute_pick_limits(
-            federation, _find_open_batch(state), state.budget, current.time, state.is_scheduled
+            _get_batch_settings(state),
+            _find_open_batch(state),
+            state.budget,
+            current.time,
+            state.is_scheduled,
         )
     return RoundContext(
         round_index=state.round_index,
@@ -75,6 +79,15 @@ def create_context(state: PublicState) -> RoundContext:
     )
 
 
+def _get_batch_settings(state: PublicState) -> Federation:
+    federation, releases = (
+        state.get_federation(),
+        () if state.batch.is_closed else state.batch.releases,
+    )
+    has_labels = state.assigned_estimate > 1 + sum(item.forecast.pick_count for item in releases)
+    return federation if has_labels else batching.widen_exclusive_share(federation)
+
+
 def _find_open_batch(state: PublicState) -> Batch:
     """Return the batch that this round's picks join. A training round opens a new one."""
     current, batch = state.get_round(), state.batch
@@ -82,7 +95,9 @@ def _find_open_batch(state: PublicState) -> Batch:
         return replace(batch, is_timed=batch.is_timed and current.is_timed)
     deadline = current.time + batching.UNTIMED_CLAIM_SECONDS
     if current.is_timed:
-        deadline = batching.plan_deadline(state.get_federation(), current.time, current.age_seconds)
+        deadline = batching.plan_deadline(
+            _get_batch_settings(state), current.time, current.age_seconds
+        )
     return state.create_batch(deadline)
 
 
