@@ -18,6 +18,7 @@ def test_first_new_model_is_as_good_as_the_last_old_one(feature_count):
         features.mean(axis=0), 4 * features.std(axis=0), 4 * projection, 0 * projection[0]
     )
     embedded, classes = embed_features(embedding, features), np.array([1, 2])
+    embedded -= embedded.mean(axis=0)
     weights = np.column_stack([120 * embedded[labels == index].mean(axis=0) for index in classes])
     old = Classifier(embedding, weights, np.full(2, -8, np.float32), classes)
     arrays = {
@@ -30,6 +31,7 @@ def test_first_new_model_is_as_good_as_the_last_old_one(feature_count):
         "Components.biases": old.biases,
         "Components.information": np.full(2, 5000.0),
         "Components.idle_epochs": np.zeros(2, np.int64),
+        "Schedule.phase": np.array(0),
         "Survey.unit_count": np.array(200_000.0),
         "Survey.first_round_index": np.array(1),
     }

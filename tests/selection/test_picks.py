@@ -8,6 +8,7 @@ from fedlabel.learning.selection import strategies
 from tests.support.defect_data import draw_defects, run_rounds
 
 LIMITS = PickLimits(600, np.array([90.0]), np.array([1 / 9]))
+SMALL_LIMITS = PickLimits(300, np.array([45.0]), np.array([1 / 9]))
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin", "random"])
@@ -29,6 +30,17 @@ def test_picks_of_one_class_stay_within_the_exclusive_limit(strategy):
     batches = [run.run_round(len(labels), LIMITS, age_days=3 + index) for index in range(12)]
     counts = np.mean([np.bincount(labels[rows], minlength=3)[1:] for rows in batches[4:]], axis=0)
     assert np.all((counts > 0.01 * 600) & (counts < LIMITS.compute_exclusive_limit(600)))
+
+
+@pytest.mark.parametrize("feature_count", [8, 64])
+def test_unknown_defect_that_fills_the_outer_bands_stays_within_the_limit(feature_count):
+    features, labels = draw_defects(40_000, feature_count, class_count=2, severity=12)
+    counts, limits = [], []
+    for seed in range(4):
+        run = CentralRun(features, labels, seed)
+        counts.append(labels[run.run_round(len(labels), SMALL_LIMITS)].sum())
+        limits.append(run.state["Calibration.class_limit"])
+    assert 0.3 * np.mean(limits) < np.mean(counts) < 1.3 * np.mean(limits)
 
 
 @pytest.mark.parametrize("pool_size", [150, 600])
@@ -54,4 +66,5 @@ def test_example_strategy_picks_mostly_defects(monkeypatch):
     features, labels = draw_defects(20_000, defect_rate=0.03)
     run = CentralRun(features, labels, strategy="likely-defect")
     run.add_labels(np.arange(2000))
-    assert 0.5 < np.mean(labels[run.run_round(len(labels), 200)] > 0) < 0.85
+    rows = np.concatenate([run.run_round(len(labels), 200) for _ in range(3)])
+    assert 0.5 < np.mean(labels[rows] > 0) < 0.85

@@ -11,6 +11,7 @@ from fedlabel.learning.selection.strata import (
 )
 from fedlabel.learning.training.components import Components
 from fedlabel.learning.training.knowledge import MIN_DEFECT_LOGIT, FrameAnalysis, Knowledge
+from fedlabel.learning.training.subspace import normalize_rows
 
 FILLER_LOGIT = -4.5
 """Filler must not add to a class's picks, so it avoids frames with a probability over 1%."""
@@ -53,8 +54,20 @@ def score_by_component(
     peaks = np.minimum((peak_logit - components.biases) / gains, np.where(gains < 10, 0.95, np.inf))
     excess = projections[np.arange(len(groups)), groups] - peaks[groups] - rivals / gains[groups]
     scores = np.clip(peaks, *_PEAK_RANGE)[groups] + np.minimum(excess, -excess_slope * excess)
+    axes = normalize_rows(components.weights[: frames.points.shape[1]].T)[groups]
+    directions = normalize_rows(frames.points - axes * np.vecdot(frames.points, axes)[:, None])
     filler_weights = np.exp(np.clip(2 * (FILLER_LOGIT - logits.max(axis=1)), -8, 0))
-    return UnitScores(groups, scores, filler_weights * frames.is_unexplained)
+    return UnitScores(groups, scores, filler_weights * frames.is_unexplained, directions)
+
+
+def divide_picks(count: float, weights: np.ndarray, max_counts: np.ndarray) -> np.ndarray:
+    counts = np.zeros(len(weights))
+    # Each pass gives what the full groups could not take to the others.
+    for _ in range(4):
+        open_weights = weights * (counts < 0.999 * max_counts)
+        counts += (count - counts.sum()) * open_weights / (open_weights.sum() + 1e-12)
+        counts = np.clip(counts, 0, max_counts)
+    return counts
 
 
 def allocate_by_component(
@@ -71,10 +84,4 @@ def allocate_by_component(
     weights = weights * (components.information > 0)
     class_weights = np.bincount(components.classes, weights * purities)[components.classes]
     max_counts = class_limit * weights / (class_weights + 1e-12)
-    counts = np.zeros(len(weights))
-    # Each pass gives what the full classes could not take to the others.
-    for _ in range(4):
-        open_weights = weights * (counts < 0.999 * max_counts)
-        counts += (count - counts.sum()) * open_weights / (open_weights.sum() + 1e-12)
-        counts = np.clip(counts, 0, max_counts)
-    return Allocation(count, counts, max_counts)
+    return Allocation(count, divide_picks(count, weights, max_counts), max_counts)

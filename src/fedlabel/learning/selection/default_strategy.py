@@ -21,15 +21,16 @@ from fedlabel.learning.training.components import compute_strengths, get_project
 from fedlabel.learning.training.knowledge import Knowledge
 from fedlabel.learning.training.naming import TEST_PICK_COUNT
 from fedlabel.learning.training.state import join_columns
+from fedlabel.learning.training.subspace import normalize_rows
 
 PEAK_LOGIT = -1.3
 EXCESS_SLOPE = 0.5
 """Picks just outside a boundary teach as much as those on it, and hold fewer of the class."""
 PURITY_STRENGTHS = (0.04, 0.13, 0.35, 0.9)
-PURITIES = (0.1, 0.2, 0.7, 0.6)
+PURITIES = (0.1, 0.25, 0.85, 0.65)
 """The share of its class among a component's picks. It peaks before the bias has been learned."""
-BAND_PURITY = 0.3
-"""The share of a band's picks that one class may have."""
+BAND_PURITIES = np.array([0.1, 0.15, 0.2, 0.3, 0.45, 0.6])
+"""The share of a band's picks that one unknown class may have, from the innermost band."""
 CLAIM_STDS = 1.8
 MAX_CLAIM_SCORE = 0.35
 """A component claims its top 4% of the pool. The other units belong to their band's group."""
@@ -60,6 +61,11 @@ def _select_candidates(knowledge: Knowledge) -> np.ndarray:
     return order[: max(int(count), MIN_CANDIDATE_STRATA)]
 
 
+def _get_claim_score(knowledge: Knowledge) -> float:
+    std = get_projection_std(knowledge.embedding.direction_count)
+    return min(CLAIM_STDS * std, MAX_CLAIM_SCORE)
+
+
 def _allocate_tests(
     knowledge: Knowledge, weakness: float, count: float, class_limit: float
 ) -> np.ndarray:
@@ -67,7 +73,7 @@ def _allocate_tests(
     candidates, class_count = knowledge.candidates, knowledge.components.classes.max()
     promise = weakness**2 / (1 + (candidates.is_dismissed.sum() / DISMISSAL_COUNT) ** 2)
     # Picks that the classes and the better bands have no room for cost nothing.
-    spare_count = count - class_limit / BAND_PURITY * (class_count + BAND_COUNT / 2)
+    spare_count = count - class_limit / BAND_PURITIES.mean() * (class_count + BAND_COUNT / 2)
     pick_count = max(np.interp(promise, (0, 1), CANDIDATE_SHARES) * count, spare_count)
     # A test yields less than one frame of any given class, on average.
     test_count = round(min(pick_count / TEST_PICK_COUNT, class_limit))
@@ -96,7 +102,7 @@ class DefaultStrategy:
     def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
         embedding, components, candidates, bands = knowledge
         frames = knowledge.analyze_frames(features)
-        groups, scores, filler_weights = component_groups.score_by_component(
+        groups, scores, filler_weights, directions = component_groups.score_by_component(
             knowledge, frames, PEAK_LOGIT, EXCESS_SLOPE
         )
         # By Bayes' rule, an outlier's log rate counts for more while a component is mostly noise.
@@ -107,17 +113,19 @@ class DefaultStrategy:
         log_factors = estimate_typicality_slope(bands) * compute_typicalities(bands, frames.points)
         scores += slopes[groups] * (np.log(rates / rates.max())[frames.band_indices] + log_factors)
 
-        min_score = min(CLAIM_STDS * std, MAX_CLAIM_SCORE)
+        min_score = _get_claim_score(knowledge)
         rows = frames.is_unexplained & (scores < min_score)
         groups[rows] = len(components.classes) + len(candidates.radii) + frames.band_indices[rows]
         scores[rows] = min_score + SOFTNESS * RATE_EXPONENT * log_factors[rows]
+        directions[rows] = normalize_rows(frames.points[rows])
 
         indices = np.flatnonzero(candidates.pick_counts)
         projections = candidates.centroids.T[indices] @ frames.points.T
         for index, values in zip(indices, projections, strict=True):
             rows = frames.is_unexplained & (values > np.maximum(scores, candidates.radii[index]))
             groups[rows], scores[rows] = len(components.classes) + index, values[rows]
-        return UnitScores(groups, scores, filler_weights * FILLER_DECAY**frames.band_indices)
+        filler_weights *= FILLER_DECAY**frames.band_indices
+        return UnitScores(groups, scores, filler_weights, directions)
 
     def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
         components = knowledge.components
@@ -126,10 +134,12 @@ class DefaultStrategy:
         test_counts = _allocate_tests(knowledge, weakness, count, class_limit)
         other_count = count - test_counts.sum()
 
-        share = np.interp(weakness, (0, 1), BAND_SHARES) if components.information.any() else 1
+        # Components that are mostly noise explore for each other, unless they are few.
+        share = np.interp(weakness, (0, 1), BAND_SHARES) + weakness**4 / (1 + len(strengths) ** 2)
+        share = share if components.information.any() else 1
         weights = estimate_defect_rates(knowledge.bands) ** RATE_EXPONENT
-        max_band_counts = np.full(BAND_COUNT, class_limit / BAND_PURITY)
-        band_counts = np.minimum(share * other_count * weights / weights.sum(), max_band_counts)
+        max_band_counts = class_limit / BAND_PURITIES
+        band_counts = component_groups.divide_picks(share * other_count, weights, max_band_counts)
 
         needs = (MIN_NEED + (1 - strengths) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
         needs[components.is_additional] *= ADDITIONAL_NEED
@@ -137,9 +147,11 @@ class DefaultStrategy:
         examples = component_groups.allocate_by_component(
             components, needs, other_count - band_counts.sum(), class_limit, purities
         )
+        radii = np.pad(knowledge.candidates.radii, (len(needs), BAND_COUNT))
         return Allocation(
             count,
             np.concatenate([examples.counts, test_counts, band_counts]),
             np.concatenate([examples.max_counts, test_counts, max_band_counts]),
             test_counts,
+            np.maximum(radii, _get_claim_score(knowledge)) - SOFTNESS,
         )

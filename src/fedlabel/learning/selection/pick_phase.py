@@ -53,13 +53,13 @@ class PickPhase(Phase):
             return write_sections(calibration.apply_sum(picks, self.settings, total))
         knowledge, strata = read_knowledge(state), read_section(state, Strata)
         count = compute_pick_count(read_section(state, Schedule), self.options, context)
-        class_limit = max(context.pick_limits.compute_exclusive_limit(count), 0)
+        class_limit = max(context.pick_limits.compute_exclusive_limit(count), 0.0)
         allocation = self.strategy.allocate_picks(knowledge, count, class_limit)
         pick_counts = knowledge.candidates.pick_counts + allocation.candidate_counts
         histogram = tails.read_histogram(query, self.settings, total)
         unit_count = float(np.clip(UNITS_PER_PICK * count, *UNIT_COUNT_RANGE))
         return write_sections(
-            calibration.start_calibration(context.round_index, allocation),
+            calibration.start_calibration(context.round_index, allocation, class_limit),
             replace(knowledge.candidates, pick_counts=pick_counts),
             tails.choose_tails(strata, histogram, unit_count, 0, context.age_days),
         )

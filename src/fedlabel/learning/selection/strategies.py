@@ -44,7 +44,7 @@ class RandomStrategy:
 
     def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
         zeros = np.zeros(len(features), np.int64)
-        return UnitScores(zeros, zeros, np.ones(len(features)))
+        return UnitScores(zeros, zeros, np.ones(len(features)), np.zeros((len(features), 1)))
 
     def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
         return Allocation(count, np.zeros(1), np.zeros(1))
