@@ -43,7 +43,7 @@ DIRECTION_SHARE = 0.05
 FULL_DIRECTION_RATE = 0.12
 """A unit with this pick probability pays that share. 30 picks of a class then exceed the noise."""
 ALIGNMENT_STDS = 2.3
-MAX_ALIGNMENT_COSINE = 0.55
+MAX_ALIGNMENT_COSINE = 0.45
 """1% of unrelated units lie this far along a direction, or more if there are few features."""
 
 
@@ -134,7 +134,7 @@ def _find_aligned(calibration: Calibration, units: UnitScores) -> np.ndarray:
 def _get_coarse_targets(allocation: Allocation, settings: LearnerSettings) -> np.ndarray:
     """Return the number of each group's units that the fine thresholds must cover."""
     count_std = settings.noise_std / math.sqrt(2 * settings.tail_rho * COARSE_SHARE)
-    return 2 * allocation.counts + 3 * count_std
+    return np.asarray(2 * allocation.counts + 3 * count_std)
 
 
 def _compute_probability_columns(calibration: Calibration, units: UnitScores) -> np.ndarray:

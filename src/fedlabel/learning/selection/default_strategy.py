@@ -136,10 +136,10 @@ class DefaultStrategy:
 
         # Components that are mostly noise explore for each other, unless they are few.
         share = np.interp(weakness, (0, 1), BAND_SHARES) + weakness**4 / (1 + len(strengths) ** 2)
-        share = share if components.information.any() else 1
+        band_count = other_count * (share if components.information.any() else 1)
         weights = estimate_defect_rates(knowledge.bands) ** RATE_EXPONENT
         max_band_counts = class_limit / BAND_PURITIES
-        band_counts = component_groups.divide_picks(share * other_count, weights, max_band_counts)
+        band_counts = component_groups.divide_picks(band_count, weights, max_band_counts)
 
         needs = (MIN_NEED + (1 - strengths) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
         needs[components.is_additional] *= ADDITIONAL_NEED

@@ -21,6 +21,8 @@ from fedlabel.learning.training.state import read_section, write_sections
 UNIT_COUNT_RANGE = (12_000, 40_000)
 UNITS_PER_PICK = 150
 """Sites fetch and score this many units, so that the classifier has a choice within each tail."""
+LIMIT_MARGIN = 10
+"""Strategies plan for up to this many fewer picks of a class, since thresholds are that noisy."""
 
 
 class PickPhase(Phase):
@@ -54,7 +56,8 @@ class PickPhase(Phase):
         knowledge, strata = read_knowledge(state), read_section(state, Strata)
         count = compute_pick_count(read_section(state, Schedule), self.options, context)
         class_limit = max(context.pick_limits.compute_exclusive_limit(count), 0.0)
-        allocation = self.strategy.allocate_picks(knowledge, count, class_limit)
+        safe_limit = class_limit**2 / (class_limit + LIMIT_MARGIN)
+        allocation = self.strategy.allocate_picks(knowledge, count, safe_limit)
         pick_counts = knowledge.candidates.pick_counts + allocation.candidate_counts
         histogram = tails.read_histogram(query, self.settings, total)
         unit_count = float(np.clip(UNITS_PER_PICK * count, *UNIT_COUNT_RANGE))
