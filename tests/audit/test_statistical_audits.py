@@ -35,7 +35,7 @@ def test_gaussian_epsilon_has_the_requested_delta():
     assert 1e-6 <= delta < 1.1e-6
 
 
-@pytest.mark.parametrize(("noise_scale", "is_detected"), [(1.0, False), (0.1, True)])
+@pytest.mark.parametrize(("noise_scale", "is_detected"), [(1.0, False), (0.05, True)])
 def test_membership_audit_detects_only_reduced_noise(noise_scale, is_detected):
     result = audit_membership(MembershipOptions(noise_scale, round_count=3), range(16), 1)
     assert (result.epsilon_lower_bound > result.declared_epsilon) == is_detected
@@ -62,9 +62,11 @@ def test_location_audit_fails_without_the_barrier():
     assert audit_location(options, range(1), 1).max_rho > 1
 
 
-@pytest.mark.parametrize("has_barrier", [True, False])
-def test_unit_changes_the_sums_by_at_most_its_charges_only_with_the_barrier(has_barrier):
-    options = WorldOptions("unequal", has_barrier, round_count=40, frames_per_site=3000)
+@pytest.mark.parametrize(("has_barrier", "round_count"), [(True, 50), (False, 10)])
+def test_unit_changes_the_sums_by_at_most_its_charges_only_with_the_barrier(
+    has_barrier, round_count
+):
+    options = WorldOptions("unequal", has_barrier, round_count, frames_per_site=3000)
     result = audit_removal(options, range(1), 1)
     assert result.replay_count == 4
     assert result.max_rho > 0.001

@@ -119,7 +119,7 @@ def test_up_refuses_other_settings_for_an_existing_cluster(stopped_cluster):
         ([], "--classes and --feature-count"),
         (["--classes", "normal", "--feature-count", 8], "number of classes"),
         (["--classes", "a,a", "--feature-count", 8], "unique"),
-        (["--classes", "a,b", "--feature-count", 513], "feature_count"),
+        (["--classes", "a,b", "--feature-count", 4097], "feature_count"),
     ],
 )
 def test_invalid_options_create_nothing(tmp_path, options, expected_message):

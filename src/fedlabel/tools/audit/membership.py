@@ -35,7 +35,8 @@ from fedlabel.tools.audit.alliance import (
 from fedlabel.tools.audit.statistics import Accuracy, estimate_accuracy, run_trials
 
 _COLLUDER, _CANARY_SITE = "site_0", "site_1"
-_COLLUDER_FRAME_COUNT = 5000
+_COLLUDER_FRAME_COUNT = 600
+"""So few that the canary gets a label within the first day."""
 
 
 @dataclasses.dataclass(frozen=True)
