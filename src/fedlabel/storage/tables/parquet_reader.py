@@ -13,7 +13,7 @@ from fedlabel.storage.tables.chunk import TableChunk, normalize_name, select_col
 
 _READ_BUFFER_BYTES = 16 << 20
 """For all columns together."""
-_MAX_CHUNK_BYTES = 96 << 20
+_MAX_CHUNK_BYTES = 48 << 20
 _MAX_NUMBER_BYTES = 8
 
 
