@@ -44,6 +44,8 @@ class SiteWorkload:
         self.are_claims_paused = False
         self.busy_time = 0.0
         """When an expert last received a frame."""
+        self.idle_time = 0.0
+        """When the last claim began that found the queue empty."""
         self.upload_end_times: dict[int, float] = {}
         """By batch id. It is infinite until the upload has been answered."""
         self._expert_count = len(cluster.description.get_site(name).expert_tokens)
@@ -93,6 +95,7 @@ class SiteWorkload:
         claim = events.Claim(start_time, end_time, self.name, f"expert_{expert_index}", *details)
         self._record(claim)
         if claim.assignment_id is None:
+            self.idle_time = max(start_time, self.idle_time)
             self.clients.stop_event.wait(_POLL_SECONDS)
             return
         self.busy_time = end_time

@@ -14,8 +14,8 @@ from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.site_workload import SiteWorkload
 
 _POLL_SECONDS = 0.1
-_IDLE_SECONDS = 0.5
-_MAX_QUEUE_WAIT_SECONDS = 10.0
+_INACTIVE_SECONDS = 3.0
+_MAX_QUEUE_WAIT_SECONDS = 30.0
 _QUEUE_WAIT_PROBABILITY = 0.8
 _CLAIM_DEADLINE_SECONDS = 3.0
 """An hour of the cluster's calendar, after which an open claim no longer holds a manual batch."""
@@ -94,7 +94,8 @@ class Workload:
         while time.time() < start_time + _MAX_QUEUE_WAIT_SECONDS and not stop_event.wait(
             _POLL_SECONDS
         ):
-            if all(
-                site.busy_time < time.time() - _IDLE_SECONDS for site in list(self.sites.values())
-            ):
+            # The experts of a site that is down or has left neither get frames nor find none.
+            min_time = time.time() - _INACTIVE_SECONDS
+            active = [site for site in list(self.sites.values()) if site.busy_time > min_time]
+            if all(site.idle_time > start_time for site in active):
                 return
