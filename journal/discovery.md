@@ -1,5 +1,8 @@
 # Discovery: the first ten labels of a class
 
+This describes release 0.1.0, whose source has the scripts that it names.
+[Learning from batches](batch-learner.md) has what replaced parts of it.
+
 ## Problem
 
 On real data the default strategy was no better than margin sampling, and on text embeddings it

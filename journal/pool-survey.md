@@ -1,5 +1,8 @@
 # Learning the feature transform from the pool
 
+This describes release 0.1.0, whose source has the scripts that it names.
+[Learning from batches](batch-learner.md) has what replaced parts of it.
+
 ## Problem
 
 Users bring features of any magnitude and offset. One Shuttle column has its 1st and 99th

@@ -1,5 +1,8 @@
 # Private training: pooled epochs with Kalman gains
 
+This describes release 0.1.0, whose source has the scripts that it names.
+[Learning from batches](batch-learner.md) has what replaced parts of it.
+
 ## Problem
 
 A label has ρ ≈ 0.72 for its whole life. That is one vector of norm 1.2 against noise of standard

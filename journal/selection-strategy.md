@@ -1,5 +1,8 @@
 # Selection: novelty bands, examples of weak classes, then the margin
 
+This describes release 0.1.0, whose source has the scripts that it names.
+[Learning from batches](batch-learner.md) has what replaced parts of it.
+
 ## Problem
 
 Margin sampling refines the classes that the model knows and does not find the others. The first

@@ -1,5 +1,8 @@
 # The threshold search
 
+This describes release 0.1.0, whose source has the scripts that it names.
+[Learning from batches](batch-learner.md) has what replaced parts of it.
+
 ## Problem
 
 A round must find a key above which about 42 of up to 360M units lie, from noisy histograms. A

@@ -1,6 +1,6 @@
 """Drives a learner over one array, with floating-point noise and each unit's budgets.
 
-Every row is a unit. It is hundreds of times faster than a simulated federation.
+Every row is a unit. It needs no sites, stores, masks or exact noise.
 """
 
 import numpy as np

@@ -6,7 +6,8 @@ The data directory must contain:
   David Slate), from the UCI repository through Debian's `r-cran-mlbench`, with the class in the
   last column;
 - the two training files of Fashion-MNIST (Zalando Research; Debian's `dataset-fashion-mnist`);
-- `fashion.parquet` and `wordnet.parquet`, which the scripts `benchmarks/quality/embed_*.py` write.
+- `fashion.npz` and `wordnet.parquet`, which the scripts in `benchmarks/quality/sources/` write;
+- `scenarios/`, if any scenario of that benchmark is used.
 """
 
 import gzip
