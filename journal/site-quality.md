@@ -37,8 +37,8 @@ reported. The comparison with the local model, which does memorize, uses only un
 | wordnet | no pair 0.05 apart | |
 
 In thermal, five of the eight sites hold no defects, so their defect labels are all errors, and every
-figure is below 0.1. Such a site needs a test file. The other three order the last four versions
-correctly.
+figure is below 0.1. Such a site needs a test file. The other three show the rise and the
+drop.
 
 ## The warning
 

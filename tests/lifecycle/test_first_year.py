@@ -13,6 +13,7 @@ import numpy as np
 import onnx
 import pyarrow.csv
 import pyarrow.parquet
+import pytest
 
 from fedlabel import Client
 from fedlabel.services.site.assignments import format_assignment_id
@@ -278,6 +279,7 @@ def erase_group(operators):
     assert find_files(operators.north_directory, patterns) | find_files(backup, patterns) == set()
 
 
+@pytest.mark.timeout(1200)
 def test_first_year(tmp_path, monkeypatch):
     monkeypatch.setenv(THRESHOLD_VARIABLE, "0")
     cluster = open_cluster(tmp_path / "cluster", site_count=4, expert_count=12)
