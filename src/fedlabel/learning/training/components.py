@@ -185,7 +185,7 @@ def add_direction(
 
 def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:
     """Fit the same logits in the embedding `new`, by least squares on synthetic frames."""
-    if np.array_equal(old.projection, new.projection):
+    if old.output_count == new.output_count and np.array_equal(old.projection, new.projection):
         return components
     if not components.information.any():
         return create_components(new, components.classes)
