@@ -47,3 +47,7 @@ average of 20 to 50, and varied up to threefold between runs.
 
 Moving 440,000 labels took 47 s. Ten years were not measured again. A backup and a restore still hold all
 labels in the memory of their command.
+
+An import looks each row up in the archive several times. At a site with 100,000 labels and a load
+average of 30, one of 50,000 rows exceeded the client's timeout of 37 s, which is now 4 minutes longer.
+Its duration was not measured.

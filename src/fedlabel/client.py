@@ -15,6 +15,8 @@ JsonObject = dict[str, Any]
 Source = str | Path | bytes
 """The path or the content of a Parquet or CSV file."""
 
+_IMPORT_SECONDS = 240.0
+"""The time of an import follows its rows, and a small file can have the maximum of 50,000."""
 _LONG_POLL_SECONDS = 2.0
 _LABELING_FAILOVER_SECONDS = 1.5
 """A lost host refuses no connection. An expert waits this long for it, as on the labeling page."""
@@ -95,7 +97,9 @@ class Client:
         `replace` corrects stored labels, and `confirm` accepts a file that contradicts the model.
         """
         query = urlencode({"replace": int(replace), "confirm": int(confirm)})
-        return self._upload(f"/v1/labels?{query}", create_file_body(source, None))
+        path, body = f"/v1/labels?{query}", create_file_body(source, None)
+        wait_seconds = body.processing_seconds + _IMPORT_SECONDS
+        return _parse_object(self._upload_transport.send("POST", path, body, wait_seconds))
 
     def claim_assignment(self) -> JsonObject | None:
         """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
