@@ -28,6 +28,8 @@ class Clients:
         self, cluster: LocalCluster, history: events.HistoryFile, site: str | None
     ) -> None:
         self.stop_event = threading.Event()
+        self.restart_time = 0.0
+        """When the operator last started the servers. It is infinite while they are stopped."""
         self._cluster = cluster
         self._record = history.append_event
         self._site = site
@@ -77,7 +79,7 @@ class Clients:
                 result = send_request(self.get_connection(expert_index))
                 return start_time, time.time(), result
             except UnavailableError as error:
-                if time.time() > start_time + _OPERATION_TIMEOUT_SECONDS:
+                if time.time() > max(start_time, self.restart_time) + _OPERATION_TIMEOUT_SECONDS:
                     condition = f"a request is answered ({error})"
                     self._record(events.Stall(start_time, time.time(), condition))
                     break

@@ -57,6 +57,9 @@ class Workload:
         self.sites[name] = site
         site.start_clients()
 
+    def get_clients(self, site: str | None) -> Clients:
+        return self.sites[site].clients if site else self.coordinator
+
     def list_clients(self) -> list[Clients]:
         return [*(site.clients for site in self.sites.values()), self.coordinator]
 

@@ -52,7 +52,7 @@ def rotate_keys(operator: Operator) -> str | None:
     operator.run_command(site, "keys rotate")
     testbed.wait_until("the nodes have stopped", lambda: not any(map(cluster.get_pid, nodes)))
     cluster.start(nodes)
-    (testbed.workload.sites[site].clients if site else testbed.workload.coordinator).reconnect()
+    testbed.workload.get_clients(site).reconnect()
     public_file = get_organization(cluster, site).get_public_file(site)
     operator.edit_federation("update-keys", public_file if site else f"--coordinator={public_file}")
     operator.install_federation()

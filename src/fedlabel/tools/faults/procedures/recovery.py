@@ -1,6 +1,7 @@
 """Backups, restores of a site, and rebuilds of the alliance store, as in the runbook."""
 
 import contextlib
+import math
 import shutil
 import tempfile
 import time
@@ -27,12 +28,14 @@ def _list_servers(testbed: Testbed, site: str | None) -> list[str]:
 
 @contextlib.contextmanager
 def _stop_servers(testbed: Testbed, site: str | None) -> Iterator[None]:
-    servers = _list_servers(testbed, site)
+    servers, clients = _list_servers(testbed, site), testbed.workload.get_clients(site)
+    clients.restart_time = math.inf  # Each command has its own timeout.
     testbed.cluster.kill(servers)
     if site:
         testbed.record_sent_messages(site)
     with testbed.network.close_listeners(servers):
         yield
+    clients.restart_time = time.time()
     testbed.cluster.start(servers)
 
 
