@@ -1,0 +1,216 @@
+"""Faults, and the procedures that the manual gives to operators."""
+
+import contextlib
+import random
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+
+from experiments.black_box import frames
+from experiments.black_box.cluster import erase_disks, kill_nodes, list_processes, wait_until
+
+OUTAGE_SECONDS = 10
+
+
+class Procedures:
+    def __init__(self, cluster, workload):
+        self.cluster, self.workload = cluster, workload
+
+    def wait_for_condition(self, description, condition):
+        with self.cluster.record_event("wait", condition=description) as event:
+            event["is_satisfied"] = wait_until(condition)
+
+    def wait_for_random_step(self):
+        """Return within a round, or while the experts label its picks."""
+        start = time.monotonic()
+        wait_until(lambda: self.workload.round_start > start, 20)
+        time.sleep(random.uniform(0, 2.5))
+
+    @contextlib.contextmanager
+    def inject_fault(self, kind, *name_parts, **fields):
+        nodes = self.cluster.find_nodes(*name_parts)
+        with contextlib.ExitStack() as stack:
+            if kind == "pause":
+                for process in list_processes(nodes):
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        process.suspend()
+                        stack.callback(process.resume)
+            else:
+                kill_nodes(nodes)
+            names = [node["name"] for node in nodes]
+            with self.cluster.record_event("fault", kind=kind, nodes=names, **fields):
+                yield
+        if kind == "erase":
+            erase_disks(nodes)
+        self.cluster.start_nodes()
+
+    def fail_replicas(self, kind, *name_parts):
+        """Fail one replica of each named role in every organization. Rounds must continue."""
+        self.wait_for_random_step()
+        with self.inject_fault(kind, *name_parts, is_redundant=True):
+            self.workload.wait_for_commit()
+        self.wait_for_condition("replication", lambda: all(map(self.is_replicated, self.sites)))
+
+    @property
+    def sites(self):
+        return list(self.cluster.sites)
+
+    def is_replicated(self, site):
+        status = self.cluster.send_request("status", site, "GET /v1/status")["reply"]
+        is_healthy = all(node["is_healthy"] for node in status["nodes"])
+        return is_healthy and not status["pool"]["under_replicated_shard_count"]
+
+    def fail_site(self, kind, site):
+        self.wait_for_random_step()
+        with self.inject_fault(kind, site, absent_site=site):
+            for _ in range(OUTAGE_SECONDS):
+                time.sleep(1)
+                self.cluster.send_request("start_round", None, "POST /v1/rounds")
+
+    def kill_all_nodes(self):
+        self.wait_for_random_step()
+        with self.inject_fault("kill", ""):
+            time.sleep(1)
+
+    def partition_sites(self):
+        """Pause both coordinators while frames are queued, which cuts off every site."""
+        self.workload.is_labeling_paused = True
+        time.sleep(2)
+        self.workload.wait_for_commit("releases_picks")
+        with self.inject_fault("pause", "alliance-server", is_partition=True):
+            time.sleep(OUTAGE_SECONDS)
+            for site in self.sites:
+                self.cluster.send_request("queue", site, "GET /v1/queue")
+            self.workload.is_labeling_paused = False
+            time.sleep(5)
+
+    def interrupt_import(self, site):
+        """Kill both servers of `site` during a series of imports that are not retried."""
+        files = [frames.create_frame_ids(1000) for _ in range(4)]
+        with ThreadPoolExecutor(1) as executor:
+            start = time.monotonic()
+            futures = [
+                executor.submit(self.workload.import_labels, site, frame_ids, "interrupted_import")
+                for frame_ids in files
+            ]
+            futures[0].result()
+            time.sleep(random.uniform(0.4, 0.9) * (time.monotonic() - start))
+            with self.inject_fault("kill", f"{site}-server"):
+                for future in futures:
+                    future.result()
+
+    def erase_group(self, site):
+        """Erase a labeled group. One worker is down when the command starts."""
+        self.wait_for_condition("an answer to erase", lambda: len(self.workload.answers[site]) > 1)
+        group_id = self.workload.answers[site].pop(0)["group_id"]
+        arguments = "frames", "erase", "--group-id", group_id
+        with self.cluster.record_event("erasure", site=site, group_id=group_id, files=[]) as event:
+            with ThreadPoolExecutor(1) as executor:
+                with self.inject_fault("kill", f"{site}-worker-0"):
+                    future = executor.submit(self.cluster.run_command, *arguments, site=site)
+                    time.sleep(4)
+                future.result()
+            for path in (self.cluster.directory / site).rglob("*"):
+                with contextlib.suppress(FileNotFoundError):
+                    if path.is_file() and group_id.encode() in path.read_bytes():
+                        event["files"].append(str(path))
+
+    def restore_site(self, site, *lost_roles):
+        """Back up `site`, publish a version, erase the disks of `lost_roles`, and restore."""
+        cluster, backup_directory = self.cluster, self.cluster.output_directory / f"{site}-backup"
+        body = {"name": "temporary", "role": "expert"}
+        token = cluster.send_request("account", site, "POST /v1/accounts", json=body)["reply"]
+        self.wait_for_random_step()
+        with cluster.record_event("restore", site=site, lost_roles=lost_roles) as event:
+            cluster.run_command("backup", backup_directory, site=site)
+            cluster.send_request("account", site, "DELETE /v1/accounts/temporary")
+            self.workload.revoked_tokens.append((site, token["token"]))
+            self.workload.wait_for_commit("model_version")
+            self.wait_for_random_step()
+            event["stop_time"] = time.monotonic()
+            lost_names = [f"{site}-{role}" for role in lost_roles]
+            kill_nodes(cluster.find_nodes(f"{site}-server", *lost_names))
+            event["loss_time"] = time.monotonic()
+            if lost_roles:
+                # A local cluster can only start all nodes, so its servers briefly see the loss.
+                erase_disks(cluster.find_nodes(*lost_names))
+                cluster.start_nodes()
+                kill_nodes(cluster.find_nodes(f"{site}-server"))
+            options = [] if "worker" in lost_roles else ["--workers-intact"]
+            cluster.run_command("restore", backup_directory, *options, site=site)
+            event["restart_time"] = time.monotonic()
+            cluster.start_nodes()
+            if "worker" in lost_roles:
+                self.resume_uploads(site)
+        self.upload_claimed_groups(site)
+
+    def resume_uploads(self, site):
+        paths = [self.cluster.output_directory / name for name in ("frames.csv", "labels.csv")]
+        for path, files in zip(paths, [self.workload.uploads, self.workload.imports], strict=True):
+            frame_ids = [frame_id for file in list(files[site]) for frame_id in file]
+            path.write_bytes(frames.encode_csv(frame_ids, has_labels=path.stem == "labels"))
+        self.cluster.run_command("resume-uploads", paths[0], "--labels", paths[1], site=site)
+
+    def upload_claimed_groups(self, site):
+        """Upload a new frame of each group that an expert has seen. None may be picked again."""
+        claims = [event for event in list(self.cluster.events) if event["operation"] == "claim"]
+        claims = [claim for claim in claims if (claim["site"], claim["status"]) == (site, 200)]
+        frame_ids = frames.create_sibling_ids(claim["reply"]["frame_id"] for claim in claims)
+        self.workload.upload_frames(site, frame_ids)
+
+    def wait_for_membership(self, site, is_member):
+        def has_expected_members():
+            read = self.cluster.send_request("latest_model", "site_0", "GET /v1/models/latest")
+            return (site in read["reply"]["members"]) == is_member
+
+        self.wait_for_condition(f"{site} is_member={is_member}", has_expected_members)
+
+    @contextlib.contextmanager
+    def exclude_site(self, command, site):
+        """Run `federation COMMAND`, and kill a coordinator and a server while it takes effect."""
+        with self.cluster.record_event("absence", site=site) as event:
+            self.cluster.run_command("federation", command, self.cluster.federation_file, site)
+            self.wait_for_random_step()
+            with self.inject_fault("kill", "alliance-server-0", f"{site}-server-0"):
+                self.wait_for_membership(site, False)
+                event["absent_from"] = time.monotonic()
+            yield event
+
+    def suspend_site(self, site):
+        with self.exclude_site("suspend-site", site) as event:
+            with self.inject_fault("kill", site):
+                self.workload.wait_for_commit("model_version")
+            event["absent_until"] = time.monotonic()
+            arguments = "federation", "resume-site", self.cluster.federation_file, site
+            self.cluster.run_command(*arguments)
+            self.wait_for_membership(site, True)
+        self.upload_claimed_groups(site)
+
+    def remove_site(self, site):
+        with self.exclude_site("remove-site", site) as event:
+            event["is_permanent"] = True
+
+    def edit_federation(self, **settings):
+        text = self.cluster.federation_file.read_text()
+        for name, value in settings.items():
+            text = re.sub(rf"(?m)^{name} = .*$", f"{name} = {value}", text)
+        with self.cluster.record_event("settings", **settings):
+            temporary_file = self.cluster.output_directory / "federation.toml"
+            temporary_file.write_text(text)
+            temporary_file.replace(self.cluster.federation_file)
+
+    def exhaust_budget(self):
+        """Lower the budget to just above the day's bound, and use it up during a failover."""
+        bound = self.workload.list_commits(0)[-1]["budget_upper_bound"]
+        self.edit_federation(daily_label_budget=bound + 600, round_seconds=3600)
+        start = time.monotonic()
+
+        def is_budget_spent():
+            commits = self.workload.list_commits(start)[-3:]
+            return len(commits) == 3 and not any(item["releases_picks"] for item in commits)
+
+        self.wait_for_random_step()
+        with self.inject_fault("kill", "server-1", is_redundant=True):
+            self.wait_for_condition("three rounds without picks", is_budget_spent)

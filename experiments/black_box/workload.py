@@ -1,0 +1,170 @@
+"""Simulated experts, cameras, operators and model readers, which run during all faults."""
+
+import contextlib
+import random
+import threading
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+from experiments.black_box import frames
+from experiments.black_box.cluster import wait_until
+
+UPLOAD_GROUP_COUNTS = {"site_0": 200, "site_1": 100, "site_2": 50, "site_3": 30}
+
+
+def choose_other_label(label):
+    return random.choice([name for name in frames.CLASSES if name != label])
+
+
+class Workload:
+    def __init__(self, cluster):
+        self.cluster, self.send_request = cluster, cluster.send_request
+        self.is_stopping, self.is_labeling_paused = threading.Event(), False
+        # By site: the frame ids of each file that was sent, and the answers not yet corrected.
+        self.uploads, self.imports, self.answers = (defaultdict(list) for _ in range(3))
+        self.round_start, self.finished_rounds, self.revoked_tokens = 0, [], []
+
+    def label_frame(self, site, expert):
+        token = self.cluster.sites[site]["expert_tokens"][expert]
+        if self.is_labeling_paused:
+            time.sleep(0.2)
+            return
+        claim = self.send_request("claim", site, "POST /v1/claims", token=token, expert=expert)
+        time.sleep(random.uniform(0.1, 1.5) if claim["status"] == 200 else 2)
+        if claim["status"] != 200 or random.random() < 0.05:
+            return
+        request_line = f"PUT /v1/labels/{claim['reply']['assignment_id']}"
+        frame_id = claim["reply"]["frame_id"]
+
+        def save_label(operation, label, **body):
+            fields = {"expert": expert, "frame_id": frame_id, "label": label}
+            body["label"] = label
+            return self.send_request(
+                operation, site, request_line, token=token, json=body, **fields
+            )
+
+        label = frames.get_true_label(frame_id)
+        (variant,) = random.choices(["once", "repeat", "conflict", "replace"], [85, 9, 3, 3])
+        save = save_label("save", label)
+        if save["status"] != 200:
+            return
+        if variant == "repeat":
+            save_label("repeat_save", label)
+        elif variant == "conflict":
+            save_label("conflicting_save", choose_other_label(label))
+        elif variant == "replace":
+            save_label("replace", random.choice([None, choose_other_label(label)]), replace=True)
+        else:
+            self.answers[site].append(save["reply"])
+
+    def upload_frames(self, site, frame_ids, operation="upload"):
+        if operation == "upload":
+            self.uploads[site].append(frame_ids)
+        fields = {"first_frame_id": frame_ids[0], "row_count": len(frame_ids)}
+        body = frames.encode_csv(frame_ids)
+        self.send_request(operation, site, "POST /v1/frames", body=body, **fields)
+
+    def import_labels(self, site, frame_ids, operation="import"):
+        self.imports[site].append(frame_ids)
+        body = frames.encode_csv(frame_ids, has_labels=True)
+        if operation == "invalid_import":
+            body += b"_unknown_class"
+        options = {"body": body, "frame_ids": frame_ids}
+        options["is_retried"] = operation != "interrupted_import"
+        return self.send_request(operation, site, "POST /v1/labels?confirm=true", **options)
+
+    def run_camera(self, site):
+        """Upload new groups, and sometimes an earlier file or new frames of its groups."""
+        frame_ids = frames.create_frame_ids(UPLOAD_GROUP_COUNTS[site])
+        self.upload_frames(site, frame_ids + frames.create_sibling_ids(frame_ids))
+        if random.random() < 0.2:
+            self.upload_frames(site, random.choice(self.uploads[site]), "repeat_upload")
+        if random.random() < 0.2:
+            self.upload_frames(site, frames.create_sibling_ids(random.choice(self.uploads[site])))
+        self.send_request("privacy", site, "GET /v1/privacy")
+        self.is_stopping.wait(3)
+
+    def run_operator(self, site):
+        """Import labels, upload more frames of their groups, and correct one answer."""
+        frame_ids = frames.create_frame_ids(10)
+        (operation,) = random.choices(["import", "invalid_import"], [4, 1])
+        if self.import_labels(site, frame_ids, operation)["status"] == 200:
+            self.upload_frames(site, frames.create_sibling_ids(frame_ids))
+        if answers := self.answers[site]:
+            answer = answers.pop(random.choice([-1, random.randrange(len(answers))]))
+            label = choose_other_label(answer["label"])
+            request_line = f"POST /v1/labels/{answer['assignment_id']}/corrections"
+            fields = {"frame_id": answer["frame_id"], "former_label": answer["label"]}
+            self.send_request(
+                "correction", site, request_line, json={"label": label}, label=label, **fields
+            )
+        self.is_stopping.wait(random.uniform(2, 6))
+
+    def read_model(self):
+        site, other_site = random.sample(list(self.cluster.sites), 2)
+        read = self.send_request("latest_model", site, "GET /v1/models/latest", is_retried=False)
+        if read["status"] == 200 and random.random() < 0.2:
+            version = read["reply"]["version"]
+            request_line = f"GET /v1/models/{version}/onnx"
+            self.send_request("onnx", other_site, request_line, is_retried=False, version=version)
+        time.sleep(0.2)
+
+    def send_revoked_tokens(self):
+        for site, token in list(self.revoked_tokens):
+            self.send_request("revoked_token", site, "GET /v1/session", token=token)
+        self.is_stopping.wait(1)
+
+    def is_queue_finished(self, site):
+        read = self.send_request("status", site, "GET /v1/status", is_retried=False)
+        counts = read["reply"]["labeling"] if read["status"] == 200 else {}
+        return not counts.get("queued_count") and not counts.get("claimed_count")
+
+    def run_round(self):
+        self.round_start = time.monotonic()
+        summary = self.send_request("start_round", None, "POST /v1/rounds")["reply"]
+        while summary["state"] == "running" and not self.is_stopping.is_set():
+            request_line = f"GET /v1/rounds/{summary['round_index']}?wait_seconds=1"
+            summary = self.send_request("round", None, request_line)["reply"]
+        self.finished_rounds.append(summary | {"start": self.round_start})
+        if random.random() < 0.85:
+            wait_until(lambda: all(map(self.is_queue_finished, self.cluster.sites)), 15)
+
+    def list_commits(self, start):
+        rounds = self.finished_rounds
+        return [item for item in rounds if item["start"] > start and item["state"] == "committed"]
+
+    def wait_for_commit(self, field="state", timeout_seconds=120):
+        """Wait until a round that starts after this call has committed with `field` set."""
+        with self.cluster.record_event("wait", condition=f"commit with {field}") as event:
+            event["is_satisfied"] = wait_until(
+                lambda: any(item[field] for item in self.list_commits(event["start"])),
+                timeout_seconds,
+            )
+
+    def repeat_call(self, function, *arguments):
+        while not self.is_stopping.is_set():
+            function(*arguments)
+
+    @contextlib.contextmanager
+    def run_clients(self):
+        calls = [(self.run_round,), (self.send_revoked_tokens,), *3 * [(self.read_model,)]]
+        for name, site in self.cluster.sites.items():
+            for _ in range(5):
+                self.upload_frames(name, frames.create_frame_ids(3 * UPLOAD_GROUP_COUNTS[name]))
+            calls += [(self.run_camera, name), (self.run_operator, name)]
+            calls += [(self.label_frame, name, i) for i in range(len(site["expert_tokens"]))]
+        with ThreadPoolExecutor(len(calls)) as executor:
+            futures = [executor.submit(self.repeat_call, *call) for call in calls]
+            try:
+                yield
+            finally:
+                self.is_stopping.set()
+        for future in futures:
+            future.result()
+
+    def read_final_state(self, site):
+        self.cluster.read_pages("final_assignments", site, "/v1/assignments")
+        self.cluster.read_pages("final_labels", site, "/v1/labeled-frames")
+        for frame_ids in self.uploads[site]:
+            self.upload_frames(site, frame_ids, "repeat_upload")
