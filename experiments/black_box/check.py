@@ -230,8 +230,8 @@ def check_statuses(history):
         if not is_expected and status in (401, 403, 404, 409):
             is_cancelled = claim and is_across_restore(history, claim, event)
             if event["operation"] == "correction":
-                save = history.writes[event["frame_id"]][0][1]
-                is_cancelled = is_cancelled and history.may_be_lost(save)
+                writes = history.writes.get(event["frame_id"], ())
+                is_cancelled = any(history.may_be_lost(save) for _, save in writes)
             is_expected = is_cancelled or history.may_be_refused(event)
         yield "unexpected status", not is_expected, event
         if status >= 400:

@@ -32,6 +32,12 @@ def find_imported_assignment(history):
     return history.assignments[find_event(history, "import")["frame_ids"][0]]
 
 
+def remove_item(history, removed):
+    for page in history.select("final_assignments", "final_labels"):
+        items = page["reply"]["items"]
+        items[:] = [item for item in items if item["frame_id"] != removed["frame_id"]]
+
+
 def copy_event(history, event, time, **fields):
     times = {"start": time + 0.001, "last_start": time + 0.001, "end": time + 0.002}
     history.events.append(event | times | fields)
@@ -103,12 +109,12 @@ MUTATIONS = {
     "P1 label has other features": lambda history: next(iter(history.labels.values()))[
         "features"
     ].reverse(),
-    "P1 partial import": lambda history: find_imported_assignment(history).update(frame_id=""),
+    "P1 partial import": lambda history: remove_item(history, find_imported_assignment(history)),
     "P1 frames lost": edit_reply("repeat_upload", duplicate_count=0),
     "P2 group sent twice": lambda history: repeat_claim(history, expert=-1),
     "P2 group sent after its label": repeat_claim,
     "P2 claim has other features": edit_reply("claim", features=[]),
-    "P2 assignment not listed": lambda history: find_assignment(history).update(frame_id=""),
+    "P2 assignment not listed": lambda history: remove_item(history, find_assignment(history)),
     "P2 open assignment replaced": replace_open_assignment,
     "P2 budget exceeded": edit_event("settings", daily_label_budget=1000),
     "P2 upper bound too low": lambda history: history.commits[-1].update(budget_upper_bound=1000),
