@@ -61,6 +61,13 @@ The design started at 5%. With the barrier's noise, that leaves 60% of the budge
 The default is 2%. That does not weaken the barrier: the learner is told how many picks of one defect
 fit, and gets more of them by planning a smaller batch.
 
+Two corrections came from the audits. A defect that nobody has labeled yet cannot be limited by
+class: it filled the outer bands and took about 90 picks of the first batch, against a limit of 15.
+The barrier then differed between the two worlds in 6 of 6 trials of `slow`, `unequal` and `bursts`.
+The first batch is now sized for an exclusive share of 60%, and the learner thins picks that share a
+direction. And with a team of 3, short batches used too little of the budget, so from the third day
+they last a working day.
+
 ## Late batches
 
 After an undeclared absence, the test at which a batch closes can depend on a few frames. A queue

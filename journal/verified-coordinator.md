@@ -46,6 +46,18 @@ that advances at most a day in a round. The cost is that a round needs all clock
 where a minority used to be ignored: cutoffs are taken by each site's own clock, so a wrong clock would
 single that site out.
 
+## A review that was told to break it
+
+| Attack | Outcome |
+|---|---|
+| An unauthenticated snapshot, presented as the upgrade from 0.1.0 | Fixed |
+| Forging the results of an aborted step | Fixed |
+| Using a prepare reply across midnight | Fixed |
+| Timing a site through a second request, sent while it computes | Fixed |
+| A false claim that a site's store has lost entries | Open: it stops labeling there, and reveals nothing |
+
+Each fix has a test in `tests/protocol/`.
+
 ## Mistakes
 
 - The ledger first used dictionaries with integer keys, which the deterministic encoder refuses. It

@@ -62,7 +62,7 @@ async def test_uncharged_unit_is_detected(monkeypatch):
 
 async def test_ledger_that_loses_training_charges_is_detected(monkeypatch):
     monkeypatch.setattr(LabelAccounts, "add_charges", lambda accounts, *_: accounts, raising=False)
-    assert "above the budget" in await find_violations(await run_site(20))
+    assert "above the budget" in await find_violations(await run_site(32))
 
 
 async def test_sent_vector_that_was_not_stored_is_detected():

@@ -32,7 +32,7 @@ def foreign_scenario(tmp_path):
         "classes": CLASSES,
         "feature_count": 3,
         "start_time": "2027-12-31T23:00:00Z",
-        "round_count": 5,
+        "round_count": 9,
         "max_labels_per_expert_per_day": 400,
         "sites": [
             {"site": n, "name": f"Plant {n}", "expert_count": 4, "shifts": [shift]}
@@ -97,8 +97,13 @@ def test_simulate_reports_the_cadence(foreign_scenario):
     document["sites"][0]["shifts"][0]["duration_hours"] = 8
     path.write_text(json.dumps(document))
     result = run_command("simulate", foreign_scenario, "--output", output, "--engine", "in-process")
-    assert "2.0 models a day, at most 16 hours apart" in result.stderr
-    assert "model version 3," in result.stdout
+    assert "1.0 models a day, at most 24 hours apart" in result.stderr
+    assert "model version 2," in result.stdout
+
+
+def test_run_without_a_trained_model_says_so(foreign_scenario):
+    arguments = ("--output", foreign_scenario / "output", "--engine", "in-process", "--rounds", 1)
+    assert "needs more --rounds" in run_command("simulate", foreign_scenario, *arguments).stdout
 
 
 def test_report_gives_the_average_precision_of_each_class(tmp_path):

@@ -36,7 +36,7 @@ def test_no_comparison_without_a_trained_and_measured_baseline(random):
 
 def test_report_pairs_quality_with_trained_labels_and_a_real_random_run(tmp_path):
     sizes = ("--units", 6000, "--test-units", 2000, "--feature-count", 8, "--sites", 3)
-    run_json_command("scenario", "generate", tmp_path, *sizes, "--rounds", 6)
+    run_json_command("scenario", "generate", tmp_path, *sizes, "--rounds", 30)
     summary, random_summary = (
         run_json_command(
             "simulate",

@@ -127,6 +127,8 @@ def print_summary(summary: Summary, as_json: bool) -> None:
             f"{summary.worst_average_precision:.3f} for the worst class, "
             f"with {summary.trained_label_count:,} labels in the model"
         )
+    if not summary.trained_label_count:
+        lines.append("The run ended during its first batch: a trained model needs more --rounds")
     if comparison := describe_baseline(summary):
         lines.append(comparison)
     print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]), as_json)
