@@ -9,7 +9,7 @@ from fedlabel.core.messages import Proposal
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import Assignment, iterate_assignments
-from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
+from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
@@ -36,8 +36,8 @@ class SiteEvidence:
     generations: list[Generation] = field(default_factory=lambda: [Generation()])
     classifier_digests: dict[int, set[bytes]] = field(default_factory=dict)
     is_evicted: bool = False
-    _stored_records: list[SiteRecord] = field(default_factory=list)
-    """The content of the store's current log."""
+    _next_index: int = 0
+    """Of the first unread record in the store's current log."""
 
     @property
     def assignments(self) -> dict[str, Assignment]:
@@ -78,9 +78,9 @@ class SiteEvidence:
                         earlier.records.pop()
 
     async def read_log(self, store: Store) -> None:
-        log, start_index = open_site_log(store), len(self._stored_records)
-        async for record in log.read_records(start_index, await log.fetch_record_count()):
-            self._stored_records.append(record)
+        log = open_site_log(store)
+        async for record in log.read_records(self._next_index, await log.fetch_record_count()):
+            self._next_index += 1
             self.generations[-1].records.append(record)
 
     async def read_store(self, store: Store) -> None:
@@ -96,14 +96,10 @@ class SiteEvidence:
     async def start_generation(self, store: Store) -> None:
         """Call after the store's content was replaced, and before a server starts."""
         log = open_site_log(store)
-        index = common_count = min(len(self._stored_records), await log.fetch_record_count())
-        while (index := index - 1) >= 0:
-            record = await log.read_record(index)
-            if codec.encode(record) != codec.encode(self._stored_records[index]):
-                common_count = index
-            elif isinstance(record, EntryRecord) and record.message is not None:
-                break  # A step is answered once, so all earlier records are equal too.
-        del self._stored_records[common_count:]
+        # All other records come from an earlier generation, and were read there.
+        count = await log.fetch_record_count()
+        is_restored = count > 0 and isinstance(await log.read_record(count - 1), RestoreRecord)
+        self._next_index = count - is_restored
         self.generations.append(Generation())
 
 

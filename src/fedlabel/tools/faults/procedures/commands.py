@@ -11,7 +11,7 @@ from fedlabel.tools.faults import killed_command
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.history import Command, RosterChange, Stall, UnexpectedError
 from fedlabel.tools.faults.layout import get_organization
-from fedlabel.tools.faults.testbed import BATCH_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Testbed
+from fedlabel.tools.faults.testbed import RECOVERY_TIMEOUT_SECONDS, Testbed
 
 _KILL_PROBABILITY = 0.5
 _NO_KILL = -1
@@ -65,7 +65,6 @@ class Operator:
         self.testbed.wait_until(
             "the installed federation is in force",
             lambda: not coordinator.get_connection().get_status()["is_federation_pending"],
-            BATCH_TIMEOUT_SECONDS,  # A site leaves only when the open batch has closed.
         )
 
     def _run_process(self, command: str, words: list[str], kill_index: int) -> bool:

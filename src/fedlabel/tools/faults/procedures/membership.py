@@ -9,7 +9,7 @@ from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.history import RefusalPeriod
 from fedlabel.tools.faults.layout import create_site, delete_site, get_organization
 from fedlabel.tools.faults.procedures.commands import Operator
-from fedlabel.tools.faults.testbed import Testbed
+from fedlabel.tools.faults.testbed import BATCH_TIMEOUT_SECONDS, Testbed
 
 _END_OF_TIME = 1e18
 """JSON has no infinity."""
@@ -59,6 +59,18 @@ def _shut_down_site(testbed: Testbed, name: str) -> None:
     testbed.reload_nodes()
 
 
+def _wait_for_departure(testbed: Testbed, names: Sequence[str]) -> None:
+    """As in the manual: a site may stop once the latest version's `members` omit it."""
+    clients = next(
+        site.clients for site in testbed.workload.sites.values() if site.name not in names
+    )
+    testbed.wait_until(
+        f"a version omits {', '.join(names)}",
+        lambda: set(names).isdisjoint(clients.get_connection().get_model()["members"]),
+        2 * BATCH_TIMEOUT_SECONDS,
+    )
+
+
 def join_site(operator: Operator) -> str:
     if _count_spare_sites(operator) > 1:
         remove_sites(operator, evictions=[False])
@@ -78,9 +90,8 @@ def remove_sites(operator: Operator, evictions: Sequence[bool]) -> str:
     # A leaver need not install the file, unless an eviction changes the roster of its last round.
     is_optional = not any(evictions) and testbed.random.random() < 0.5
     operator.install_federation(skipped_sites=names if is_optional else ())
-    operator.wait_for_federation()
+    _wait_for_departure(testbed, names)
     for name in testbed.workload.sites.keys() & names:
-        testbed.wait_for_commit()
         testbed.workload.sites[name].read_privacy(is_final=True)
         _shut_down_site(testbed, name)
     return names[0]
@@ -93,7 +104,7 @@ def suspend_site(operator: Operator) -> str:
     with testbed.allow_refusals(name):
         operator.edit_federation("suspend-site", name)
         operator.install_federation()
-        operator.wait_for_federation()
+        _wait_for_departure(testbed, [name])
         if testbed.random.random() < 0.5:
             testbed.cluster.kill(testbed.list_nodes(name))
         testbed.wait_for_commit()
