@@ -13,8 +13,8 @@ ledger, which a restore resets. Every broken promise of release 0.1.0 was in tho
   Half of them are [killed first](killed-commands.md#finding-such-faults). The cluster still counts as
   local, so a restore keeps its tokens; the backup tests cover their revocation.
 - **Generations.** Before a store is replaced, the checker reads its log, assignments and pool.
-  Afterwards it finds the common prefix of the old and the new log, so it does not need to know what
-  the restore chose to keep.
+  Afterwards only the restore's own record is new. The first design took everything after the common
+  prefix of the two logs, and counted records twice when a newer backup followed an older one.
 - **Charges by unit.** Individual charges are in the records. Cohort charges are not, and a restore
   can renumber uploads, so the checker reads each unit's upload from the workers' segments in every
   generation. A bound by time alone would have been simpler, but cannot tell a retired unit from one
@@ -47,3 +47,6 @@ ledger, which a restore resets. Every broken promise of release 0.1.0 was in tho
   roster changes, and the manual says that all install the file. The test had skipped the leaver.
 - A whole site with a wrong clock now stops rounds by design. The test requires that symptom instead
   of commits.
+- The test shut a leaver down as soon as the status showed the new file as accepted, which can be
+  before its last round. Rounds then waited for it, correctly. The test and the manual now both wait
+  for a version whose `members` omit the site.
