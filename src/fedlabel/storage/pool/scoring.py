@@ -91,7 +91,8 @@ def compile_scorer(scorer: Scorer) -> CompiledScorer:
     factors[: len(scales)] = np.column_stack([scales, scorer.weights[-1], scorer.biases])
     gains, offsets = np.array([scorer.score_gains, scorer.score_offsets], np.float32)
     converts_outputs = bool((gains != 1).any() or offsets.any())
-    return CompiledScorer(codes, factors, gains, offsets, converts_outputs, codes.any(axis=(1, 2)))
+    has_weights = np.asarray(codes.any(axis=(1, 2)))
+    return CompiledScorer(codes, factors, gains, offsets, converts_outputs, has_weights)
 
 
 @inline_function
