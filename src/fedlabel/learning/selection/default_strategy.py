@@ -29,6 +29,8 @@ EXCESS_SLOPE = 0.5
 PURITY_STRENGTHS = (0.04, 0.13, 0.35, 0.9)
 PURITIES = (0.1, 0.25, 0.85, 0.65)
 """The share of its class among a component's picks. It peaks before the bias has been learned."""
+CHANCE_DIRECTION_COUNT = 8
+"""With this few directions, even a component of pure noise may point straight at a defect."""
 BAND_PURITIES = np.array([0.1, 0.15, 0.2, 0.3, 0.45, 0.6])
 """The share of a band's picks that one unknown class may have, from the innermost band."""
 CLAIM_STDS = 1.8
@@ -144,6 +146,8 @@ class DefaultStrategy:
         needs = (MIN_NEED + (1 - strengths) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
         needs[components.is_additional] *= ADDITIONAL_NEED
         purities = np.interp(strengths, PURITY_STRENGTHS, PURITIES)
+        chance_purity = min(CHANCE_DIRECTION_COUNT / knowledge.embedding.direction_count, 1) ** 2
+        purities = np.maximum(purities, chance_purity * max(PURITIES))
         examples = component_groups.allocate_by_component(
             components, needs, other_count - band_counts.sum(), class_limit, purities
         )
