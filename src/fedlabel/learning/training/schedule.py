@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.learning.interface import RoundContext
+from fedlabel.learning.interface import PickLimits, RoundContext
 from fedlabel.learning.training.clustering import Search
 from fedlabel.learning.training.options import Options
 
@@ -19,6 +19,11 @@ MIN_RELEASE_COUNT = 60
 """A smaller limit is one round's share of the budget. It is always filled."""
 EARLY_CLASS_SHARE = 0.07
 """An early batch is small enough that the sites have time for this share of it in one class."""
+MIN_EXCHANGE_RATE = 0.15
+CHEAP_CLASS_SHARE = 0.15
+MIN_COUNT_SHARE = 0.75
+"""Where one pick fewer gives each class room for 0.15 more, a batch shrinks by up to a quarter
+until a class may have 15% of it. It loses mostly filler. Nine equal pools have a rate of 0.125."""
 RETAINED_LABEL_COUNT = 10_000
 MAX_RETAINED_VERSIONS = 100
 """They bound the cost of a label sum. Older labels that the model gets wrong have no budget left.
@@ -60,18 +65,30 @@ def record_batch(schedule: Schedule, context: RoundContext, label_count: float) 
     )
 
 
+def _reduce_count(limits: PickLimits, count: float, min_count: float, class_share: float) -> float:
+    """Return the largest count down to `min_count` at which one class may have `class_share`."""
+    counts = np.linspace(count, min(min_count, count), 21)
+    has_room = [limits.compute_exclusive_limit(n) >= class_share * n for n in counts[:-1]]
+    return float(counts[np.argmax([*has_room, True])])
+
+
 def compute_pick_count(schedule: Schedule, options: Options, context: RoundContext) -> float:
     limits = context.pick_limits
-    if context.age_days >= options.ramp_days or limits.max_count < MIN_RELEASE_COUNT:
-        return float(limits.max_count)
+    max_count, min_count = float(limits.max_count), MIN_COUNT_SHARE * limits.max_count
+    if max_count < MIN_RELEASE_COUNT:
+        return max_count
+    gain = limits.compute_exclusive_limit(min_count) - limits.compute_exclusive_limit(max_count)
+    if gain > MIN_EXCHANGE_RATE * (max_count - min_count):
+        max_count = _reduce_count(limits, max_count, min_count, CHEAP_CLASS_SHARE)
+    if context.age_days >= options.ramp_days:
+        return max_count
     open_count = max(context.assigned_estimate - schedule.trained_estimate, 0)
     share = FIRST_BATCH_SHARE + schedule.trained_estimate / RAMP_LABEL_COUNT
     count = max(share * (limits.max_count + open_count), FIRST_BATCH_COUNT) - open_count
     if count < max(MIN_RELEASE_COUNT, open_count / 2):
         return 0.0
-    counts = min(count, limits.max_count) * np.linspace(1, 0.5, 21)
-    is_useful = [limits.compute_exclusive_limit(n) >= EARLY_CLASS_SHARE * n for n in counts[:-1]]
-    return float(counts[np.argmax([*is_useful, True])])
+    count = min(count, max_count)
+    return _reduce_count(limits, count, count / 2, EARLY_CLASS_SHARE)
 
 
 def is_search_due(schedule: Schedule, last: Search, context: RoundContext) -> bool:
