@@ -105,7 +105,8 @@ def create_indicators(indices: np.ndarray, values: np.ndarray, column_count: int
 def compute_search_vectors(
     search: Search, points: np.ndarray, remaining_rho: np.ndarray
 ) -> list[OuterProduct]:
-    projections = points @ search.centroids.T
+    # In float32, the rounding of a near tie would depend on the row index, and so on other units.
+    projections = points @ search.centroids.T.astype(np.float64)
     cells = projections.argmax(axis=1)
     nearest = projections[np.arange(len(cells)), cells]
     rho = (nearest > search.thresholds[cells]) * STEP_SHARES[search.step_index] * remaining_rho
