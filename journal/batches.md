@@ -68,6 +68,10 @@ The first batch is now sized for an exclusive share of 60%, and the learner thin
 direction. And with a team of 3, short batches used too little of the budget, so from the third day
 they last a working day.
 
+The replay also gave ρ = 0.026 in one seed of 18, with the same value under every staffing. One unit
+was almost equally near two centroids, and the rounding of a float32 matrix product depends on the
+row's index, which depends on the site's other units. That product is now float64.
+
 ## Late batches
 
 After an undeclared absence, the test at which a batch closes can depend on a few frames. A queue

@@ -56,6 +56,16 @@ single that site out.
 | Timing a site through a second request, sent while it computes | Fixed |
 | A false claim that a site's store has lost entries | Open: it stops labeling there, and reveals nothing |
 
+A second review found that each of the four fixes was partial:
+
+| Remainder | Outcome |
+|---|---|
+| An upgrade snapshot could remove the barrier's noise, lower the day's count, or give a new site a model | Fixed |
+| A prepare request that waited for the lock across midnight admitted one site's uploads | Fixed |
+| An unplanned step that is aborted still costs budget | Open: nothing is released |
+| A second request times the store write, though not the computation | Open. Holding the lock until the reply would leave the other replica as a clock. Records of a fixed size would close it. |
+| Late labels are cut off when the label step arrives, which the coordinator chooses | Open. The prepare phase should set this cutoff, as it does for imports. That changes P1's mechanism and needs its own fault campaign. |
+
 Each fix has a test in `tests/protocol/`.
 
 ## Mistakes

@@ -5,6 +5,7 @@ from typing import Literal
 
 import numpy as np
 
+from fedlabel.core.batches import Batch
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.messages import SyncRequest
@@ -71,6 +72,19 @@ def verify_upgrade(own: PublicState, state: PublicState, local: Federation) -> N
         and np.all(state.cohorts.charges[:row_count] >= own.cohorts.charges[is_live])
         and state.lineage.version <= own.lineage.version + (state.next_index > own.next_index),
         "the migrated state omits charges of this site's log, or adds versions",
+        "diverged_log",
+    )
+    batch, budget, is_manual = (
+        state.batch,
+        state.budget,
+        (own.federation or local).timing.manual_rounds,
+    )
+    has_barrier = not batch.is_closed and (batch.is_timed or is_manual)
+    require(
+        (has_barrier and own.next_index > 0 if state.lineage.version else batch == Batch())
+        and budget.carried_bound >= own.budget.carried_bound * (budget.day <= own.budget.day)
+        and (own.next_index > 0 or not state.learner),
+        "the migrated state lacks the barrier or today's picks, or has a model without sums",
         "diverged_log",
     )
 

@@ -34,6 +34,8 @@ def convert_public_state(old: OldPublicState, max_missing_count: int) -> PublicS
     total_budget = sum(compute_budgets(federation.privacy).values())
     learner = _convert_learner(old, {}, assigned_estimate)
     published = _convert_learner(old, old.published_arrays, assigned_estimate)
+    if old.next_index <= max_missing_count:  # A member without entries accepts no model.
+        learner = {}
     return PublicState(
         next_index=old.next_index,
         head_digest=old.head_digest,

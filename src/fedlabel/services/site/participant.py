@@ -191,7 +191,10 @@ class Participant:
         if opening:
             validate_opening(public, opening, local, self.name, self._identity.is_simulation)
             if opening.is_timed(federation):
-                preparer = self.builder.preparer
+                preparer, get_period = self.builder.preparer, federation.timing.get_admission_period
+                # This site alone would admit the uploads of the period that has just ended.
+                if get_period(self._clock()) != get_period(reply.time):
+                    raise UnavailableError("the admission period ended during the request")
                 await preparer.prepare_round(public.next_index, federation.timing, reply.time)
         context = compute_sync_context(public, opening, request.restore_id)
         return sign_reply(reply, context, federation, self._identity.get_key(federation))
