@@ -28,8 +28,12 @@ def test_picks_of_one_class_stay_within_the_exclusive_limit(strategy):
     features, labels = draw_defects(60_000, feature_count=48, defect_rate=0.01, severity=4)
     run = CentralRun(features, labels, strategy=strategy)
     batches = [run.run_round(len(labels), LIMITS, age_days=3 + index) for index in range(12)]
-    counts = np.mean([np.bincount(labels[rows], minlength=3)[1:] for rows in batches[4:]], axis=0)
-    assert np.all((counts > 0.01 * 600) & (counts < LIMITS.compute_exclusive_limit(600)))
+    counts = np.array([np.bincount(labels[rows], minlength=3)[1:] for rows in batches[1:]])
+    limit = LIMITS.compute_exclusive_limit(600)
+    assert np.all((counts.mean(axis=0) > 0.01 * 600) & (counts.mean(axis=0) < limit))
+    if strategy == "default":  # docs/learning.md states the higher peak of `margin`.
+        # A site's capacity leaves three standard deviations of its load unused.
+        assert counts.max() < limit + 3 * LIMITS.site_capacities[0] ** 0.5
 
 
 @pytest.mark.parametrize("feature_count", [8, 64])

@@ -27,7 +27,7 @@ PEAK_LOGIT = -1.3
 EXCESS_SLOPE = 0.5
 """Picks just outside a boundary teach as much as those on it, and hold fewer of the class."""
 PURITY_STRENGTHS = (0.04, 0.13, 0.35, 0.9)
-PURITIES = (0.1, 0.25, 0.85, 0.65)
+PURITIES = (0.3, 0.6, 0.85, 0.65)
 """The share of its class among a component's picks. It peaks before the bias has been learned."""
 CHANCE_DIRECTION_COUNT = 8
 """With this few directions, even a component of pure noise may point straight at a defect."""
