@@ -18,7 +18,7 @@ budgets, on the data sets of `datasets.py` and the seen scenarios of the benchma
 come from throwaway scripts on cached embeddings with exact selection. Figures are macro AP in
 percent. Rows of one table share data and seeds (6 to 12 a data set unless stated), and different
 tables do not. **A difference under about 1.5 in a mean, or 6 in one data set, is noise.** No unseen
-scenario was run before the final measurement.
+scenario was run before the first of the [final measurements](#final-measurements).
 
 ## What the pool can add
 
@@ -116,7 +116,30 @@ site's load (13 data sets, at 1,250 labels / day 6).
 | And smaller early batches, which leave more room | 26.8 / 59.4 | 5% |
 | And picks just outside the boundary | 26.4 / 59.3 | 3% |
 
-Ignoring the limit altogether gained only 1.3 on day 7, so safety is cheap. Thinning the picks that share a
+Against the first row, ignoring the limit gained only 1.3 on day 7, so I took safety to be cheap. Thinning the picks that share a
 direction cost nothing measurable either (25.8 / 35.8 against 25.7 / 36.2 at 650 / 1,250). It does not help
 against a class with several modes: `heating` was over in a third of its early batches, before the last
 margin was added.
+
+## Final measurements
+
+It was not cheap. The harness had nine equal pools, and the benchmark's teams allow far smaller limits, so
+most of a full batch was filler. Each row adds one change (in-process engine, 23 scenarios, 3 seeds,
+medians). The changes were chosen on the seen scenarios and the audit, but after the unseen ones had run.
+
+| | Labels for random's AP at 6,000: large / small / embeddings | AP minus 0.1.0's, day 14 | `garments`, day 14 |
+|---|---|--:|--:|
+| All of the above | 729 / 1,370 / 1,804 | −8 | 25 |
+| Up to 25% fewer picks where that buys room, and full purity at 8 features | 725 / 1,867 / 1,658 | −4 | 45 |
+| Weak components count as 30% to 60% pure, not 10% to 25% | 725 / 1,866 / 1,392 | −4 | 38 |
+
+The label counts are coarse: each moves by a whole batch, and the small tier's median moved because
+`shuttle` stopped reaching its target. The last two changes are for privacy. With 8 features, a
+weak component took 87 frames of one defect against a limit of 26. Afterwards 4 of 164
+releases were over, the worst with 43 against 22. With 48 features, a class's largest batch fell from
+a mean of 50 (worst 88) to 38 (worst 46) against 26. My own test had missed that, since it skipped the
+first four batches.
+
+Three causes of the remaining gap are known: a third of the labels a day, the limit for one class, and
+127 directions for `thermal_raw`. Measuring each class's real share of its picks, in place of assuming
+it, should both close the overshoot and free picks for weak classes. It was not built.
