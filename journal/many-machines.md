@@ -11,3 +11,35 @@ Written before the cluster was started.
    loopback has no congestion window, and sites now receive all nine vectors of each sum.
 3. A destroyed host takes a server, a store member and a third of the workers at once, and resets no
    connection. Do the promises hold, how long does labeling stop, and can a new host join?
+
+## Found while preparing
+
+- Placement ignored hosts. With 6 workers on 3 hosts, a quarter of the shards had both replicas on one
+  host. Separate hosts now take precedence over equal loads.
+- A destroyed host refuses no connection, so the Python client waited its whole 5 s timeout. Claims and
+  saves now try the other server after 1.5 s, as the page does.
+
+## Fan-out or contention
+
+One empty request to each of 106 workers, median of 50:
+
+| Setting | Elapsed | Sender's CPU time |
+|---|---|---|
+| 28 machines, each of nine sites | 28 to 39 ms | 27 to 34 ms |
+| One 32-core machine, one site at a time | 37 ms | 33 ms |
+| One 32-core machine, nine sites at once | 86 ms | 38 ms |
+
+It is both. The site server's event loop needs 0.3 ms for each worker, on any number of machines.
+Contention caused the other 50 ms. Few workers with several threads each are therefore better.
+
+## Round time
+
+50 training rounds had a p50 of 3.37 s and a p99 of 6.62 s, against a target of 3 s. I had estimated 1.8 s.
+Twelve exchanges cost 1.2 s in round trips, the same round on one machine 0.54 s, and four fan-outs about
+0.2 s. That leaves 1.4 s, probably in TCP: each site received 39.7 MB in 51 rounds, or 65 KB an exchange,
+and seven of the nine links in use had a congestion window of 4 to 14 packets some minutes later. Each
+had 29 to 58 retransmissions, so a round had about six, and every exchange waits for the slowest site.
+Rounds also slowed from 2.8 to 3.7 s during the run, which is not explained.
+
+Not tried: sending each site the total with a proof instead of nine vectors, 32-bit vectors, and running
+the histogram together with the last gradient step.

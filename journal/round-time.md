@@ -82,3 +82,32 @@ Macro AP at 6,000 labels, mean of 6 seeds, from `experiments/scan/float_scoring.
 | glitches | 0.641 | 0.655 | -0.014 ± 0.046 |
 | shuttle | 0.713 | 0.645 | +0.068 ± 0.030 |
 | letter_rare | 0.443 | 0.437 | +0.006 ± 0.013 |
+
+## Batches and strata
+
+Release 0.1.0 scanned in seven rounds of eight: p50 0.48 s and p99 0.77 s at 360M frames, or 0.99 s and
+1.66 s with reply delays. Its median stayed between 0.26 and 0.39 s over 5,000 rounds at 1M frames. Now
+four rounds in five are idle, and a round that trains is slower than before: 1.26 s.
+
+| Finding | Change | Effect |
+|---|---|---|
+| In the first run at 360M frames, rounds took 0.95 to 5.3 s and 45 s of CPU, on a busy host. The loader's segments were small enough to be merged again. | Merges run at low priority, and the loader writes full segments. | 1.0 to 2.6 s and 26 s, for both together |
+| glibc returned NumPy's temporaries to the kernel after each chunk. | Site servers raise the trim and mmap thresholds. | Clipping 8,192 vectors: 14.9 to 5.2 ms |
+| The four sums before the picks each scored the same tail. | One cache, keyed by content. | At 180M frames the first takes 73 ms, and the others 34 to 40 ms |
+| A cluster search in a training round made 19 sums and two scans. | The learner searches in a scheduled round of its own. | Slowest round: 2.6 to 1.9 s |
+
+A trace of one site server shows one write and one read of its store in each sum, so no request is left
+to remove. The smallest sum takes about 35 ms, and a training round has 12 exchanges: 0.54 s at 18M
+frames, with 2.4 s of CPU in the sites' stores and 2.8 s in their servers. In a profile, the exact noise
+sampler was the largest function there, before the sums themselves.
+
+Verification adds 47 ms to that round. The comparison removes signatures, forwarded replies and repeated
+plans. It was not repeated over slow links, where the forwarded replies must cost more.
+
+## Checking picks
+
+A float32 scan of 360M frames takes 241 s of CPU, too long for every round. The benchmark repeats the
+8-bit scan without workers or cached scores, and then scores all frames of the picked units in float32.
+That finds picks which float32 would drop, but not those that it would add. The first measure of the
+score error was wrong: it reported 0.39, because a frame near a boundary changes its stratum, and strata
+have different offsets. It now compares within the stratum.
