@@ -41,6 +41,10 @@ about 10 s and records nothing. The first run had passed this step, presumably b
 back within those retries. The manual was corrected, and the product was not changed. The step now
 kills the worker after the erasure has started, which is what the manual still promises.
 
+That step then ran alone, at 7929cbb. The erasure finished by itself after 114 s and the erased frame
+was gone, but two segments still held the group's id: a camera had uploaded a new frame of the group
+after the erasure began. The check was left as it is, so it fails whenever the workload does that.
+
 ## Review of three changes to the fault checker
 
 | Change | Finding | Now |

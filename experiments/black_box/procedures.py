@@ -5,6 +5,7 @@ import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import psutil
 
@@ -102,16 +103,18 @@ class Procedures:
                     future.result()
 
     def erase_group(self, site):
-        """Erase a labeled group. One worker is down when the command starts."""
+        """Erase a labeled group. One worker is killed as soon as the erasure has started."""
         self.wait_for_condition("an answer to erase", lambda: len(self.workload.answers[site]) > 1)
         group_id = self.workload.answers[site].pop(0)["group_id"]
-        arguments = "frames", "erase", "--group-id", group_id
+        send_request = partial(self.cluster.send_request, "erasure_status", site)
         with self.cluster.record_event("erasure", site=site, group_id=group_id, files=[]) as event:
-            with ThreadPoolExecutor(1) as executor:
-                with self.inject_fault("kill", f"{site}-worker-0"):
-                    future = executor.submit(self.cluster.run_command, *arguments, site=site)
-                    time.sleep(4)
-                future.result()
+            erasure = send_request("POST /v1/erasures", json={"group_id": group_id})["reply"]
+            with self.inject_fault("kill", f"{site}-worker-0"):
+                time.sleep(OUTAGE_SECONDS)
+            request_line = f"GET /v1/erasures/{erasure['erasure_id']}"
+            self.wait_for_condition(
+                "erasure", lambda: send_request(request_line)["reply"]["stage"] == "done"
+            )
             for path in (self.cluster.directory / site).rglob("*"):
                 with contextlib.suppress(FileNotFoundError):
                     if path.is_file() and group_id.encode() in path.read_bytes():
