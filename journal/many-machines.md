@@ -43,3 +43,20 @@ Rounds also slowed from 2.8 to 3.7 s during the run, which is not explained.
 
 Not tried: sending each site the total with a proof instead of nine vectors, 32-bit vectors, and running
 the histogram together with the last gradient step.
+
+## Loss of three hosts
+
+Three sites lost their first, second and third host within seconds, 110 s into a workload of 200 s.
+
+| Lost host | Slowest claim | Slowest save | Slowest upload |
+|---|---|---|---|
+| With the server that labels and answers rounds | 1.33 s | 1.56 s | 3.0 s |
+| With the server that takes uploads | 1.40 s | 0.09 s | 37 s, the client's upload timeout |
+| With no server | 1.19 s | 0.09 s | 2.2 s |
+
+All rounds committed: in 1.9 to 3.5 s just before, and in 2.8 to 8.4 s afterwards. Every shard had two
+replicas again on the remaining hosts. Only the first host was replaced, and not under load.
+
+`benchmarks.hosts.host_loss` then failed to read the alliance store, which listens only on loopback when
+the coordinator has one host. **Run it on the coordinator's host.** The check was instead made with one
+site's copy of the public log in place of the coordinator's, and found no violation.
