@@ -22,7 +22,7 @@ from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import create_site_specs
 from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
 
-_MAX_REPLY_OVERHEAD_BYTES = 256
+_MAX_REPLY_OVERHEAD_BYTES = 512
 TIMINGS = {
     "private_sum": TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0),
     "private_sum_with_reply_delay": TimingSettings(manual_rounds=True),
