@@ -136,3 +136,5 @@ site's rate. Only a window as long as the backlog would hide that.
 A distribution-free bound on ε is at most about ln(trials/4), so it cannot flag a faulty build at
 ε = 8 with hundreds of trials. The audit therefore also reports the bound for a Gaussian trade-off
 curve, and uses that for its verdict.
+
+`experiments/selection_control/` is in commit 3739adc, with the design that it measured.

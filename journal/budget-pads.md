@@ -156,3 +156,5 @@ deviations to spare. Mean picks of 10 days, with 1 and with 48 releases:
 The first version kept a quarter of the slack free and got 1,414 at ε = 2. The noise is also capped,
 because its bound is carried over when a site leaves or a clock is corrected: uncapped, either event
 cost the rest of the day.
+
+`experiments/selection_control/` is in commit 3739adc, with the design that it measured.

@@ -64,3 +64,5 @@ that include all-day staffing, bursts and demand that changes every ten days.
   round's picks are a day or two of its work, and the count's noise is as large.
 - A site of 80 needs up to six days to return to a keep probability of 1 after a long backlog. One
   of 480 needs at most eight rounds.
+
+`experiments/selection_control/` is in commit 3739adc, with the design that it measured.

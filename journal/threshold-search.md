@@ -189,3 +189,5 @@ Three days each of the `letter` and `rare` scenarios:
 Three points went to training. In the worst case of `exhaustion`, a search for 42 now picks 86 ± 46,
 against 53 ± 27 for design 4 at 10%. Recall stays 1.00, and with pacing the lowest of 30 such days
 assigned 1,909.
+
+`experiments/selection_control/` is in commit 3739adc, with the design that it measured.
