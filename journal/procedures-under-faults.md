@@ -50,3 +50,20 @@ ledger, which a restore resets. Every broken promise of release 0.1.0 was in tho
 - The test shut a leaver down as soon as the status showed the new file as accepted, which can be
   before its last round. Rounds then waited for it, correctly. The test and the manual now both wait
   for a version whose `members` omit the site.
+
+## The campaigns
+
+The first had 48 runs. It was stopped after 10 had stalled on the early shutdown of a leaver, and one
+on `slow-site`. [The second](../docs/faults.md#results) missed its target of 1,000 faults and 300
+procedures without a violation: runs were slower than planned, and three problems remain open.
+
+- **A backup of a rolled-back store is older than its date.** Uploads between the snapshot and that
+  backup survive only on the workers. When all disks were lost later and that backup was restored,
+  "the files since the backup" omitted them, and their groups were accepted again, with a new privacy
+  budget. `backup` should record that its store had regressed, and `restore` should then ask for the
+  files since the store's last write.
+- **`slow-site` against the 60 s limit.** At a tenth of its speed on a saturated machine, the largest
+  site kept a round open for longer in 4 runs. The limit was not changed. We did not measure it on an
+  idle machine.
+- **P5 under shifts.** In the one history that we read, saves took 0.1 s during the partition, and no
+  claim was sent in its second half. The test should keep the site's experts at work during a cut-off.
