@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -70,6 +71,7 @@ def test_up_restarts_only_dead_nodes_and_down_keeps_data(tmp_path, find_processe
 
     directory.rename(tmp_path / "deleted")
     wait_until(lambda: not find_processes())
+    shutil.rmtree(directory, ignore_errors=True)  # A background write may have recreated it.
     (tmp_path / "deleted").rename(directory)
 
 
