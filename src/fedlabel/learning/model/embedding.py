@@ -91,7 +91,8 @@ def compress_features(embedding: Embedding, raw: np.ndarray) -> np.ndarray:
 
 
 def whiten_compressed(embedding: Embedding, compressed: np.ndarray) -> np.ndarray:
-    whitened: np.ndarray = compressed @ embedding.projection
+    # In float32, the rounding would depend on the row index, and so on the site's other units.
+    whitened: np.ndarray = (compressed @ embedding.projection.astype(np.float64)).astype(np.float32)
     whitened += embedding.offsets
     return whitened
 
