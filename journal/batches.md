@@ -70,7 +70,8 @@ they last a working day.
 
 The replay also gave ρ = 0.026 in one seed of 18, with the same value under every staffing. One unit
 was almost equally near two centroids, and the rounding of a float32 matrix product depends on the
-row's index, which depends on the site's other units. That product is now float64.
+row's index, which depends on the site's other units. That product is now float64. A second seed
+kept ρ = 0.025 with equal candidates in both worlds, until the projection of the features was float64 too.
 
 ## Late batches
 
@@ -106,6 +107,13 @@ Frames arrive in a site's working hours. A random delay of up to a day for each 
 rate in the steady state, but not at the onset of a defect. Admitting all uploads at 00:00 UTC gives
 equal sums whenever the day's totals are equal. It costs half a day on average. It cannot depend on
 the declared shifts, because a wrong declaration must not leak.
+
+## Camera offsets
+
+Private centering at each site was not built. A unit's vector would depend on its site's mean, so
+moving it would change the sums by the error of that mean, and one exported model would no longer fit
+every site's raw features. The replay shows how exact it would have to be: a remaining offset of 0.01
+standard deviations still gives ρ = 0.63 for 800 units, against 840 at 0.5.
 
 ## Idle experts
 

@@ -30,7 +30,8 @@ BLOCKING_WARNING = "The alliance is waiting for this site's queue"
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("scheduled")
     timing = TimingSettings(pool_reply_seconds=0, step_reply_seconds=0)
-    settings = {"timing": timing, "daily_label_budget": 300}
+    # With over 80 picks, a remainder below a tenth of the batch would stay unspent.
+    settings = {"timing": timing, "daily_label_budget": 120}
     spec = ClusterSpec(CLASSES, FEATURE_COUNT, create_site_specs(3), settings)
     cluster = LocalCluster.create(directory / "cluster", spec)
     cluster.set_clock(ClockSetting(FIRST_ROUND_TIME - 600))
@@ -72,7 +73,7 @@ def spend_budget(cluster, page, alliance_page):
     assert batch["assigned_estimate"] == pytest.approx(assigned_count, abs=1.5 * (high - low))
     open_alliance_dashboard(alliance_page, cluster)
     expect(alliance_page.locator(".figure", has_text="Assigned")).to_contain_text(
-        f"≈ {batch['assigned_estimate']}likely {low} to {high}, of 300"
+        f"≈ {batch['assigned_estimate']}likely {low} to {high}, of 120"
     )
     expect(alliance_page.get_by_text("because the batch is open")).to_be_visible()
 
