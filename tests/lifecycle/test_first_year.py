@@ -229,6 +229,7 @@ def suspend_site(operators):
     with testbed.allow_refusals(SOUTH):
         operators.run_next("federation suspend-site")
         assert SOUTH in operators.install_federation()["exposure"]
+        wait_until(lambda: SOUTH not in operators.north.get_model()["members"], 300)
         arguments = "labels", "import", "former-names.csv", "--confirm", "--directory"
         assert "suspended" in operators.run_command(*arguments, south_directory, expected_status=1)
         label_count, epsilon = len(south.list_labels()), south.get_privacy()["epsilon_spent"]
