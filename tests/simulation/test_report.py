@@ -22,6 +22,7 @@ def create_curve(*precisions):
     [
         ((0.01, 0.3, 0.5, 0.6), (0.01, 0.1, 0.1, 0.2), "random sampling 300: 200 labels saved"),
         ((0.01, 0.1, 0.1, 0.2), (0.01, 0.1, 0.3, 0.4), "random sampling 200: 100 labels more"),
+        ((0.01, 0.3, 0.5, 0.6), (0.01, 0.01, 0.01, 0.01), "no saving is stated"),
     ],
 )
 def test_comparison_states_a_gain_or_a_loss(selected, random, expected):

@@ -65,11 +65,16 @@ def describe_comparison(comparison: BaselineComparison, average_precision: float
     random_count = comparison.random_target_label_count
     selected_count = comparison.selected_target_label_count
     outcome = "labels saved" if selected_count <= random_count else "labels more"
+    saving = (
+        f"To reach {comparison.target_average_precision:.3f}, "
+        f"this run used {selected_count:,} labels and random sampling {random_count:,}: "
+        f"{abs(random_count - selected_count):,} {outcome}."
+    )
+    if not random_count:
+        saving = "The worse run ends no better than the untrained model, so no saving is stated."
     return (
         f"Macro AP {average_precision:.3f} is "
         f"{average_precision / comparison.macro_average_precision:.1f} times that of random "
         f"sampling, which ends at {comparison.macro_average_precision:.3f} with "
-        f"{comparison.label_count:,} labels. To reach {comparison.target_average_precision:.3f}, "
-        f"this run used {selected_count:,} labels and random sampling {random_count:,}: "
-        f"{abs(random_count - selected_count):,} {outcome}."
+        f"{comparison.label_count:,} labels. {saving}"
     )
