@@ -89,6 +89,12 @@ def site() -> None:
     help="The labels that all experts together can give in a full day (public).",
 )
 @click.option(
+    "--hourly-label-capacity",
+    type=int,
+    show_default="the daily capacity, spread over the shifts",
+    help="The labels of one hour, if experts on duty start within 10 minutes (public).",
+)
+@click.option(
     "--shift",
     "shifts",
     type=_parse_shift,
@@ -122,6 +128,7 @@ def initialize_site(
     listen: str | None,
     experts: int,
     daily_label_capacity: int | None,
+    hourly_label_capacity: int | None,
     shifts: tuple[Shift, ...],
     time_zone: str,
     closed_weekdays: tuple[Weekday, ...],
@@ -137,6 +144,7 @@ def initialize_site(
         "",
         expert_count=experts,
         daily_label_capacity=daily_label_capacity,
+        hourly_label_capacity=hourly_label_capacity,
         shifts=shifts,
         time_zone=time_zone,
         closed_weekdays=closed_weekdays,

@@ -71,10 +71,14 @@ class Member(_Settings, frozen=True):
     closed_dates: tuple[datetime.date, ...] = ()
     monthly_frame_count: int | None = None
     """The approximate volume. The default is the mean of the sites that declare one."""
+    hourly_label_capacity: int | None = None
+    """The labels of one hour of the shifts, if experts start within 10 minutes of a release."""
 
     def __post_init__(self) -> None:
         _check_range("expert_count", self.expert_count, 0, 100_000)
         _check_range("daily_label_capacity", self.daily_label_capacity or 0, 0, 1e9)
+        if self.hourly_label_capacity is not None:
+            _check_range("hourly_label_capacity", self.hourly_label_capacity, 1, 1e9)
         _check_range("monthly_frame_count", self.monthly_frame_count or 0, 0, 1e12)
         _check_range("the number of shifts", len(self.shifts), 0, 200)
 

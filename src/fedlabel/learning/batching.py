@@ -179,7 +179,7 @@ def compute_pick_limits(
     if available_count < 1 or not list_staffed_members(federation):
         return PickLimits()
     if not batch.is_timed:
-        return PickLimits(round(count))
+        return PickLimits(round(count), day_share=count / federation.daily_label_budget)
     if round_time >= batch.deadline or batch.is_late:
         return PickLimits()
     capacities = _compute_spare_capacities(federation, batch, round_time)
@@ -194,7 +194,9 @@ def compute_pick_limits(
         return PickLimits()
     # The picks of the batch's later days need their part of the capacity.
     capacities *= count / min(capacity_count, count + later_count)
-    return PickLimits(int(count), capacities, compute_site_shares(federation))
+    days = _compute_progress(federation, round_time, np.array([batch.deadline])).item()
+    day_share = min(1.0, days * count / min(capacity_count, count + later_count))
+    return PickLimits(int(count), capacities, compute_site_shares(federation), day_share)
 
 
 def _compute_spare_capacities(federation: Federation, batch: Batch, round_time: int) -> np.ndarray:

@@ -44,10 +44,15 @@ class PickLimits(NamedTuple):
     """The expected number of further picks that each site can safely finish by the deadline."""
     site_shares: np.ndarray = np.zeros(1)
     """Each site's usual share of the picks."""
+    day_share: float = 1 / 48
+    """The part of a working day's picks that this release stands for."""
 
     def compute_exclusive_limit(self, pick_count: float) -> float:
-        """Return how many of `pick_count` picks may be of one defect that a single site holds."""
-        spare_counts = self.site_capacities - self.site_shares * pick_count
+        """Return the expected number of `pick_count` picks that may be of any one defect class.
+
+        It is 0 for additions to a late batch, which may only explore.
+        """
+        spare_counts = np.maximum(0, self.site_capacities - self.site_shares * pick_count)
         return float(min(pick_count, (spare_counts / (1.000001 - self.site_shares)).min()))
 
 
@@ -84,6 +89,8 @@ class PickPlan(NamedTuple):
     expected_count: float
     tail_counts: np.ndarray
     """The estimated number of units above each of `tails.min_scores`, before sampling."""
+    exclusive_count: float
+    """The most picks of one defect class, up to `PickLimits.compute_exclusive_limit`."""
 
 
 class UnitBatch(NamedTuple):

@@ -128,7 +128,7 @@ def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
         return ConfirmationQuery()
     count = float(plan.expected_count)
     assigned = pacing.estimate_assigned_count(state.budget, federation)
-    forecast = Forecast(count, max(0.0, limits.compute_exclusive_limit(count)), *assigned)
+    forecast = Forecast(count, float(plan.exclusive_count), *assigned)
     level = pacing.plan_noise_level(state.budget, federation, count)
     return ReservationQuery(level, plan.tails, plan.tail_counts, forecast)
 

@@ -71,4 +71,5 @@ class PickPhase(Phase):
         picks, sample = read_section(state, Calibration), read_section(state, TailSample)
         if picks.round_index != context.round_index or picks.stage != Stage.DONE:
             return None
-        return PickPlan(sample.tails, picks.expected_count, sample.counts)
+        limit = context.pick_limits.compute_exclusive_limit(picks.expected_count)
+        return PickPlan(sample.tails, picks.expected_count, sample.counts, limit)
