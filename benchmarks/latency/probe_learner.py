@@ -11,10 +11,9 @@ QUERIES_PER_ROUND = 30
 
 
 class ProbeLearner(DefaultLearner):
-    def plan_query(self, state, context):
+    def plan_queries(self, state, context):
         is_allowed = context.is_training_round and context.query_index < QUERIES_PER_ROUND
-        probe_query = PROBE_QUERY if is_allowed else None
-        return super().plan_query(state, context) or probe_query
+        return super().plan_queries(state, context) or [PROBE_QUERY] * is_allowed
 
     def compute_label_vectors(self, state, query, batch):
         if query != PROBE_QUERY:

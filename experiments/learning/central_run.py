@@ -109,17 +109,19 @@ class CentralRun:
             pick_limits=limits if isinstance(limits, PickLimits) else PickLimits(limits),
         )
         self.round_queries = []
-        while query := self.learner.plan_query(self.state, context):
-            query.validate()
-            total = self._sum_query(query)
-            assert len(total) == query.get_length()
-            if len(self.round_queries) == max_query_count:
+        while queries := self.learner.plan_queries(self.state, context):
+            for query in queries:
+                query.validate()
+            totals = [self._sum_query(query) for query in queries]
+            if context.query_index == max_query_count:
                 return np.zeros(0, int)
-            total = total + self.rng.normal(0, self.settings.noise_std, len(total))
-            self.state = self.state | self.learner.apply_sum(self.state, context, query, total)
-            self.round_queries.append(query)
+            for query, total in zip(queries, totals, strict=True):
+                assert len(total) == query.get_length()
+                noisy = total + self.rng.normal(0, self.settings.noise_std, len(total))
+                self.state = self.state | self.learner.apply_sum(self.state, context, query, noisy)
+            self.round_queries += queries
             context = context._replace(
-                query_index=len(self.round_queries),
+                query_index=context.query_index + 1,
                 statistics_rho_left=self.statistics_rho[self.first_row],
             )
         label_queries = [query for query in self.round_queries if isinstance(query, LabelQuery)]

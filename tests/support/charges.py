@@ -40,9 +40,8 @@ class RecordObserver:
         records, privacy = self.answers[site.name], self._alliance.federation.privacy
         assert len({record.proposal.digest for record in records}) == len(records)
         spent, budgets = Counter(dict(earlier_charges)), compute_budgets(privacy)
-        for record in records:
-            if not isinstance(record.proposal.entry.action.query, ReservationQuery):
-                paid = record.contribution
+        for query, paid in (pair for record in records for pair in record.list_paid_queries()):
+            if not isinstance(query, ReservationQuery):
                 spent.update(dict(zip(paid.units.tolist(), paid.charges.tolist(), strict=True)))
         max_charge = max(spent.values(), default=0)
         assert (

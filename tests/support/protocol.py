@@ -2,6 +2,7 @@
 
 import asyncio
 
+from fedlabel.core.entries import list_queries
 from fedlabel.core.federation import Federation, Member, Shift, TimingSettings
 from fedlabel.core.messages import StepRequest
 from fedlabel.errors import UnavailableError
@@ -66,9 +67,18 @@ class InterceptedAlliance(InProcessAlliance):
         return labeled
 
 
+def includes_query(step_query, query_type):
+    return any(isinstance(query, query_type) for query in list_queries(step_query))
+
+
+def list_contributions(records, query_type):
+    pairs = [pair for record in records for pair in record.list_paid_queries()]
+    return [paid for query, paid in pairs if isinstance(query, query_type)]
+
+
 def has_query(request, query_type):
     is_step = isinstance(request, StepRequest)
-    return is_step and isinstance(request.proposal.entry.action.query, query_type)
+    return is_step and includes_query(request.proposal.entry.action.query, query_type)
 
 
 def create_member(name, **settings):

@@ -1,5 +1,6 @@
 """The entries of the alliance's public, hash-chained log."""
 
+import itertools
 from typing import Literal
 
 import msgspec
@@ -8,15 +9,53 @@ import numpy as np
 from fedlabel.core.federation import Federation
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery
-from fedlabel.core.mechanisms.sums import LearnerQuery
+from fedlabel.core.mechanisms.sums import MAX_VECTOR_LENGTH, LabelQuery, LearnerQuery
+from fedlabel.core.noise import NoiseSource
+from fedlabel.core.refusals import require
 
 Query = LearnerQuery | BarrierQuery | FinalQuery
+
+
+class QueryGroup(msgspec.Struct, frozen=True, tag="group"):
+    """Learner queries that share one message. Each runs after the charges of the previous one."""
+
+    queries: tuple[LearnerQuery, ...]
+
+    def get_length(self) -> int:
+        return sum(query.get_length() for query in self.queries)
+
+    def validate(self) -> None:
+        for query in self.queries:
+            query.validate()
+        length = self.get_length()
+        require(1 <= length <= 2 * MAX_VECTOR_LENGTH, f"the vector length {length} is out of range")
+        label_query_count = sum(isinstance(query, LabelQuery) for query in self.queries)
+        require(label_query_count <= 1, "a step may have only one label query")
+
+    def draw_noise(self, source: NoiseSource, federation: Federation) -> np.ndarray:
+        return source.draw_gaussian(self.get_length(), federation.honest_site_count)
+
+
+StepQuery = Query | QueryGroup
+LearnerStepQuery = LearnerQuery | QueryGroup
+
+
+def list_queries(query: StepQuery | None) -> tuple[Query, ...]:
+    if isinstance(query, QueryGroup):
+        return query.queries
+    return (query,) if query else ()
+
+
+def split_vector(query: StepQuery, vector: np.ndarray) -> list[np.ndarray]:
+    """Return the part of `vector` of each of `list_queries(query)`."""
+    lengths = [item.get_length() for item in list_queries(query)]
+    return np.split(vector, list(itertools.accumulate(lengths[:-1])))
 
 
 class Step(msgspec.Struct, frozen=True, tag="step"):
     """The plan of one private sum."""
 
-    query: Query
+    query: StepQuery
     next_deadline: int = 0
     """The next test of the barrier, if this step is a test or the last of a training round."""
 

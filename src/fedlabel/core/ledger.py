@@ -23,6 +23,11 @@ class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):
     charges: np.ndarray = np.zeros(0, np.int64)
     new_labels: LabelAccounts | None = None
     wait_slot_count: float | None = None
+    parts: tuple["Contribution", ...] = ()
+    """For a `QueryGroup`, which has no other field: that of each query."""
+
+    def list_parts(self) -> tuple["Contribution", ...]:
+        return self.parts or (self,)
 
 
 def _get_budget(public: PublicState, purpose: Purpose) -> int:

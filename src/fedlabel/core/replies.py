@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Opening, Query
+from fedlabel.core.entries import Opening, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.messages import Reply
@@ -22,7 +22,7 @@ _GUARDED_MASK_COUNT = 256
 
 def seal_vector(
     vector: np.ndarray,
-    query: Query,
+    query: StepQuery,
     entry_digest: bytes,
     federation: Federation,
     key: MaskingKey,

@@ -10,12 +10,21 @@ from fedlabel.core import codec
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.batches import Batch, Budget, OpenedCount, Release
 from fedlabel.core.cohorts import Cohorts
-from fedlabel.core.entries import Abort, Entry, Opening, Query, Step
+from fedlabel.core.entries import (
+    Abort,
+    Entry,
+    LearnerStepQuery,
+    Opening,
+    Query,
+    Step,
+    StepQuery,
+    list_queries,
+)
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.lineage import Lineage
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import Forecast, ReservationQuery
-from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery, LearnerQuery
+from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery
 from fedlabel.errors import ConflictError
 
 _ReplacedArrays = dict[str, np.ndarray | None]
@@ -66,7 +75,7 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     is_scheduled: bool = False
     """Both are of the open round, or else of the last one."""
     round: Round | None = None
-    pending_query: Query | None = None
+    pending_query: StepQuery | None = None
     """The query whose sum the next entry opens."""
     batch: Batch = Batch()
     budget: Budget = Budget()
@@ -167,9 +176,9 @@ def apply_action(state: PublicState, entry: Entry, digest: bytes) -> PublicState
     return replace(state, next_index=entry.index + 1, head_digest=digest)
 
 
-def _apply_total(state: PublicState, query: Query, total: np.ndarray, day: int) -> PublicState:
+def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray, day: int) -> PublicState:
     current, federation, budget = state.get_round(), state.get_federation(), state.budget
-    if isinstance(query, LearnerQuery):
+    if isinstance(query, LearnerStepQuery):
         current = replace(current, learner_query_count=current.learner_query_count + 1)
     elif isinstance(query, BarrierQuery):
         state = replace(state, batch=state.batch.apply_test(total.item(), current.next_deadline))
@@ -217,8 +226,13 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
 
 
 def _apply_step(state: PublicState, step: Step) -> PublicState:
-    query = step.query
     current = replace(state.get_round(), due_test=None, next_deadline=step.next_deadline)
+    state = replace(state, round=current, pending_query=step.query)
+    return functools.reduce(charge_query, list_queries(step.query), state)
+
+
+def charge_query(state: PublicState, query: Query) -> PublicState:
+    """Apply the public charges of `query`."""
     if isinstance(query, CohortQuery):
         first_round = state.find_first_cohort(query)
         state = replace(state, cohorts=state.cohorts.add_charge(first_round, query.charge))
@@ -226,14 +240,14 @@ def _apply_step(state: PublicState, step: Step) -> PublicState:
             state = replace(state, first_scan_round=first_round)
     elif isinstance(query, LabelQuery):
         version = query.first_retained_version
-        current = replace(current, has_label_step=True, first_retained_version=version)
+        current = replace(state.get_round(), has_label_step=True, first_retained_version=version)
         charge, decay = query.compute_bounds()
-        state = replace(state, label_charge_bound=state.label_charge_bound + charge)
+        state = replace(state, round=current, label_charge_bound=state.label_charge_bound + charge)
         state = replace(state, label_decay_bound=state.label_decay_bound + decay)
     elif isinstance(query, ReservationQuery):
         charge = state.budget.spent_charge + query.compute_charge(state.get_federation())
         state = replace(state, budget=replace(state.budget, spent_charge=charge))
-    return replace(state, round=current, pending_query=query)
+    return state
 
 
 def _commit_round(state: PublicState) -> PublicState:

@@ -5,12 +5,20 @@ from collections.abc import Collection, Mapping
 import numpy as np
 
 from fedlabel.core.accounting import Purpose, compute_budgets
-from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
+from fedlabel.core.entries import (
+    Abort,
+    Commit,
+    Entry,
+    LearnerStepQuery,
+    Opening,
+    Step,
+    list_queries,
+)
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
-from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_sync_context, list_signers
@@ -30,7 +38,7 @@ def compute_entry_time(state: PublicState, site_times: Collection[int]) -> int:
 
     It stands still after a learner's sum, whose entry an abort can void without any replies.
     """
-    if isinstance(state.pending_query, LearnerQuery):
+    if isinstance(state.pending_query, LearnerStepQuery):
         return state.time
     time = compute_majority_time(site_times)
     return state.time if 0 < state.time - time <= MAX_CLOCK_SKEW_SECONDS else time
@@ -94,7 +102,7 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     length = query.get_length() if query and not isinstance(action, Abort) else 0
     is_vector = entry.total.shape == (length,) and entry.total.dtype == np.int64
     require(is_vector, f"the sum must have {length} values", "invalid_sum")
-    if isinstance(action, Abort) or isinstance(query, LearnerQuery):
+    if isinstance(action, Abort) or isinstance(query, LearnerStepQuery):
         require(entry.time == previous.time, "this entry cannot change the time", "invalid_time")
     if not isinstance(action, Abort):
         is_final = isinstance(query, FinalQuery)
@@ -114,7 +122,7 @@ def _validate_step(state: PublicState, step: Step) -> None:
     test = query if isinstance(query, BarrierQuery) else None
     require(test == current.due_test, "the barrier is tested at its public times, and at no others")
     require(current.learner_query_count < MAX_LEARNER_QUERY_COUNT, "the round has too many queries")
-    if isinstance(query, LabelQuery):
+    if any(isinstance(item, LabelQuery) for item in list_queries(query)):
         require(state.batch.is_closed, "no sum may read labels while the batch is open")
     if isinstance(query, FinalQuery) and state.batch.is_closed:
         require(current.has_label_step, "a version must include the saved labels")

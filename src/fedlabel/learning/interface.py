@@ -61,7 +61,7 @@ class RoundContext(NamedTuple):
 
     round_index: int
     query_index: int
-    """The number of learner queries that this round has completed."""
+    """The number of learner steps that this round has completed."""
     age_days: float
     """The time since the first round, on the clock by which units expire."""
     admission_round_index: int
@@ -123,8 +123,12 @@ class Learner(Protocol):
     def update_state(self, state: LearnerState) -> LearnerState:
         """Return the arrays that the settings change. `state` is empty in the first round."""
 
-    def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
-        """Return the round's next query, or `None` if it has no more."""
+    def plan_queries(self, state: LearnerState, context: RoundContext) -> list[LearnerQuery]:
+        """Return the queries of the round's next step, with at most one `LabelQuery`, or none.
+
+        They are charged in order, and all their vectors are computed from `state`. `apply_sum` is
+        then called for each in order, on the state that the previous call has updated.
+        """
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray

@@ -8,7 +8,16 @@ from msgspec.structs import astuple, replace
 
 from fedlabel.core.accounting import NOISE_STD, Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.batches import Batch
-from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
+from fedlabel.core.entries import (
+    Abort,
+    Commit,
+    Entry,
+    LearnerStepQuery,
+    Opening,
+    QueryGroup,
+    Step,
+    split_vector,
+)
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.mechanisms.reservation import (
     ConfirmationQuery,
@@ -16,7 +25,6 @@ from fedlabel.core.mechanisms.reservation import (
     Forecast,
     ReservationQuery,
 )
-from fedlabel.core.mechanisms.sums import LearnerQuery
 from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState, apply_results
 from fedlabel.learning import batching, pacing
@@ -104,19 +112,23 @@ def _find_open_batch(state: PublicState) -> Batch:
 def _compute_learner_changes(state: PublicState, entry: Entry) -> LearnerState:
     if entry.opening:
         return get_learner(state.resolve_roster(entry.opening)[0]).update_state(state.learner)
-    if not isinstance(state.pending_query, LearnerQuery):
+    step = state.pending_query
+    if not isinstance(step, LearnerStepQuery):
         return {}
-    return get_learner(state.get_federation()).apply_sum(
-        state.learner, create_context(state), state.pending_query, entry.total / NOISE_STD
-    )
+    learner, context = get_learner(state.get_federation()), create_context(state)
+    queries = step.queries if isinstance(step, QueryGroup) else (step,)
+    changes: LearnerState = {}
+    for query, total in zip(queries, split_vector(step, entry.total / NOISE_STD), strict=True):
+        changes |= learner.apply_sum(state.learner | changes, context, query, total)
+    return changes
 
 
 def _plan_step(state: PublicState) -> Step:
     if test := state.get_round().due_test:
         return Step(test, batching.plan_next_test(state.get_federation(), state.batch, test))
     context = create_context(state)
-    if query := get_learner(state.get_federation()).plan_query(state.learner, context):
-        return Step(query)
+    if queries := get_learner(state.get_federation()).plan_queries(state.learner, context):
+        return Step(QueryGroup(tuple(queries)) if len(queries) > 1 else queries[0])
     next_deadline = _find_open_batch(state).deadline if state.batch.is_closed else 0
     return Step(_plan_final_query(state, context), next_deadline)
 
@@ -138,6 +150,8 @@ def _is_close(actual: Any, expected: Any) -> bool:
     if isinstance(expected, msgspec.Struct):
         is_same_type = type(actual) is type(expected)
         return is_same_type and all(map(_is_close, astuple(actual), astuple(expected)))
+    if isinstance(expected, tuple):
+        return len(actual) == len(expected) and all(map(_is_close, actual, expected))
     if isinstance(expected, dict):
         has_same_keys = actual.keys() == expected.keys()
         return has_same_keys and all(_is_close(actual[key], expected[key]) for key in expected)

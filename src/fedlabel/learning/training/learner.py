@@ -75,11 +75,11 @@ class DefaultLearner:
             replace(read_section(state, Schedule), is_epoch_running=False),
         )
 
-    def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
+    def plan_queries(self, state: LearnerState, context: RoundContext) -> list[LearnerQuery]:
         for name, phase in self._phases.items():
             if query := phase.plan_query(state, context):
-                return self._set_length(state, replace(query, name=f"{name}.{query.name}"))
-        return None
+                return [self._set_length(state, replace(query, name=f"{name}.{query.name}"))]
+        return []
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray

@@ -6,13 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.entries import Abort, Query, Step
+from fedlabel.core.entries import Abort, LearnerStepQuery, QueryGroup, Step, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.mechanisms.barrier import BarrierQuery, draw_wait
 from fedlabel.core.mechanisms.reservation import ConfirmationQuery
-from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
@@ -26,7 +26,7 @@ from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReade
 from fedlabel.services.site.preparation import RoundPreparer
 from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import SiteState, prepare_action
+from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
 
@@ -73,7 +73,7 @@ class RecordBuilder:
         is_abort = isinstance(proposal.entry.action, Abort)
         require(is_answered or is_abort, "only an abort follows a step that has no answer")
         public = await self._run_blocking(lambda: self._verify(state.public, proposal, is_void))
-        is_short = not isinstance(state.public.pending_query, LearnerQuery)
+        is_short = not isinstance(state.public.pending_query, LearnerStepQuery)
         record = EntryRecord(proposal if is_short else proposal.drop_replies())
         if proposal.entry.opening:
             reply_time = proposal.replies[self._identity.name].time
@@ -103,7 +103,9 @@ class RecordBuilder:
         picks = list(result.picks)
         return replace(record, picks=picks, message=message, noise=noise.astype(np.int32))
 
-    async def compute_sum(self, state: SiteState, query: Query) -> ExactSum:
+    async def compute_sum(self, state: SiteState, query: StepQuery) -> ExactSum:
+        if isinstance(query, QueryGroup):
+            return await self._compute_group_sum(state, query)
         if isinstance(query, ConfirmationQuery):
             return ExactSum(np.zeros(0, np.int64))
         if isinstance(query, LabelQuery):
@@ -117,10 +119,21 @@ class RecordBuilder:
         vector = query.compute_vector(await read_progress(self._store, batch, query), wait, noise)
         return ExactSum(vector, Contribution(wait_slot_count=wait))
 
+    async def _compute_group_sum(self, state: SiteState, group: QueryGroup) -> ExactSum:
+        sums = []
+        for query in group.queries:
+            sums.append(await self.compute_sum(state, query))
+            state = apply_charges(state, query, sums[-1].contribution)
+        return ExactSum(
+            np.concatenate([item.vector for item in sums]),
+            Contribution(parts=tuple(item.contribution for item in sums)),
+            min((item.coverage for item in sums if item.coverage is not None), default=None),
+        )
+
     def _verify(self, previous: PublicState, proposal: Proposal, is_void: bool) -> PublicState:
         public = validate_entry(previous, proposal.entry)
         # A learner's sum has no effect if it is voided, and a rebuilt log lacks its replies.
-        is_discarded = is_void and isinstance(previous.pending_query, LearnerQuery)
+        is_discarded = is_void and isinstance(previous.pending_query, LearnerStepQuery)
         if not (is_discarded or isinstance(proposal.entry.action, Abort)):
             federation, identity = public.get_federation(), self._identity
             verify_replies(

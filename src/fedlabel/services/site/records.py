@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
@@ -24,6 +25,12 @@ class EntryRecord(msgspec.Struct, frozen=True, tag="entry"):
     message: np.ndarray | None = None
     noise: np.ndarray = np.zeros(0, np.int32)
     """The site's secret noise share, kept so that an audit can recompute the message."""
+
+    def list_paid_queries(self) -> list[tuple[Query, Contribution]]:
+        action = self.proposal.entry.action
+        if not (self.contribution and isinstance(action, Step)):
+            return []
+        return list(zip(list_queries(action.query), self.contribution.list_parts(), strict=True))
 
 
 class SavedLabel(msgspec.Struct, frozen=True, array_like=True):

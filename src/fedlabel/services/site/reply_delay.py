@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 
-from fedlabel.core.entries import Step
+from fedlabel.core.entries import Step, list_queries
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Request, StepRequest
@@ -26,7 +26,8 @@ def get_reply_interval(timing: TimingSettings, state: PublicState, request: Requ
     """Return the earliest reply time, in seconds after the arrival. A retry gets the same."""
     is_step, proposals = isinstance(request, StepRequest), request.proposals
     actions = [proposal.entry.action for proposal in proposals]
-    queries = [action.query for action in actions if isinstance(action, Step)]
+    steps = [action for action in actions if isinstance(action, Step)]
+    queries = [query for step in steps for query in list_queries(step.query)]
     if any(isinstance(query, PoolQuery) for query in queries):
         seconds = timing.pool_reply_seconds
     elif any(isinstance(query, LabelQuery) for query in queries) or (proposals and not is_step):

@@ -1,14 +1,15 @@
 """A site's protocol state: a pure function of its log."""
 
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.entries import Commit, Step
-from fedlabel.core.ledger import Ledger
-from fedlabel.core.state import PublicState, apply_action, apply_results
+from fedlabel.core.entries import Commit, Query, Step
+from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.state import PublicState, apply_action, apply_results, charge_query
 from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import Store
@@ -66,6 +67,20 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     return replace(state, public=public, ledger=ledger, import_revision=record.import_revision)
 
 
+def apply_charges(state: SiteState, query: Query, paid: Contribution) -> SiteState:
+    ledger = state.ledger.add_step(state.public, query, paid)
+    return replace(state, public=charge_query(state.public, query), ledger=ledger)
+
+
+def iterate_queries(
+    state: SiteState, record: EntryRecord
+) -> Iterator[tuple[SiteState, Query, Contribution]]:
+    """Yield each paid query with the state in which it ran. `state` is from `prepare_action`."""
+    for query, paid in record.list_paid_queries():
+        yield state, query, paid
+        state = apply_charges(state, query, paid)
+
+
 def finish_action(state: SiteState, record: EntryRecord) -> SiteState:
     """Apply the rest of `record` to the result of `prepare_action`."""
     entry, ledger = record.proposal.entry, state.ledger
@@ -73,12 +88,13 @@ def finish_action(state: SiteState, record: EntryRecord) -> SiteState:
         state = replace(state, restore_id=b"", can_attest=True)
     if not isinstance(entry.action, Step):
         ledger = ledger.close_round(state.public, isinstance(entry.action, Commit))
-    elif record.contribution:
-        ledger = ledger.add_step(state.public, entry.action.query, record.contribution)
+    charged = replace(state, ledger=ledger)
+    for query, paid in record.list_paid_queries():
+        charged = apply_charges(charged, query, paid)
     return replace(
         state,
         public=apply_action(state.public, entry, record.proposal.digest),
-        ledger=ledger,
+        ledger=charged.ledger,
         message=record.message,
         picks=record.picks,
         coverage=state.coverage if record.coverage is None else record.coverage,

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from fedlabel.core.entries import Query, Step
+from fedlabel.core.entries import Query, Step, list_queries, split_vector
 from fedlabel.core.federation import Shift
 from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.core.noise import NoiseSource
@@ -91,7 +91,7 @@ class FaultyNoise:
 
 
 class Observation(NamedTuple):
-    """The vectors of one step, with their noise and without their masks."""
+    """The vectors of one query, with their noise and without their masks."""
 
     query: Query
     vectors: dict[str, np.ndarray]
@@ -130,7 +130,7 @@ class StaffedAlliance(InProcessAlliance):
         return shadow
 
     def observe_step(self, observation: Observation) -> None:
-        """Called once all sites have answered a step, before its sum is opened."""
+        """Called for each query once all sites have answered its step, before its sum is opened."""
 
     def run_period(self) -> RoundSummary:
         """Run a round, let the experts work, and advance to the time of the next round."""
@@ -155,8 +155,10 @@ class StaffedAlliance(InProcessAlliance):
         if len(self._vectors) == len(self._staff):
             vectors, self._vectors, step = self._vectors, {}, request.proposals[0].entry.action
             assert isinstance(step, Step)
-            real = {name: vectors.pop(site) for name, site in self.sites.items()}
-            self.observe_step(Observation(step.query, real, vectors))
+            for index, query in enumerate(list_queries(step.query)):
+                parts = {site: split_vector(step.query, vectors[site])[index] for site in vectors}
+                real = {name: parts.pop(site) for name, site in self.sites.items()}
+                self.observe_step(Observation(query, real, parts))
         return reply
 
     def _create_staff(self, site: InProcessSite) -> tuple[InProcessSiteHandle, SiteStaff]:

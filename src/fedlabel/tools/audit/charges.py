@@ -10,7 +10,7 @@ from fedlabel.core.entries import Query, Step
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
-from fedlabel.core.state import PublicState
+from fedlabel.core.state import PublicState, charge_query
 from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState
 
@@ -37,8 +37,9 @@ class ChargeReplay:
         self._federation, action = public.get_federation(), record.proposal.entry.action
         if isinstance(action, Step):
             self._reserved_units = []
-            if record.contribution:
-                self._charge_step(public, action.query, record.contribution)
+            for query, paid in record.list_paid_queries():
+                self._charge_step(public, query, paid)
+                public = charge_query(public, query)
         elif public.get_round().released:
             self._released_units[public.budget.period_index] += self._reserved_units
             charge = compute_budgets(self._federation.privacy)[Purpose.BARRIER]

@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.accounting import charge_to_rho
-from fedlabel.core.entries import Step
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LearnerQuery
@@ -125,9 +124,7 @@ async def _add_charges(site: InProcessSite, start_index: int, charges: dict[int,
     log = site.participant.log
     async for record in log.read_records(start_index, log.record_count):
         assert isinstance(record, EntryRecord)
-        step, paid = record.proposal.entry.action, record.contribution
-        if paid and isinstance(step, Step) and isinstance(step.query, LearnerQuery):
-            for unit in charges:
-                is_shared = isinstance(step.query, CohortQuery)
-                charges[unit] += is_shared * step.query.charge
+        for query, paid in record.list_paid_queries():
+            for unit in charges if isinstance(query, LearnerQuery) else ():
+                charges[unit] += query.charge if isinstance(query, CohortQuery) else 0
                 charges[unit] += int(paid.charges[paid.units == unit].sum())

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
-from fedlabel.core.entries import Query, Step
+from fedlabel.core.entries import LearnerStepQuery, Query, Step, StepQuery, split_vector
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
@@ -15,14 +15,13 @@ from fedlabel.core.mechanisms.sums import (
     CountQuery,
     HistogramQuery,
     LabelQuery,
-    LearnerQuery,
     TailHistogramQuery,
     TailQuery,
 )
 from fedlabel.core.noise import compute_share_std
 from fedlabel.services.site.label_sums import read_features, sum_labels
 from fedlabel.services.site.records import EntryRecord, SiteRecord
-from fedlabel.services.site.state import SiteState, apply_record, prepare_action
+from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.audit.charges import ChargeReplay
 
@@ -60,10 +59,10 @@ class LogAuditor:
     async def check_records(self, store: Store, records: AsyncIterator[SiteRecord]) -> None:
         """Unlike `check_record`, this recomputes label sums from the features in `store`."""
         async for record in records:
-            paid = record.contribution if isinstance(record, EntryRecord) else None
-            if paid and paid.new_labels:
-                units = self.state.ledger.labels.add_labels(paid.new_labels).units.tolist()
-                self._features = await read_features(store, units, self._features)
+            for _, paid in record.list_paid_queries() if isinstance(record, EntryRecord) else ():
+                if paid.new_labels:
+                    units = self.state.ledger.labels.add_labels(paid.new_labels).units.tolist()
+                    self._features = await read_features(store, units, self._features)
             self.check_record(record)
 
     def check_record(self, record: SiteRecord) -> None:
@@ -81,7 +80,9 @@ class LogAuditor:
             pinned_keys = {member.masking_key for member in federation.members}
             key = next(key for key in self._masking_keys if key.public_key in pinned_keys)
             vector = remove_masks(key, record.message, digest, federation)
-            if not self._matches_charges(state, query, record.contribution, vector - record.noise):
+            vectors = split_vector(query, vector - record.noise)
+            parts = zip(iterate_queries(state, record), vectors, strict=True)
+            if not all(self._matches_charges(*part, vector) for part, vector in parts):
                 self._violations.append(
                     f"the message for entry {entry.index} does not match its charges"
                 )
@@ -100,8 +101,8 @@ class LogAuditor:
             violations.append(f"the noise has {ratio:.1%} of the required variance")
         return violations
 
-    def _record_noise(self, record: EntryRecord, query: Query, federation: Federation) -> None:
-        if isinstance(query, LearnerQuery):
+    def _record_noise(self, record: EntryRecord, query: StepQuery, federation: Federation) -> None:
+        if isinstance(query, LearnerStepQuery):
             standardized = record.noise / compute_share_std(federation.honest_site_count)
             self._noise_count += len(standardized)
             self._noise_square_sum += float(standardized @ standardized)

@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Commit, Query, Step
+from fedlabel.core.entries import Commit, Query, Step, list_queries
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery, SampleQuery
 from fedlabel.errors import FedlabelError, UnavailableError
@@ -88,13 +88,14 @@ class SiteVerifier:
 
     async def read_round(self) -> tuple[list[Query], list[Reservation]]:
         """Replay the new log records. Return their queries, and the reservation if released."""
-        log, queries, reservations = open_site_log(self.store), [], []
+        log, reservations = open_site_log(self.store), []
+        queries: list[Query] = []
         end_index = await log.fetch_record_count()
         async for record in log.read_records(self.state.public.next_index, end_index):
             assert isinstance(record, EntryRecord)
             action, prepared = record.proposal.entry.action, prepare_action(self.state, record)
             if isinstance(action, Step):
-                queries.append(action.query)
+                queries += list_queries(action.query)
                 if isinstance(action.query, ReservationQuery):
                     reservations = [Reservation(prepared, action.query, record.picks)]
             elif not (isinstance(action, Commit) and prepared.public.get_round().released):

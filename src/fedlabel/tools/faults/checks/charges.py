@@ -9,12 +9,13 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedlabel.core.accounting import Purpose, compute_budgets, compute_epsilon
+from fedlabel.core.entries import Query
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
 from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.state import SiteState, apply_record, prepare_action
+from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
 from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Generation, SiteEvidence
 
@@ -81,21 +82,25 @@ class UnitCharges:
             if isinstance(record, EntryRecord):
                 step = self._steps.get(record.proposal.digest)
                 if step and record.message is not None:
-                    self._add_step(step, record.contribution or Contribution())
+                    for query, paid in record.list_paid_queries():
+                        self._add_query(step, query, paid)
                 if record.proposal.entry.previous_digest != self._state.public.head_digest:
                     continue  # A restored site repeats the end of a round before its snapshot.
-                query = step.after.pending_query if step else None
-                if isinstance(query, CohortQuery) and record.message is not None:
-                    state = prepare_action(self._state, record)
-                    first, last = state.ledger.get_sequence_range(state.public, self._name, query)
-                    sequence_charges[first : last + 1] += query.charge
+                if step and record.message is not None:
+                    self._add_cohort_charges(record, sequence_charges)
             self._state = apply_record(self._state, record)
         units = generation.unit_sequences
         charges = sequence_charges[list(units.values())].tolist()
         self._charges[Purpose.STATISTICS].update(dict(zip(units, charges, strict=True)))
 
-    def _add_step(self, step: Transition, paid: Contribution) -> None:
-        query, public, units = step.after.pending_query, step.during, paid.units.tolist()
+    def _add_cohort_charges(self, record: EntryRecord, sequence_charges: np.ndarray) -> None:
+        for state, query, _ in iterate_queries(prepare_action(self._state, record), record):
+            if isinstance(query, CohortQuery):
+                first, last = state.ledger.get_sequence_range(state.public, self._name, query)
+                sequence_charges[first : last + 1] += query.charge
+
+    def _add_query(self, step: Transition, query: Query, paid: Contribution) -> None:
+        public, units = step.during, paid.units.tolist()
         if isinstance(query, BarrierQuery):
             if query.is_timed and paid.wait_slot_count:
                 self._waits_by_batch[public.batch.first_round_index].add(paid.wait_slot_count)

@@ -13,7 +13,7 @@ import numpy as np
 from fedlabel.core.accounting import charge_to_rho
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.contribution import sum_contributions
-from fedlabel.core.entries import Abort
+from fedlabel.core.entries import Abort, StepQuery, list_queries, split_vector
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import LabelBatch
@@ -44,6 +44,12 @@ def _convert_accounts(accounts: LabelAccounts) -> dict[str, _ActiveLabel]:
     return {format_assignment_id(unit): _ActiveLabel(*values) for unit, *values in rows}
 
 
+def _select_label_part(step: StepQuery | None, vector: np.ndarray) -> np.ndarray:
+    """Return the values of the step's `LabelQuery` in `vector`, or none."""
+    parts = zip(list_queries(step), split_vector(step, vector) if step else (), strict=True)
+    return next((part for query, part in parts if isinstance(query, LabelQuery)), vector[:0])
+
+
 class TrainingReplay:
     def __init__(self, transitions: Sequence[Transition], history: Sequence[Event]) -> None:
         self.trained_versions = defaultdict[tuple[str, str, int | None], set[int]](set)
@@ -68,9 +74,9 @@ class TrainingReplay:
             for record in site.iterate_records():
                 self._apply_record(name, record)
         for item in self._transitions:
-            index, opened = item.entry.index - 1, item.entry.total
-            is_opened = isinstance(item.before.pending_query, LabelQuery) and len(opened) > 0
-            if is_opened and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
+            index = item.entry.index - 1
+            opened = _select_label_part(item.before.pending_query, item.entry.total)
+            if len(opened) and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
                 yield f"the training sum of entry {index} is not that of the recorded labels"
 
     def _apply_record(self, name: str, record: SiteRecord) -> None:
@@ -87,15 +93,17 @@ class TrainingReplay:
             self._active = {
                 k: row for k, row in self._active.items() if row.version >= first_version
             }
-        if isinstance(query := step.after.pending_query, LabelQuery) and record.contribution:
-            self._add_labels(record.contribution.new_labels or LabelAccounts())
-            # Only the site's record tells in which step an erasure took effect.
-            skipped_ids = {key for site, key in self._erased if site == name}
-            skipped_ids -= set(map(format_assignment_id, record.contribution.units.tolist()))
-            vector, paid_ids = self._sum_labels(name, step.during, query, skipped_ids)
-            if record.message is not None:
-                self._site_sums[index].append(vector + record.noise)
-                self._mark_trained(name, paid_ids, step)
+        for query, paid in record.list_paid_queries():
+            if isinstance(query, LabelQuery):
+                self._add_labels(paid.new_labels or LabelAccounts())
+                # Only the site's record tells in which step an erasure took effect.
+                skipped_ids = {key for site, key in self._erased if site == name}
+                skipped_ids -= set(map(format_assignment_id, paid.units.tolist()))
+                vector, paid_ids = self._sum_labels(name, step.during, query, skipped_ids)
+                if record.message is not None:
+                    noise = _select_label_part(step.after.pending_query, record.noise)
+                    self._site_sums[index].append(vector + noise)
+                    self._mark_trained(name, paid_ids, step)
 
     def _add_labels(self, accounts: LabelAccounts) -> None:
         for assignment_id, row in _convert_accounts(accounts).items():
