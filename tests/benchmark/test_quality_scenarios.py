@@ -24,7 +24,7 @@ def write_dataset(directory, name, **changes):
 
 @pytest.mark.parametrize("scenario", SCENARIOS.values(), ids=SCENARIOS)
 def test_teams_are_unequal_and_do_not_follow_the_pools(scenario):
-    site_count = scenario.alliance.site_count if scenario.tier == "small" else 9
+    site_count = scenario.alliance.site_count if hasattr(scenario, "alliance") else 9
     sites = scenario.staffing.create_sites(site_count, scenario.seed)
     sizes = [site["expert_count"] for site in sites]
     assert sizes == [sum(shift["expert_count"] for shift in site["shifts"]) for site in sites]

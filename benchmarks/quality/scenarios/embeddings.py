@@ -12,11 +12,16 @@ from benchmarks.quality.scenarios.units import SITE_COUNT, Units
 class EmbeddingBase(NamedTuple):
     classes: list[str]
     views: np.ndarray
-    """Float32, with the shape [source_count, 2, feature_count]."""
+    """Float32, with the shape [source_count, view_count, feature_count]."""
     labels: np.ndarray
     subtypes: np.ndarray
     """A pack's layout, or a real image's class. Each site has its own mix of subtypes."""
     is_test: np.ndarray
+
+    def map_labels(self, classes: Sequence[str]) -> np.ndarray:
+        """Return each source's index in `classes`. A class that is not listed is normal."""
+        indices = [classes.index(name) if name in classes else 0 for name in self.classes]
+        return np.array(indices)[self.labels]
 
 
 def load_base(path: Path) -> EmbeddingBase:
@@ -24,6 +29,25 @@ def load_base(path: Path) -> EmbeddingBase:
         views = file["codes"] * file["scales"] + file["offsets"]
         classes = file["classes"].tolist()
         return EmbeddingBase(classes, views, file["labels"], file["subtypes"], file["is_test"])
+
+
+class EncodedUnitGenerator:
+    """Returns each row of a base from `sources/embed_units.py` once, unchanged."""
+
+    def __init__(
+        self, base: EmbeddingBase, classes: Sequence[str], rng: np.random.Generator
+    ) -> None:
+        self._base, self._labels = base, base.map_labels(classes)
+        self._is_unused = np.ones(len(base.labels), bool)
+
+    def draw_features(self, units: Units, rng: np.random.Generator) -> np.ndarray:
+        rows = np.zeros(len(units.labels), int)
+        is_available = self._is_unused & (self._base.is_test == units.is_test)
+        for label, count in zip(*np.unique(units.labels, return_counts=True), strict=True):
+            candidates = np.flatnonzero(is_available & (self._labels == label))
+            rows[units.labels == label] = rng.choice(candidates, count, replace=False)
+        self._is_unused[rows] = False
+        return self._base.views[rows, 0]
 
 
 class EmbeddingGenerator:
@@ -38,9 +62,7 @@ class EmbeddingGenerator:
     def __init__(
         self, base: EmbeddingBase, classes: Sequence[str], rng: np.random.Generator
     ) -> None:
-        self._base = base
-        indices = [classes.index(name) if name in classes else 0 for name in base.classes]
-        self._labels = np.array(indices)[base.labels]
+        self._base, self._labels = base, base.map_labels(classes)
         self._subtype_weights = rng.dirichlet(np.full(base.subtypes.max() + 1, 2), SITE_COUNT)
         deviations = base.views[~base.is_test, 0].std(axis=0)
         self._camera_offsets = deviations * rng.normal(0, 0.1, (SITE_COUNT, len(deviations)))

@@ -33,6 +33,7 @@ LARGE_SCENARIOS = {
         defect_rates=_name_thermal_rates(3e-3, 1e-3, 5e-4, 2e-4, 1e-4, 3e-5),
         is_concentrated=True,
         is_embedding=True,
+        is_unseen=True,
     ),
     "thermal_raw": LargeScenario(
         seed=103,

@@ -15,12 +15,12 @@ from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
 from benchmarks.quality.scenarios.units import SITE_COUNT, FeatureGenerator, Units
 
 MIN_TEST_DEFECT_COUNT = 40
-_SITE_WEIGHTS = np.geomspace(10, 1, SITE_COUNT)
 _ARRIVAL_INTERVAL = 12
 
 
 class Embeddings(NamedTuple):
     file_name: str
+    create_generator: Callable[..., FeatureGenerator] = EmbeddingGenerator
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,6 +30,8 @@ class LargeScenario(BenchmarkScenario):
     unit_count: int
     test_unit_count: int = 200_000
     defect_rates: Mapping[str, float]
+    pool_ratio: float = 10
+    """The size of the first site's pool divided by that of the last."""
     initial_fraction: float = 0.5
     """The fraction of the units that is present before the first round."""
     gain_drift: float = 0.0
@@ -39,7 +41,7 @@ class LargeScenario(BenchmarkScenario):
         rng, classes = np.random.default_rng(self.seed), ["normal", *self.defect_rates]
         if isinstance(self.data, Embeddings):
             base = load_base(source_directory / self.data.file_name)
-            generator = EmbeddingGenerator(base, classes, rng)
+            generator = self.data.create_generator(base, classes, rng)
         else:
             generator = self.data(rng)
         shares = self._draw_shares(rng)
@@ -76,7 +78,8 @@ class LargeScenario(BenchmarkScenario):
         rounds, rates = self._list_arrival_rounds(), np.array(list(self.defect_rates.values()))
         later_share = (1 - self.initial_fraction) / (len(rounds) - 1)
         round_shares = np.where(rounds == 0, self.initial_fraction, later_share)
-        site_shares = _SITE_WEIGHTS * rng.gamma(2, size=(len(rates), SITE_COUNT))
+        site_weights = np.geomspace(self.pool_ratio, 1, SITE_COUNT)
+        site_shares = site_weights * rng.gamma(2, size=(len(rates), SITE_COUNT))
         if self.is_concentrated:
             holders = rng.choice(SITE_COUNT, 3, replace=False)
             for row in site_shares:
@@ -87,7 +90,7 @@ class LargeScenario(BenchmarkScenario):
             class_round_shares[late.label - 1] *= rounds >= late.round_index
         site_shares /= site_shares.sum(axis=1, keepdims=True)
         defects = class_round_shares[:, :, None] * site_shares[:, None]
-        totals = np.outer(round_shares, _SITE_WEIGHTS / _SITE_WEIGHTS.sum())
+        totals = np.outer(round_shares, site_weights / site_weights.sum())
         return np.concatenate([[totals - defects.sum(axis=0)], defects])
 
     def _draw_tables(

@@ -9,8 +9,10 @@ from typing import Any
 import numpy as np
 
 from benchmarks.quality.scenarios.base import BenchmarkScenario, Tier
-from benchmarks.quality.scenarios.embeddings import load_base
+from benchmarks.quality.scenarios.embeddings import EncodedUnitGenerator, load_base
+from benchmarks.quality.scenarios.layout import Embeddings, LargeScenario
 from benchmarks.quality.scenarios.staffing import Staffing
+from benchmarks.quality.sources import wardrobe
 from fedlabel.tools.simulation.from_table import LabeledTable, load_labeled_table, split_table
 from fedlabel.tools.simulation.scenario_writer import AllianceSettings
 from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
@@ -45,6 +47,20 @@ class SmallScenario(BenchmarkScenario):
 
 
 SMALL_SCENARIOS = {
+    "wardrobe": LargeScenario(
+        tier="small",
+        seed=111,
+        staffing=Staffing("day_shift", 2.5),
+        data=Embeddings("wardrobe.npz", EncodedUnitGenerator),
+        unit_count=wardrobe.POOL_UNIT_COUNT,
+        test_unit_count=wardrobe.TEST_UNIT_COUNT,
+        defect_rates={
+            name: count / wardrobe.POOL_UNIT_COUNT
+            for name, count in wardrobe.POOL_DEFECT_COUNTS.items()
+        },
+        pool_ratio=1,
+        is_embedding=True,
+    ),
     "rare": SmallScenario(
         seed=0,
         staffing=Staffing("three_shifts", 5),
@@ -93,7 +109,10 @@ SMALL_SCENARIOS = {
         ),
     ),
     "letter": SmallScenario(
-        seed=7000, staffing=Staffing("time_zones", 5), data=PublicTable("letter.csv.gz")
+        seed=7000,
+        staffing=Staffing("time_zones", 5),
+        data=PublicTable("letter.csv.gz"),
+        is_unseen=True,
     ),
     "letter_rare": SmallScenario(
         seed=8000,
@@ -109,6 +128,7 @@ SMALL_SCENARIOS = {
             "fashion.npz", {"sandal": 0.01, "dress": 0.007, "bag": 0.004, "trouser": 0.002}
         ),
         is_embedding=True,
+        is_unseen=True,
     ),
     "wordnet": SmallScenario(
         seed=10_000,
@@ -118,6 +138,7 @@ SMALL_SCENARIOS = {
             {"food": 0.01, "body": 0.007, "possession": 0.005, "time": 0.003, "feeling": 0.002},
         ),
         is_embedding=True,
+        is_unseen=True,
     ),
     "combined": SmallScenario(
         seed=11_000,

@@ -30,12 +30,12 @@ class RealImages:
     """The last `_TEST_IMAGE_COUNT` of `images` are the test split."""
 
     def __init__(self, classes: str, images: np.ndarray, labels: np.ndarray) -> None:
-        self.classes, self.labels, self._images = classes.split(), labels, images
+        self.classes, self.labels, self.images = classes.split(), labels, images
         self.is_test = np.arange(len(labels)) >= len(labels) - _TEST_IMAGE_COUNT
 
     def create_views(self, rows: slice) -> tuple[list[torch.Tensor], np.ndarray]:
         """Return two views of each source in `rows`, and the sources' subtypes."""
-        images = torch.from_numpy(self._images[rows]) / 255
+        images = torch.from_numpy(self.images[rows]) / 255
         return [images, augment_images(images, rows.start)], self.labels[rows]
 
 
@@ -104,6 +104,13 @@ def embed_batch(name: str, directory: Path, start: int) -> tuple[np.ndarray, np.
     return torch.stack(embeddings, dim=1).numpy(), subtypes
 
 
+def quantize_views(views: np.ndarray) -> dict[str, np.ndarray]:
+    """Return 8-bit `codes`, such that `views` is about `codes * scales + offsets`."""
+    offsets, scales = views.min(axis=(0, 1)), np.maximum(np.ptp(views, axis=(0, 1)), 1e-6) / 255
+    codes = np.rint((views - offsets) / scales).astype(np.uint8)
+    return {"codes": codes, "offsets": offsets, "scales": scales}
+
+
 def write_base(name: str, image_directory: Path, output_path: Path, process_count: int) -> None:
     torch.set_num_threads(1)
     sources, _ = load_inputs(name, image_directory)
@@ -114,12 +121,9 @@ def write_base(name: str, image_directory: Path, output_path: Path, process_coun
     if BASES[name].feature_count < views.shape[2]:
         gaussian = np.random.default_rng(0).normal(size=(views.shape[2], BASES[name].feature_count))
         views = np.tensordot(views, np.linalg.qr(gaussian).Q.astype(np.float32), 1)
-    offsets, scales = views.min(axis=(0, 1)), np.maximum(np.ptp(views, axis=(0, 1)), 1e-6) / 255
     np.savez_compressed(
         output_path,
-        codes=np.rint((views - offsets) / scales).astype(np.uint8),
-        offsets=offsets,
-        scales=scales,
+        **quantize_views(views),
         classes=sources.classes,
         labels=sources.labels,
         subtypes=subtypes,
