@@ -38,6 +38,12 @@ class Ledger(msgspec.Struct, frozen=True):
     pins: PinnedSequences = PinnedSequences()
     retired_sequence: int = 0
     """Units up to this sequence are never used again, because a restore lost their spend."""
+    lost_tail_charge: tuple[int, int] = (-1, 0)
+    """A round, and what any unit may have paid in lost steps. It expires with that round's pool."""
+    label_loss_index: int | None = None
+    """Label steps before this entry may be missing. Each restore that loses a step sets it."""
+    first_retained_version: int = 0
+    """Labels that entered an earlier version have left `labels`."""
     units: UnitAccounts = UnitAccounts()
     labels: LabelAccounts = LabelAccounts()
     imported_units: np.ndarray = np.zeros(0, np.uint64)
@@ -65,13 +71,17 @@ class Ledger(msgspec.Struct, frozen=True):
 
     def list_excluded_units(self, public: PublicState) -> np.ndarray:
         """Return the units that have or await a label, or that cannot prepay a reservation."""
-        is_overdrawn = self.units.charges > _get_budget(public, Purpose.TAILS)
+        is_overdrawn = self.units.charges > self._get_tail_budget(public)
         excluded_units = self.units.units[self.units.is_assigned | is_overdrawn]
         return np.union1d(excluded_units, self.imported_units)
 
     def compute_remaining_tail_charges(self, public: PublicState, units: np.ndarray) -> np.ndarray:
         spent_charges = self.units.get_values(self.units.charges, units)
-        return np.asarray(np.maximum(0, _get_budget(public, Purpose.TAILS) - spent_charges))
+        return np.asarray(np.maximum(0, self._get_tail_budget(public) - spent_charges))
+
+    def get_lost_tail_charge(self, public: PublicState) -> int:
+        round_index, charge = self.lost_tail_charge
+        return charge if np.any(public.cohorts.round_indexes <= round_index) else 0
 
     def get_assigned_count(self, public: PublicState) -> int:
         period_index, count = self.assigned_count
@@ -92,6 +102,7 @@ class Ledger(msgspec.Struct, frozen=True):
         is_assigned = self.units.get_values(self.units.is_assigned, units)
         limits = is_assigned * self.compute_remaining_tail_charges(public, units)
         limits += _get_budget(public, Purpose.TRAINING)
+        is_unused = is_unused & ~np.isin(units, self.imported_units)
         zeros = np.zeros(len(units), np.int64)
         versions = zeros + public.lineage.version + 1
         return LabelAccounts(units, zeros, is_unused * limits, labels, versions)
@@ -126,8 +137,9 @@ class Ledger(msgspec.Struct, frozen=True):
         current, picks = public.get_round(), self.reserved
         ledger = replace(self, reserved=Contribution())
         if is_committed and public.batch.is_closed:
-            is_retained = self.labels.versions >= current.first_retained_version
-            ledger = replace(ledger, labels=self.labels.select_rows(is_retained))
+            version = max(current.first_retained_version, self.first_retained_version)
+            labels = self.labels.select_rows(self.labels.versions >= current.first_retained_version)
+            ledger = replace(ledger, labels=labels, first_retained_version=version)
         if not (current.released and len(picks.units)):
             # A refused pick pays for its count from its tail budget, which keeps its count budget
             # whole for a later day. If it overdraws, it is never picked again, so its unused count
@@ -150,6 +162,9 @@ class Ledger(msgspec.Struct, frozen=True):
         if charge <= self.max_charges.get(purpose, 0):
             return self
         return replace(self, max_charges=self.max_charges | {purpose: int(charge)})
+
+    def _get_tail_budget(self, public: PublicState) -> int:
+        return _get_budget(public, Purpose.TAILS) - self.get_lost_tail_charge(public)
 
     def _exclude_imports(self, labeled_units: np.ndarray) -> "Ledger":
         units = labeled_units[~self.units.get_values(self.units.is_assigned, labeled_units)]

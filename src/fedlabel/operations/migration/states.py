@@ -97,11 +97,11 @@ def convert_ledger(
         pins=old.pins,
         retired_sequence=old.retired_sequence,
         units=_convert_search_charges(old, budgets, spent),
-        imported_units=old.imported_units,
         # Release 0.1.0 omitted from its report what a restore had lost.
         max_charges=budgets if old.retired_sequence else _convert_max_charges(old, budgets),
     )
-    return replace(ledger, labels=_convert_labels(ledger, public, assignments, spent))
+    labels = _convert_labels(ledger, public, assignments, spent)
+    return replace(ledger, labels=labels, imported_units=old.imported_units)
 
 
 def _sum_by_unit(units: np.ndarray, charges: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
