@@ -1,13 +1,12 @@
 """Imports of existing labels from a file."""
 
 import asyncio
-import math
 from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 
-from fedlabel.errors import ConflictError, InvalidInputError
+from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
@@ -18,10 +17,10 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.corrections import Correction, classify_training, find_by_frame_ids
 from fedlabel.services.site.import_guard import check_against_model
 from fedlabel.services.site.import_registration import register_import
+from fedlabel.services.site.import_rows import select_unit_labels
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
-from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
@@ -65,8 +64,10 @@ class ImportApi:
         services = self._services
         classes = services.get_federation().classes
         batch, labels = await read_label_file(services, upload, require_features=False)
-        labels_by_id = _index_labels(batch, labels)
-        frames = await asyncio.to_thread(_match_frames, batch, await self._find_frames(batch))
+        known_frames = await self._find_frames(batch)
+        rows = await asyncio.to_thread(select_unit_labels, batch, labels, known_frames, classes)
+        frames = [frame for frame, _ in rows]
+        labels_by_id = {frame.frame_id: label for frame, label in rows}
         assignment_ids = [format_assignment_id(frame.unit) for frame in frames]
         stored = await read_assignments(services.store, assignment_ids)
         changed = [
@@ -138,14 +139,6 @@ async def read_label_file(
     return await asyncio.to_thread(order.align_batch, batch), labels.tolist()
 
 
-def _index_labels(batch: FrameBatch, labels: list[int]) -> dict[str, int]:
-    labels_by_id: dict[str, int] = {}
-    for frame_id, label in zip(batch.frame_ids.to_pylist(), labels, strict=True):
-        if labels_by_id.setdefault(frame_id, label) != label:
-            raise InvalidInputError(f"frame_id {frame_id!r} has two different labels; keep one")
-    return labels_by_id
-
-
 def _describe_conflicts(changed: Sequence[tuple[Assignment, int]], classes: Sequence[str]) -> str:
     first, label = changed[0]
     answer = first.state if first.label is None else repr(classes[first.label])
@@ -154,29 +147,3 @@ def _describe_conflicts(changed: Sequence[tuple[Assignment, int]], classes: Sequ
         f"frame_id {first.frame.frame_id!r} is {answer}, not {classes[label]!r}. To correct them, "
         "repeat the import with --replace (replace=true in the API)"
     )
-
-
-def _convert_row(batch: FrameBatch, row_index: int) -> Frame:
-    frame_id = batch.frame_ids[row_index].as_py()
-    if batch.features.shape[1] == 0:
-        raise InvalidInputError(
-            f"frame_id {frame_id!r} is not in the pool; upload the frame first, "
-            "or add its features to the label file as a list, numbered or declared columns"
-        )
-    group_id = None if batch.group_ids is None else batch.group_ids[row_index].as_py()
-    time = math.nan if batch.captured_at is None else float(batch.captured_at[row_index])
-    unit, captured_at = hash_unit(frame_id, group_id), None if math.isnan(time) else time
-    return Frame(unit, frame_id, batch.features[row_index], group_id, captured_at)
-
-
-def _match_frames(batch: FrameBatch, known_frames: list[Frame]) -> list[Frame]:
-    """Return the first frame of each unit and of each feature vector in `batch`."""
-    frames_by_id = {frame.frame_id: frame for frame in known_frames}
-    units_by_vector: dict[bytes, int] = {}
-    frames_by_unit: dict[int, Frame] = {}
-    for row_index, frame_id in enumerate(batch.frame_ids.to_pylist()):
-        frame = frames_by_id.get(frame_id) or _convert_row(batch, row_index)
-        vector = frame.features.tobytes()
-        if not vector or units_by_vector.setdefault(vector, frame.unit) == frame.unit:
-            frames_by_unit.setdefault(frame.unit, frame)
-    return list(frames_by_unit.values())
