@@ -159,3 +159,20 @@ async def test_other_defect_is_trained_on_only_after_its_review():
     with pytest.raises(ConflictError, match="operator has corrected"):
         await queue.save_label(assignment_id, "x", 0, replace=True)
     assert await read_training_labels(store) == {7: 1}
+
+
+async def test_rolled_back_import_leaves_its_picks_cancelled_and_can_be_repeated():
+    store = InterruptedStore()
+    queue, frames = LabelingQueue(store), list(map(create_frame, range(3)))
+    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
+    await create_assignments(store, picks)
+    await queue.claim("expert")
+    store.remaining_commit_count = 3  # The lock, a heartbeat and the records.
+    with pytest.raises(UnavailableError):
+        await queue.import_labels([(frame, 1) for frame in frames])
+    store.remaining_commit_count = math.inf
+    await queue.importer.wait_until_idle()
+    assert [item.state for item in (await queue.list_assignments())[0]] == ["cancelled"] * 3
+    assert await queue.claim("expert") is None
+    assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
+    assert (await queue.get_counts()).unpublished_count == 3

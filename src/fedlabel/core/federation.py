@@ -242,6 +242,9 @@ class Federation(_Settings, frozen=True):
         members = tuple(site for site in self.members if site.name not in self.suspended_sites)
         return replace(self, members=members + leaving_members, suspended_sites=())
 
+    def copy_classes(self, source: "Federation") -> "Federation":
+        return replace(self, classes=source.classes, former_class_names=source.former_class_names)
+
     def get_class_index(self, name: str) -> int:
         name = name if name in self.classes else self.former_class_names.get(name, name)
         if name not in self.classes:

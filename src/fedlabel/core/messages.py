@@ -46,6 +46,8 @@ class Reply(msgspec.Struct, frozen=True):
     versions: Versions | None = None
     restore_id: bytes = b""
     """Random bytes that a restored site repeats until it has taken part in a round."""
+    receipt: bytes = b""
+    """A MAC of `next_index` and `time` for the site itself, which later proves a lost entry."""
 
 
 class Proposal(msgspec.Struct, frozen=True, dict=True):

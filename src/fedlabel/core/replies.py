@@ -73,10 +73,14 @@ def _encode_statement(reply: Reply, sender_key: str, context: bytes) -> bytes:
     return codec.encode((context, sender_key, *fields))
 
 
+def compute_receipt(reply: Reply, key: MaskingKey) -> bytes:
+    return key.compute_tag(key.public_key, codec.encode(("receipt", reply.next_index, reply.time)))
+
+
 def sign_reply(reply: Reply, context: bytes, federation: Federation, key: MaskingKey) -> Reply:
     statement = _encode_statement(reply, key.public_key, context)
     tags = {site.name: key.compute_tag(site.masking_key, statement) for site in federation.members}
-    return replace(reply, tags=tags)
+    return replace(reply, tags=tags, receipt=compute_receipt(reply, key))
 
 
 def list_signers(

@@ -137,7 +137,7 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
         if current is None or set(names) <= set(self.departed_sites):
             return active, ()
         if set(desired.evicted_sites).isdisjoint(current.site_names):
-            return current, names
+            return current.copy_classes(desired), names
         return desired.select_active(leaving), names
 
 

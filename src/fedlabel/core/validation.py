@@ -61,19 +61,26 @@ def validate_opening(
     """Decide the prepare phase. The site's signed reply is its consent to the round."""
     require(state.round is None, "the previous round is still open")
     require(opening.round_index > state.round_index, f"round {opening.round_index} is not new")
-    desired = opening.federation or state.federation_file
-    federation, _ = state.resolve_roster(opening)
+    desired, current = opening.federation or state.federation_file, state.federation
+    federation, leaving_sites = state.resolve_roster(opening)
     # A member has accepted the current roster before. A removed one need not install a new file.
     is_accepted = desired == local or (
-        state.federation is not None
-        and name in state.federation.site_names
+        current is not None
+        and name in current.site_names
         and (
             opening.federation is None
-            or (federation == state.federation and name not in opening.federation.site_names)
+            or (
+                federation == current.copy_classes(federation)
+                and name not in opening.federation.site_names
+            )
         )
     )
+    # The site may hold labels of every class in its file, and P1 puts them into the next version.
+    is_accepted &= len(local.classes) <= len(federation.classes)
+    if name in leaving_sites:
+        local = local.copy_classes(federation)
     require(
-        is_accepted and local.can_replace(state.federation),
+        is_accepted and local.can_replace(current),
         "the round's federation differs from this site's file, or changes a fixed setting",
         "unapproved_federation",
     )

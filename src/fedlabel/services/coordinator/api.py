@@ -132,11 +132,13 @@ class CoordinatorApi:
                 reasons.get(name),
                 status.site_versions.get(name),
             )
-            for name in dict.fromkeys([*federation.site_names, *reasons])
+            for name in dict.fromkeys([*federation.site_names, *status.leaving_sites, *reasons])
         ]
+        absent_names = set(federation.suspended_sites) - {*status.leaving_sites, *reasons}
+        required = [site for site in sites if site.name not in absent_names]
         warnings = [
-            *list_warnings(sites, status.is_federation_pending),
-            *list_version_warnings(status.versions, sites),
+            *list_warnings(required, status.is_federation_pending, status.leaving_sites),
+            *list_version_warnings(status.versions, required),
             *list_round_warnings(rounds.items),
             *list_clock_warnings(status.batch),
             *list_health_warnings(self.config, nodes),
@@ -145,7 +147,7 @@ class CoordinatorApi:
             warnings=warnings,
             schedule=schedule,
             budget=Budget(day, status.budget_upper_bound, federation.daily_label_budget),
-            is_federation_pending=status.is_federation_pending,
+            is_federation_pending=status.is_federation_pending or bool(status.leaving_sites),
             sites=sites,
             rounds=rounds.items,
             models=[summarize_model(lineage) for lineage in lineages],
@@ -164,7 +166,7 @@ class CoordinatorApi:
     def _describe_round(self, summary: RoundSummary) -> Round:
         """A replica that is not driving the round knows only which sites are disconnected."""
         if summary.state == "running" and not summary.waiting_for:
-            site_names = self.get_federation().site_names
+            site_names = self.get_federation().select_active().site_names
             absent = tuple(name for name in site_names if not self.link.is_site_connected(name))
             summary = msgspec.structs.replace(summary, waiting_for=absent)
         return describe_round(summary)

@@ -76,7 +76,9 @@ class CoordinatorStatus(msgspec.Struct, frozen=True):
     versions: Versions
 
 
-def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Iterator[str]:
+def list_warnings(
+    sites: list[MemberStatus], is_federation_pending: bool, leaving_sites: tuple[str, ...]
+) -> Iterator[str]:
     reasons = {site.name: site.waiting_reason for site in sites if site.waiting_reason}
     yield from list_stall_warnings(reasons)
     if names := [site.name for site in sites if not site.is_connected and site.name not in reasons]:
@@ -88,6 +90,11 @@ def list_warnings(sites: list[MemberStatus], is_federation_pending: bool) -> Ite
         yield (
             "The federation file has changed, and rounds need the same file at every site. "
             "Labeling continues. Ask each site's operator to install it."
+        )
+    if leaving_sites:
+        yield (
+            f"Leaving: {', '.join(leaving_sites)}. Rounds need these sites until the open batch "
+            "has been trained on. Keep them running and labeling until this warning has gone."
         )
 
 

@@ -64,7 +64,8 @@ class AllianceStatus(msgspec.Struct, frozen=True):
     budget_day: int | None
     budget_upper_bound: int
     is_federation_pending: bool
-    """The federation file differs from the one in force."""
+    """The federation file differs from the one that all members have accepted."""
+    leaving_sites: tuple[str, ...]
     batch: BatchStatus | None
     versions: Versions
     site_versions: dict[str, Versions | None]
@@ -210,6 +211,7 @@ class RoundDriver:
             budget_day=state.budget.day or None,
             budget_upper_bound=state.budget.upper_bound,
             is_federation_pending=state.federation_file not in (None, self._get_federation()),
+            leaving_sites=state.leaving_sites,
             batch=describe_batch(state),
             versions=self._get_versions(),
             site_versions=dict(self._site_versions),

@@ -66,6 +66,7 @@ AssignmentState = Literal[
     "queued", "claimed", "labeled", "unlabelable", "other_defect", "cancelled", "erased"
 ]
 ANSWERED_STATES = ("labeled", "unlabelable", "other_defect")
+UNANSWERED_STATES = ("queued", "claimed", "cancelled")
 
 
 class FormerAnswer(msgspec.Struct, frozen=True):
@@ -80,7 +81,7 @@ class FormerAnswer(msgspec.Struct, frozen=True):
 
 
 class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A frame for an expert. An imported label has no round, budget day or expert.
+    """A frame for an expert. An imported label has a round only if its unit was picked.
 
     `frame.features` is empty if the unit was erased, or if release 0.1.0 published its label.
     """
@@ -183,9 +184,13 @@ def format_import_key(import_id: int) -> str:
 
 
 def revert_import(assignment: Assignment) -> Assignment | None:
-    """Return the record as it was before its import, or `None` if that import created it."""
+    """Return the record as it was before its import, or `None` if that import created it.
+
+    An unanswered pick stays cancelled, because the barrier may have seen the queue without it.
+    """
     if not assignment.history:
-        return None
+        cancelled = replace(assignment, state="cancelled", label=None, import_id=0)
+        return None if assignment.round_index is None else cancelled
     former = assignment.history[-1]
     return replace(
         assignment,

@@ -15,10 +15,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import UnavailableError
+from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.assignments import (
+    ANSWERED_STATES,
     CLAIM_PREFIX,
     QUEUE_PREFIX,
+    UNANSWERED_STATES,
     WRITE_GUARDS,
     Assignment,
     LabelingCounts,
@@ -52,6 +54,12 @@ class _OpenImport(msgspec.Struct, frozen=True):
     """From before the import. Counting keys would include its uncommitted records."""
 
 
+def is_contradicted(stored: Assignment, frame: Frame, label: int) -> bool:
+    """A normal frame does not contradict a defect in another frame of its group."""
+    is_decisive = label > 0 or frame.frame_id == stored.frame.frame_id
+    return stored.state in ANSWERED_STATES and stored.label != label and is_decisive
+
+
 class LabelImporter:
     """Any number of instances may share a store. They run one import at a time."""
 
@@ -62,20 +70,27 @@ class LabelImporter:
     async def import_labels(
         self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction]
     ) -> int:
-        """Return the number of `labeled_frames` whose unit had no assignment."""
+        """Return the number of `labeled_frames` whose unit had no answer."""
         import_id = 1 + secrets.randbits(62)
         rows = {format_assignment_id(row[0].unit): row for row in reversed(labeled_frames)}
         corrections_by_id = {correction.assignment_id: correction for correction in corrections}
         is_created: dict[str, bool] = {}
 
         def stage_record(assignment_id: str, old: Assignment | None) -> Assignment | None:
-            is_created[assignment_id] = old is None
-            if old is None:
-                frame, label = rows[assignment_id]
-                return Assignment(assignment_id, frame, "labeled", label=label, import_id=import_id)
-            correction = corrections_by_id.get(assignment_id)
-            new = apply_correction(old, correction) if correction else None
-            return replace(new, import_id=import_id) if new else None
+            if old and (correction := corrections_by_id.get(assignment_id)):
+                new = apply_correction(old, correction)
+                return replace(new, import_id=import_id) if new else None
+            frame, label = rows[assignment_id]
+            old = old or Assignment(assignment_id, frame, "queued")
+            is_created[assignment_id] = old.state in UNANSWERED_STATES or old.import_id == import_id
+            if is_created[assignment_id]:
+                return replace(old, frame=frame, state="labeled", label=label, import_id=import_id)
+            if is_contradicted(old, frame, label):
+                raise ConflictError(
+                    f"nothing was imported, because frame_id {frame.frame_id!r} got another "
+                    "answer during the import; repeat the import"
+                )
+            return None
 
         assignment_ids = sorted(rows.keys() | corrections_by_id.keys())
         if not assignment_ids:

@@ -19,6 +19,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
+from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Item, Store
@@ -39,6 +40,7 @@ def sum_labels(
 ) -> tuple[np.ndarray, Contribution]:
     """Sum over those of `labels` that have `features`. An erased unit has none."""
     federation = public.get_federation()
+    learner = get_learner(federation)
     rows = [features.get(unit, ()) for unit in labels.units.tolist()]
     labels = labels.select_rows(np.array([len(row) > 0 for row in rows], np.bool_))
     matrix = np.concatenate([np.zeros(0, np.float32), *filter(len, rows)])
@@ -49,8 +51,12 @@ def sum_labels(
         labels.versions,
         remaining * charge_to_rho(1),
     )
-    blocks = get_learner(federation).compute_label_vectors(public.learner, query, batch)
-    vector, charges = query.compute_vector(blocks, remaining)
+
+    def sum_rows(chunk: LabelBatch, limits: np.ndarray) -> Result:
+        blocks = learner.compute_label_vectors(public.learner, query, chunk)
+        return query.compute_vector(blocks, limits)
+
+    vector, charges = sum_isolated_rows(sum_rows, batch, remaining, query.length)
     return vector, Contribution(labels.units[charges > 0], charges[charges > 0])
 
 
@@ -86,6 +92,8 @@ class LabelReader:
         if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
             self._features, self._last_erasure = {}, erasure
         saved = await advance_cutoff(self._store, position, import_revision)
+        # A class that was installed during this round is in force from the next one.
+        saved = [item for item in saved if (item.label or 0) < len(public.get_federation().classes)]
         saved.sort(key=lambda item: item.frame.unit)
         self._features |= {item.frame.unit: item.frame.features for item in saved}
         return state.ledger.create_labels(

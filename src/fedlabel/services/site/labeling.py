@@ -141,12 +141,13 @@ class LabelingQueue:
             expected = {key: item.revision, **WRITE_GUARDS}
             if old.expert != expert:
                 raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
-            if old.state == "cancelled":
-                raise ConflictError(f"assignment {assignment_id} was cancelled by a site restore")
+            if old.state == "cancelled" or (old.import_id and not old.history):
+                cause = "a site restore" if old.import_id is None else "an import of its label"
+                raise ConflictError(f"assignment {assignment_id} was cancelled by {cause}")
             if old.state == "erased":
                 raise ConflictError(f"the frame of assignment {assignment_id} was erased")
             if old.state != "claimed":
-                first = old.history[0] if old.history else old
+                first = old.history[0] if old.history and not replace else old
                 if answer == (first.state, first.label, first.note):
                     if await self._confirm_item(item):
                         return old
@@ -167,7 +168,7 @@ class LabelingQueue:
     async def import_labels(
         self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction] = ()
     ) -> int:
-        """Store all of the changes or none. Return how many units had no assignment yet."""
+        """Store all of the changes or none. Return how many units had no answer yet."""
         check_guards(*await self._store.get_many(list(WRITE_GUARDS)))
         return await self.importer.import_labels(labeled_frames, corrections)
 

@@ -1,6 +1,7 @@
 """A site's side of the round protocol. A reply is sent only after its record is stored."""
 
 import asyncio
+import hmac
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
@@ -13,7 +14,12 @@ from fedlabel.core.entries import Abort, Commit
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError, require
-from fedlabel.core.replies import compute_restored_context, compute_sync_context, sign_reply
+from fedlabel.core.replies import (
+    compute_receipt,
+    compute_restored_context,
+    compute_sync_context,
+    sign_reply,
+)
 from fedlabel.core.snapshots import is_joining, verify_snapshot, verify_upgrade
 from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
@@ -23,7 +29,7 @@ from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import create_release_writes
-from fedlabel.services.site.records import SiteRecord
+from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     get_reply_interval,
     wait_for_append_time,
@@ -150,19 +156,19 @@ class Participant:
         while True:
             try:
                 if isinstance(request, StepRequest):
-                    return await self._handle_step(state, request.proposal, reply)
+                    return await self._handle_step(state, request, reply)
                 return await self._handle_sync(state, request, reply)
             except _StaleStateError:
                 state = await self.log.refresh()
 
-    async def _handle_step(self, state: SiteState, proposal: Proposal, reply: Reply) -> Reply:
-        index = proposal.entry.index
+    async def _handle_step(self, state: SiteState, request: StepRequest, reply: Reply) -> Reply:
+        proposal, index = request.proposal, request.proposal.entry.index
         # An opening that was prepared before a restore may have been answered before it too.
         own_reply = proposal.replies.get(self.name, reply)
         if state.restore or state.restore_id not in (b"", own_reply.restore_id):
             return replace(reply, status="restored")
         if index > state.public.next_index:
-            await self._refuse_regression(state, index)
+            await self._refuse_regression(state, request, index)
         if index == state.public.next_index:
             state = await self._apply_proposal(state, proposal)
         is_head = proposal.digest == state.public.head_digest
@@ -170,7 +176,7 @@ class Participant:
         if state.message is None:
             raise RefusalError("invalid_plan", f"this site has no answer to entry {index}")
         federation = state.public.get_federation()
-        reply = replace(reply, vector=state.message)
+        reply = replace(reply, next_index=state.public.next_index, vector=state.message)
         return sign_reply(reply, proposal.digest, federation, self._identity.get_key(federation))
 
     async def _handle_sync(self, state: SiteState, request: SyncRequest, reply: Reply) -> Reply:
@@ -196,6 +202,7 @@ class Participant:
                 if get_period(self._clock()) != get_period(reply.time):
                     raise UnavailableError("the admission period ended during the request")
                 await preparer.prepare_round(public.next_index, federation.timing, reply.time)
+        reply = replace(reply, next_index=public.next_index)
         context = compute_sync_context(public, opening, request.restore_id)
         return sign_reply(reply, context, federation, self._identity.get_key(federation))
 
@@ -211,27 +218,43 @@ class Participant:
         if proposals and proposals[0].entry.index == next_index:
             if len(actions) > 1 and not isinstance(actions[1], Abort):
                 # The sum was opened, so this site has answered the step and lost its record.
-                await self._refuse_regression(state, next_index + len(actions))
+                await self._refuse_regression(state, request, next_index + len(actions))
             for proposal, later in zip(proposals, [*actions[1:], None], strict=True):
                 state = await self._apply_proposal(state, proposal, isinstance(later, Abort))
         if state.public.head_digest != request.head_digest:
             if snapshot is None:
                 return "behind"
-            await self._refuse_regression(state, snapshot.state.next_index)
+            await self._refuse_regression(state, request, snapshot.state.next_index)
         if state.restore:
             record = await prepare_installation(self._store, state, request, is_attested=True)
             return await self._append_record(state, record)
         return state
 
-    async def _refuse_regression(self, state: SiteState, alliance_entry_count: int) -> NoReturn:
-        """Refuse the request, and stop labeling too if this site's store is the one behind."""
+    async def _refuse_regression(
+        self, state: SiteState, request: Request, alliance_entry_count: int
+    ) -> NoReturn:
+        """Refuse `request`, and stop labeling too if it proves that this site has lost entries."""
         entry_count = state.public.next_index
-        if entry_count < alliance_entry_count and not await self._store.get(REGRESSION_KEY):
+        if self._has_later_receipt(state, request) and not await self._store.get(REGRESSION_KEY):
             await self._store.commit({}, {REGRESSION_KEY: codec.encode(alliance_entry_count)})
         raise RefusalError(
             "diverged_log",
             f"a store has regressed: this site has {entry_count} log entries, "
-            f"and the alliance has {alliance_entry_count}",
+            f"and the coordinator claims {alliance_entry_count}",
+        )
+
+    def _has_later_receipt(self, state: SiteState, request: Request) -> bool:
+        """Return whether `request` holds a reply that this site signed with a longer log."""
+        replies = [
+            item.replies[self.name] for item in request.proposals if self.name in item.replies
+        ]
+        return not state.restore and any(
+            hmac.compare_digest(reply.receipt, compute_receipt(reply, self._identity.get_key(file)))
+            for reply in replies
+            if reply.next_index > state.public.next_index
+            and not reply.time < state.installed_at <= self._clock()
+            for file in (self._get_federation(), state.public.federation)
+            if file and self.name in file.site_names
         )
 
     async def _install_snapshot(
@@ -257,7 +280,7 @@ class Participant:
         elif public.min_member_index <= own.next_index <= public.next_index == public.first_index:
             verify_upgrade(own, public, local)
         else:
-            await self._refuse_regression(state, public.next_index)
+            await self._refuse_regression(state, request, public.next_index)
         record = await prepare_installation(self._store, state, request, is_attested)
         writes: dict[str, bytes | None] = {}
         if public.batch.releases and self.name in public.get_federation().site_names:
@@ -295,6 +318,8 @@ class Participant:
         writes: dict[str, bytes | None] | None = None,
         next_state: SiteState | None = None,
     ) -> SiteState:
+        if isinstance(record, SnapshotRecord):
+            record = replace(record, installed_at=int(self._clock()))
         next_state = await self.log.append(state, record, writes=writes, next_state=next_state)
         if next_state is None:
             raise _StaleStateError

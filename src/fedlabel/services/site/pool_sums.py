@@ -2,7 +2,7 @@
 
 import functools
 import hmac
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -25,12 +25,11 @@ from fedlabel.learning.interface import UnitBatch
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import quota
+from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.hashing import mix_bits
 from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
 
-_CHUNK_ROW_COUNT = 2048
-"""Bounds the memory of the learner's per-unit vectors."""
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 
 T = TypeVar("T")
@@ -64,12 +63,6 @@ def _create_batch(state: SiteState, candidates: Candidates) -> UnitBatch:
     return UnitBatch(candidates.features, candidates.strata, candidates.scores, remaining_rho)
 
 
-def _split_batch(batch: UnitBatch) -> Iterator[tuple[slice, UnitBatch]]:
-    for start in range(0, max(1, len(batch.features)), _CHUNK_ROW_COUNT):
-        rows = slice(start, start + _CHUNK_ROW_COUNT)
-        yield rows, UnitBatch._make(column[rows] for column in batch)
-
-
 def derive_salt(secret: bytes, purpose: str, index: int) -> int:
     """Return a secret uint64, so that a unit's id says nothing about whether it is sampled."""
     digest = hmac.digest(secret, codec.encode((purpose, index)), "sha256")
@@ -78,14 +71,16 @@ def derive_salt(secret: bytes, purpose: str, index: int) -> int:
 
 def draw_picks(state: SiteState, secret: bytes, found: Candidates) -> tuple[np.ndarray, np.ndarray]:
     """Return a secret uniform value for each unit, and the probability below which it is picked."""
-    public = state.public
-    learner, salt = (
-        get_learner(public.get_federation()),
-        derive_salt(secret, "pick", public.round_index),
-    )
-    chunks = _split_batch(_create_batch(state, found))
-    parts = [learner.compute_pick_probabilities(public.learner, chunk) for _, chunk in chunks]
-    return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, np.concatenate(parts)
+    public, batch = state.public, _create_batch(state, found)
+    learner = get_learner(public.get_federation())
+
+    def compute_rows(chunk: UnitBatch, limits: np.ndarray) -> Result:
+        probabilities = learner.compute_pick_probabilities(public.learner, chunk)
+        return np.zeros(0, np.int64), probabilities * limits
+
+    _, probabilities = sum_isolated_rows(compute_rows, batch, np.ones(len(found.units)), 0)
+    salt = derive_salt(secret, "pick", public.round_index)
+    return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, probabilities
 
 
 def _create_scorer(state: SiteState) -> Scorer:
@@ -104,12 +99,13 @@ def create_scan_request(state: SiteState, site_name: str, query: Query) -> ScanR
 def _sum_units(
     state: SiteState, query: SampleQuery | TailQuery, batch: UnitBatch, max_charges: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
-    learner, results = get_learner(state.public.get_federation()), []
-    for rows, chunk in _split_batch(batch):
-        blocks = learner.compute_pool_vectors(state.public.learner, query, chunk)
-        results.append(query.compute_vector(blocks, max_charges[rows]))
-    vectors, charges = zip(*results, strict=True)
-    return functools.reduce(np.add, vectors), np.concatenate(charges)
+    public, learner = state.public, get_learner(state.public.get_federation())
+
+    def sum_rows(chunk: UnitBatch, limits: np.ndarray) -> Result:
+        blocks = learner.compute_pool_vectors(public.learner, query, chunk)
+        return query.compute_vector(blocks, limits)
+
+    return sum_isolated_rows(sum_rows, batch, max_charges, query.length)
 
 
 class PoolReader:

@@ -63,6 +63,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, tag="snapshot"):
     ledger: Ledger
     is_attested: bool = True
     """False if all members were restored, so that only the coordinator knew the head."""
+    installed_at: int = 0
 
 
 SiteRecord = EntryRecord | RestoreRecord | SnapshotRecord

@@ -33,6 +33,8 @@ class SiteState(msgspec.Struct, frozen=True):
     """Whether the site knows that it has answered no step after `public`."""
     is_upgrading: bool = False
     """`public` was migrated here, and is replaced by the coordinator's result."""
+    installed_at: int = 0
+    """The site's clock at its last snapshot installation, which supersedes earlier receipts."""
 
     @property
     def restored_sequence(self) -> int | None:
@@ -53,6 +55,7 @@ def apply_record(state: SiteState, record: SiteRecord) -> SiteState:
             record.ledger,
             restore_id=state.restore_id,
             can_attest=record.is_attested,
+            installed_at=record.installed_at,
         )
     return finish_action(prepare_action(state, record), record)
 

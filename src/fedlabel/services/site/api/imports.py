@@ -9,7 +9,7 @@ import msgspec
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import (
-    ANSWERED_STATES,
+    UNANSWERED_STATES,
     Assignment,
     format_assignment_id,
     read_assignments,
@@ -18,6 +18,7 @@ from fedlabel.services.site.corrections import Correction, classify_training, fi
 from fedlabel.services.site.import_guard import check_against_model
 from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.site.import_rows import select_unit_labels
+from fedlabel.services.site.imports import is_contradicted
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
@@ -30,7 +31,7 @@ MAX_LABEL_FILE_ROW_COUNT = 50_000
 
 
 class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
-    """`duplicate_count` counts the rows whose unit already has a label or an assignment.
+    """`duplicate_count` counts the rows whose unit already has an answer, or was erased.
 
     The other counts are present if the request had `replace`. `untrainable_count` counts the
     replaced labels whose unit has no privacy budget left.
@@ -66,24 +67,17 @@ class ImportApi:
         batch, labels = await read_label_file(services, upload, require_features=False)
         known_frames = await self._find_frames(batch)
         rows = await asyncio.to_thread(select_unit_labels, batch, labels, known_frames, classes)
-        frames = [frame for frame, _ in rows]
-        labels_by_id = {frame.frame_id: label for frame, label in rows}
-        assignment_ids = [format_assignment_id(frame.unit) for frame in frames]
-        stored = await read_assignments(services.store, assignment_ids)
+        rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
+        stored = await read_assignments(services.store, list(rows_by_id))
         changed = [
-            (item, labels_by_id[item.frame.frame_id])
+            (item, rows_by_id[item.assignment_id][1])
             for item in stored
-            if item.state in ANSWERED_STATES
-            and labels_by_id.get(item.frame.frame_id, item.label) != item.label
+            if is_contradicted(item, *rows_by_id[item.assignment_id])
         ]
         if changed and not replace:
             raise ConflictError(_describe_conflicts(changed, classes))
-        stored_units = {item.frame.unit for item in stored}
-        new_rows = [
-            (frame, labels_by_id[frame.frame_id])
-            for frame in frames
-            if frame.unit not in stored_units
-        ]
+        stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
+        new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         if not confirm:
             rows = new_rows + [(item.frame, label) for item, label in changed]
             await check_against_model(services.models, services.queue, classes, rows)
@@ -142,8 +136,9 @@ async def read_label_file(
 def _describe_conflicts(changed: Sequence[tuple[Assignment, int]], classes: Sequence[str]) -> str:
     first, label = changed[0]
     answer = first.state if first.label is None else repr(classes[first.label])
+    group = f" of group {first.frame.group_id!r}" if first.frame.group_id else ""
     return (
         f"nothing was imported, because the file differs from {len(changed):,} stored answers: "
-        f"frame_id {first.frame.frame_id!r} is {answer}, not {classes[label]!r}. To correct them, "
-        "repeat the import with --replace (replace=true in the API)"
+        f"frame_id {first.frame.frame_id!r}{group} is {answer}, not {classes[label]!r}. To correct "
+        "them, repeat the import with --replace (replace=true in the API)"
     )
