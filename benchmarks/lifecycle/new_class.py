@@ -22,16 +22,12 @@ ADDITION_ROUND = ROUNDS_PER_DAY * 3 // 2
 LABEL_COUNT = 30
 
 
-def answer_next_frame(run, site, class_indexes, expert_index, get_label):
-    expert = f"expert_{expert_index}"
-    if (claim := run.wait_for(site.queue.claim(expert))) is None:
-        return None
-    label = int(class_indexes[get_label(claim.frame.frame_id)])
+def save_answer(run, site, class_indexes, expert_index, assignment_id, label, time):
+    expert, label = f"expert_{expert_index}", int(class_indexes[label])
     if label < len(run.engine.alliance.federation.classes):
-        run.wait_for(site.queue.save_label(claim.assignment_id, expert, label))
+        run.wait_for(site.queue.save_label(assignment_id, expert, label))
     else:
-        run.wait_for(site.queue.save_other_defect(claim.assignment_id, expert, None))
-    return claim.frame.frame_id
+        run.wait_for(site.queue.save_other_defect(assignment_id, expert, None))
 
 
 def measure_scenario(run):
@@ -42,7 +38,7 @@ def measure_scenario(run):
     run.test_labels = class_indexes[run.test_labels]
     alliance.federation = replace(alliance.federation, classes=(normal, *others))
     for handle, site in zip(run.engine.sites, run.sites, strict=True):
-        handle.label_next_frame = functools.partial(answer_next_frame, run, site, class_indexes)
+        handle.save_label = functools.partial(save_answer, run, site, class_indexes)
 
     def add_and_review(round_index):
         if round_index == ADDITION_ROUND:

@@ -1,19 +1,13 @@
 import json
-from collections import Counter
 
 import numpy as np
 import pandas as pd
 import pytest
-from msgspec.structs import replace
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.tools.audit.alliance import create_scenario
-from fedlabel.tools.simulation.experts import ExpertTeam, LabelOracle
+from fedlabel.tools.simulation.experts import LabelOracle
 from fedlabel.tools.simulation.from_table import load_labeled_table, split_table
 from fedlabel.tools.simulation.scenario import (
-    Absence,
-    ScenarioShift,
-    ScenarioSite,
     Truth,
     load_scenario,
     load_test_set,
@@ -101,39 +95,3 @@ def test_experts_err_at_the_scenario_rate(directory):
     frame_ids = pd.read_parquet(directory / "truth.parquet")["frame_id"][:5000]
     errors = [oracle.get_label(frame_id) != truth.get_label(frame_id) for frame_id in frame_ids]
     assert np.mean(errors) == pytest.approx(0.1, abs=0.015)
-
-
-def create_team(work_probability=1.0, **fields):
-    scenario = replace(create_scenario([2]), round_seconds=3600, work_probability=work_probability)
-    return ExpertTeam(scenario, ScenarioSite(0, "site", 2, **fields))
-
-
-def count_labels_by_hour(team, hour_count):
-    counts = []
-    for hour in range(hour_count):
-        turns, _ = team.plan_round(hour)
-        counts.append(len([team.record_label(expert_index) for expert_index in turns]))
-    return np.reshape(counts, (-1, 24))
-
-
-def test_experts_do_not_make_up_for_absences_or_closed_days():
-    team = create_team(closed_weekdays=("wed",), absences=(Absence(24, 12, 1),))
-    assert count_labels_by_hour(team, 96).sum(axis=1).tolist() == [80, 60, 0, 80]
-
-
-def test_experts_who_work_in_bursts_reach_their_daily_limit():
-    (counts,) = count_labels_by_hour(create_team(work_probability=0.2), 24)
-    assert (counts.sum(), counts.min()) == (80, 0)
-    assert counts.max() > 8
-
-
-def test_experts_work_only_in_their_shifts_and_up_to_the_daily_limit():
-    team = create_team(shifts=(ScenarioShift(22, 8, 1), ScenarioShift(6, 4, 1)))
-    daily_counts, hours = Counter(), [set(), set()]
-    for hour in range(48):
-        for expert_index in team.plan_round(hour)[0]:
-            team.record_label(expert_index)
-            daily_counts[hour // 24, expert_index] += 1
-            hours[expert_index].add(hour % 24)
-    assert list(daily_counts.values()) == [40] * 4
-    assert hours == [{22, 23, 0, 1, 2, 3, 4, 5}, {6, 7, 8, 9}]

@@ -20,6 +20,7 @@ from fedlabel.tools.simulation.from_table import (
     load_labeled_table,
     split_table,
 )
+from fedlabel.tools.simulation.profiles import PROFILES
 from fedlabel.tools.simulation.scenario import Scenario
 from fedlabel.tools.simulation.scenario_writer import AllianceSettings
 from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
@@ -42,6 +43,7 @@ _ALLIANCE_OPTIONS: _OptionTable = {
     "--expert-capacity": ("max_labels_per_expert_per_day", _POSITIVE, "Daily labels per expert."),
     "--label-error-rate": ("label_error_rate", _FRACTION, "Probability of a wrong label."),
     "--time-zones": ("time_zones", bool, "Give each site one shift, at different hours."),
+    "--profile": ("profile", click.Choice(list(PROFILES)), "Sets teams, shifts and daily limits."),
     "--seed": ("seed", click.IntRange(0), "Random seed."),
 }
 _SYNTHETIC_OPTIONS: _OptionTable = {

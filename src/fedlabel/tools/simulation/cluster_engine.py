@@ -15,6 +15,7 @@ from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.engine import (
     AssignmentRow,
+    Claim,
     LabelRow,
     PrivacyRow,
     RoundRow,
@@ -43,19 +44,18 @@ class _SiteHandle:
     def upload_frames(self, path: Path) -> IngestResult:
         return msgspec.convert(self._operator.upload_frames(path), IngestResult)
 
-    def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
-        client = self._experts[expert_index]
-        assignment = client.claim_assignment()
-        if assignment is None:
-            return None
-        frame_id = str(assignment["frame_id"])
-        client.save_label(assignment["assignment_id"], self._classes[get_label(frame_id)])
-        return frame_id
+    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+        self._set_time(time)
+        item = self._experts[expert_index].claim_assignment()
+        return Claim(item["assignment_id"], str(item["frame_id"])) if item else None
 
-    def poll_queue(self, expert_index: int, time: float) -> None:
+    def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:
+        self._set_time(time)
+        self._experts[expert_index].save_label(assignment_id, self._classes[label])
+
+    def _set_time(self, time: float) -> None:
         for path in self._clock_files:
             write_clock_file(path, ClockSetting(fixed_time=time))
-        self._experts[expert_index].claim_assignment()
 
     def list_assignments(self) -> list[AssignmentRow]:
         return msgspec.convert(self._operator.list_assignments(), list[AssignmentRow])

@@ -43,6 +43,11 @@ class SimulationOptions:
         }
 
 
+class Claim(msgspec.Struct, frozen=True):
+    assignment_id: str
+    frame_id: str
+
+
 class AssignmentRow(msgspec.Struct, frozen=True):
     frame_id: str
     round_index: int
@@ -70,11 +75,12 @@ class SiteHandle(Protocol):
 
     def upload_frames(self, path: Path) -> IngestResult: ...
 
-    def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
-        """Claim and label a frame. Return its id, or `None` if the queue is empty."""
+    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+        """Ask for a frame when the site's clock shows `time`."""
 
-    def poll_queue(self, expert_index: int, time: float) -> None:
-        """Advance the site's clock to `time`, and ask its empty queue for a frame."""
+    def save_label(
+        self, expert_index: int, assignment_id: str, label: int, time: float
+    ) -> None: ...
 
     def list_assignments(self) -> list[AssignmentRow]: ...
 

@@ -2,12 +2,17 @@
 
 import math
 import random
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from fedlabel.core.federation import SECONDS_PER_DAY, WEEKDAYS
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioShift, ScenarioSite, Truth
 
+ON_DUTY_COUNT = 2
+FRAME_SECONDS = 30
+_MAX_RESPONSE_SECONDS = 600
 _MINUTES_PER_DAY = 1440
 _EPOCH_WEEKDAY = WEEKDAYS.index("thu")
 
@@ -32,8 +37,21 @@ class LabelOracle:
         return (label + rng.randrange(1, class_count)) % class_count
 
 
+class Session(NamedTuple):
+    """A time in which frames are claimed one after another, each by the next of `turns`."""
+
+    start_time: float
+    end_time: float
+    turns: Iterator[int]
+    frame_seconds: float
+    polling_index: int | None
+    """The expert whose page stays open when the queue is empty."""
+    is_paced: bool = False
+    """If false, `frame_seconds` is the mean for a normal frame, and half of that for a defect."""
+
+
 class ExpertTeam:
-    """One site's experts. Each one's limit for a UTC day accrues evenly during their shifts."""
+    """One site's experts. Their random choices do not depend on the frames in the queue."""
 
     def __init__(self, scenario: Scenario, site: ScenarioSite, seed: int = 0) -> None:
         hours = np.arange(len(WEEKDAYS) * _MINUTES_PER_DAY) / 60
@@ -45,37 +63,99 @@ class ExpertTeam:
             days, shift_hours = np.divmod(hours - shift.start_hour_utc, 24)
             in_shift = (shift_hours < shift.duration_hours) & is_open[days.astype(int)]
             is_working[index % site.expert_count] |= in_shift
-        self._is_working = is_working.reshape(site.expert_count, len(WEEKDAYS), _MINUTES_PER_DAY)
-        self._scenario = scenario
-        self._absences = site.absences
+        self._week = is_working.reshape(site.expert_count, len(WEEKDAYS), _MINUTES_PER_DAY)
+        self._scenario, self._site = scenario, site
+        self._daily_limit = scenario.max_labels_per_expert_per_day
         self._rng = np.random.default_rng([abs(seed), abs(site.site)])
-        self._label_counts = np.zeros(site.expert_count, int)
         self._day = -1
+        self.label_counts = np.zeros(site.expert_count, int)
+        """The frames that each expert has claimed in the current UTC day."""
 
-    def plan_round(self, round_index: int) -> tuple[list[int], int | None]:
-        """Return an expert for each label that the period allows, and one who is present."""
-        scenario = self._scenario
-        day, seconds = divmod(scenario.get_round_time(round_index), SECONDS_PER_DAY)
+    def plan_sessions(self, round_index: int, needs_call: bool) -> list[Session]:
+        """Plan the period after a round. With `needs_call`, its picks found the team idle."""
+        time = self._scenario.get_round_time(round_index)
+        day, seconds = divmod(time, SECONDS_PER_DAY)
+        is_working = self._week[:, (int(day) + _EPOCH_WEEKDAY) % len(WEEKDAYS)]
         if day != self._day:
-            self._day = int(day)
-            self._label_counts[:] = 0
-        is_working = self._is_working[:, (self._day + _EPOCH_WEEKDAY) % len(WEEKDAYS)]
-        start, end = int(seconds // 60), math.ceil((seconds + scenario.round_seconds) / 60)
-        worked_shares = is_working[:, :end].sum(axis=1) / np.maximum(is_working.sum(axis=1), 1)
-        accrued = np.ceil(scenario.max_labels_per_expert_per_day * worked_shares - 1e-9)
-        is_present = is_working[:, start:end].any(axis=1)
-        is_active = self._rng.random(len(accrued)) < scenario.work_probability
-        is_present &= is_active | (worked_shares == 1)
+            self._day, self.label_counts[:] = int(day), 0
+            self._sittings = self._draw_sittings(is_working) if self._site.works_in_sittings else []
+        minutes = slice(
+            int(seconds // 60), math.ceil((seconds + self._scenario.round_seconds) / 60)
+        )
         absent_count = sum(
             absence.expert_count
-            for absence in self._absences
+            for absence in self._site.absences
             if 0 <= round_index - absence.start_round < absence.round_count
         )
-        is_present[:absent_count] = False
-        self._label_counts[:absent_count] = accrued[:absent_count]
-        allowances = is_present * (accrued - self._label_counts)
-        turns = np.nonzero(np.arange(allowances.max(initial=0))[:, None] < allowances)[1]
-        return turns.tolist(), int(is_present.argmax()) if is_present.any() else None
+        if self._site.works_in_sittings:
+            return [
+                Session(
+                    time + delay, math.inf, self._take_turns(index, [index]), FRAME_SECONDS, None
+                )
+                for index, minute in self._sittings
+                if 0 <= (delay := 60 * minute - seconds) < self._scenario.round_seconds
+                and index >= absent_count
+            ]
+        if self._site.hourly_label_capacity:
+            is_working = is_working & (np.arange(len(is_working)) >= absent_count)[:, None]
+            frame_seconds = ON_DUTY_COUNT * 3600 / self._site.hourly_label_capacity
+            return self._plan_duty(round_index, is_working, minutes, frame_seconds, needs_call)
+        return self._plan_even_pace(time, is_working, minutes, absent_count)
 
-    def record_label(self, expert_index: int) -> None:
-        self._label_counts[expert_index] += 1
+    def _draw_sittings(self, is_working: np.ndarray) -> list[tuple[int, int]]:
+        """Return the expert and the first minute of each of the day's sittings."""
+        return [
+            (index, minute)
+            for index, row in enumerate(is_working)
+            for minute in self._rng.permutation(np.flatnonzero(row))[
+                : self._rng.integers(1, 3)
+            ].tolist()
+        ]
+
+    def _take_turns(self, expert_index: int, group: list[int]) -> Iterator[int]:
+        """Repeat `expert_index` until the experts of `group` have used their joint daily limit."""
+        while self.label_counts[group].sum() < self._daily_limit * len(group):
+            yield expert_index
+
+    def _plan_duty(
+        self,
+        round_index: int,
+        is_working: np.ndarray,
+        minutes: slice,
+        frame_seconds: float,
+        needs_call: bool,
+    ) -> list[Session]:
+        team, sessions = np.flatnonzero(is_working.any(axis=1)).tolist(), []
+        present = np.flatnonzero(is_working[:, minutes].any(axis=1))
+        for index in np.roll(present, ON_DUTY_COUNT * round_index)[:ON_DUTY_COUNT].tolist():
+            first, last = (
+                minutes.start + np.flatnonzero(is_working[index, minutes])[[0, -1]]
+            ).tolist()
+            midnight = self._day * SECONDS_PER_DAY
+            start = max(midnight + 60 * first, self._scenario.get_round_time(round_index))
+            end = min(midnight + 60 * (last + 1), self._scenario.get_round_time(round_index + 1))
+            is_called = needs_call or (first > 0 and not is_working[index, first - 1])
+            start += is_called * self._rng.uniform(0, _MAX_RESPONSE_SECONDS)
+            sessions.append(
+                Session(start, end, self._take_turns(index, team), frame_seconds, index)
+            )
+        return sessions
+
+    def _plan_even_pace(
+        self, time: float, is_working: np.ndarray, minutes: slice, absent_count: int
+    ) -> list[Session]:
+        """Each expert's daily limit accrues evenly in their shifts. They take frames in turn."""
+        worked_shares = is_working[:, : minutes.stop].sum(axis=1) / is_working.sum(axis=1).clip(1)
+        accrued = np.ceil(self._daily_limit * worked_shares - 1e-9)
+        is_present = is_working[:, minutes].any(axis=1)
+        is_active = self._rng.random(len(accrued)) < self._scenario.work_probability
+        is_present &= is_active | (worked_shares == 1)
+        is_present[:absent_count] = False
+        self.label_counts[:absent_count] = accrued[:absent_count]
+        if not is_present.any():
+            return []
+        allowances = is_present * (accrued - self.label_counts)
+        turns = np.nonzero(np.arange(allowances.max())[:, None] < allowances)[1].tolist()
+        duration, index = self._scenario.round_seconds - 1e-3, int(is_present.argmax())
+        frame_seconds = duration / max(1, len(turns))
+        return [Session(time, time + duration, iter(turns), frame_seconds, index, is_paced=True)]

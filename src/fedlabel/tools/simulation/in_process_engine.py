@@ -21,6 +21,7 @@ from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import IngestResult, read_frame_batches
 from fedlabel.tools.simulation.engine import (
     AssignmentRow,
+    Claim,
     LabelRow,
     PrivacyRow,
     RoundRow,
@@ -72,17 +73,12 @@ class InProcessSiteHandle:
         aligned = map(self._feature_order.align_batch, batches)
         return sum(map(self._site.pool.ingest, aligned), IngestResult())
 
-    def label_next_frame(self, expert_index: int, get_label: Callable[[str], int]) -> str | None:
-        expert, queue = f"expert_{expert_index}", self._site.queue
-        assignment = self._run(queue.claim(expert))
-        if assignment is None:
-            return None
-        frame_id = assignment.frame.frame_id
-        self._run(queue.save_label(assignment.assignment_id, expert, get_label(frame_id)))
-        return frame_id
+    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+        assignment = self._run(self._site.queue.claim(f"expert_{expert_index}", time))
+        return Claim(assignment.assignment_id, assignment.frame.frame_id) if assignment else None
 
-    def poll_queue(self, expert_index: int, time: float) -> None:
-        self._run(self._site.queue.claim(f"expert_{expert_index}", time))
+    def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:
+        self._run(self._site.queue.save_label(assignment_id, f"expert_{expert_index}", label))
 
     def list_assignments(self) -> list[AssignmentRow]:
         epoch = date(1970, 1, 1)

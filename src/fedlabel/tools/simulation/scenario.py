@@ -1,5 +1,6 @@
 """The scenario directory: `scenario.json`, frame files, the true labels and a test set."""
 
+import bisect
 import math
 from collections import Counter
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import astuple, replace
 
 from fedlabel.core.federation import Member, Shift, Weekday
@@ -62,6 +64,10 @@ class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     """If false, the federation knows only `expert_count`."""
     monthly_frame_count: _PositiveCount | None = None
     """The declared volume. By default it follows the size of the site's frame files."""
+    hourly_label_capacity: _PositiveCount | None = None
+    """The declared speed. Two experts are then on call, and together label at this rate."""
+    works_in_sittings: bool = False
+    """Each expert comes once or twice a day, whatever speed the site has declared."""
 
 
 class Arrival(msgspec.Struct, frozen=True):
@@ -109,6 +115,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
             shifts=tuple(Shift(*astuple(shift)) for shift in shifts),
             closed_weekdays=site.closed_weekdays,
             monthly_frame_count=site.monthly_frame_count,
+            hourly_label_capacity=site.hourly_label_capacity,
         )
 
 
@@ -127,15 +134,19 @@ class Truth:
             chunks = list(read_chunks(path, ()))
             frame_ids = pa.concat_arrays([chunk.get_column("frame_id") for chunk in chunks])
             labels = pa.concat_arrays([chunk.get_column("label") for chunk in chunks])
-            id_texts = convert_to_texts(frame_ids, "frame_id").to_pylist()
-            class_indices = _convert_labels(labels, class_count).tolist()
+            id_texts = convert_to_texts(frame_ids, "frame_id").fill_null("")
+            order = pc.sort_indices(id_texts)
+            self._ids, self._labels = (
+                id_texts.take(order),
+                _convert_labels(labels, class_count)[order],
+            )
         self.id_type = frame_ids.type
-        self._labels: dict[str, int] = dict(zip(id_texts, class_indices, strict=True))
 
     def get_label(self, frame_id: str) -> int:
-        if frame_id not in self._labels:
+        row = bisect.bisect_left(self._ids, frame_id, key=str)
+        if row == len(self._ids) or str(self._ids[row]) != frame_id:
             raise InvalidInputError(f"{TRUTH_FILE_NAME} has no row for frame_id {frame_id!r}")
-        return self._labels[frame_id]
+        return int(self._labels[row])
 
 
 @contextmanager

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedlabel.errors import InvalidInputError
+from fedlabel.tools.simulation.profiles import apply_profile
 from fedlabel.tools.simulation.scenario import (
     SCENARIO_FILE_NAME,
     TEST_FILE_NAME,
@@ -42,6 +43,8 @@ class AllianceSettings:
     label_error_rate: float = 0.02
     time_zones: bool = False
     """One shift per site at different hours, instead of the same three shifts at all sites."""
+    profile: str | None = None
+    """A name in `PROFILES`. It replaces the teams, their shifts and their daily limit."""
     initial_fraction: float = 0.6
     """The fraction of the units that arrive before the first round."""
     arrival_interval: int = 8
@@ -97,6 +100,8 @@ def write_scenario(
         sites=_create_sites(settings),
         arrival_schedule=_write_frame_files(directory, frames, frame_ids, settings.site_count),
     )
+    if settings.profile:
+        scenario = apply_profile(scenario, settings.profile)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(scenario)))
     return scenario
 

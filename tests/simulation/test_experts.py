@@ -1,0 +1,113 @@
+"""The simulated experts' behavior, observed from a queue that records their requests."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.tools.simulation.engine import Claim
+from fedlabel.tools.simulation.profiles import apply_profile
+from fedlabel.tools.simulation.scenario import Absence, Scenario, ScenarioShift, ScenarioSite
+from fedlabel.tools.simulation.staff import SiteStaff
+
+DAY_SHIFT = (ScenarioShift(7, 8, 8),)
+
+
+class RecordingQueue:
+    """Frames are numbered. Times are hours since the start of the scenario."""
+
+    def __init__(self, start_time):
+        self.start_time, self.queued_count, self.rows, self.hours = start_time, 0, [], [0]
+
+    def claim_frame(self, expert_index, time):
+        self.hours.append((time - self.start_time) / 3600)
+        if not self.queued_count:
+            return None
+        self.queued_count -= 1
+        self.rows.append({"expert": expert_index, "claimed": self.hours[-1]})
+        return Claim(*[str(len(self.rows) - 1)] * 2)
+
+    def save_label(self, expert_index, assignment_id, label, time):
+        self.hours.append((time - self.start_time) / 3600)
+        self.rows[int(assignment_id)].update(saved=self.hours[-1], label=label)
+
+
+def create_scenario(sites, **fields):
+    return Scenario(classes=("a", "b"), feature_count=1, sites=sites, arrival_schedule=(), **fields)
+
+
+def run_staff(day_count, picks_per_round=1000, expert_count=8, work_probability=1.0, **fields):
+    """Return a row for each label. Every fourth frame is a defect."""
+    site = ScenarioSite(0, "site", expert_count, **fields)
+    scenario = create_scenario((site,), work_probability=work_probability)
+    staff = SiteStaff(scenario, site, lambda id_: int(int(id_) % 4 == 0), PrivacySettings(), 0)
+    queue = RecordingQueue(scenario.get_round_time(0))
+    for round_index in range(48 * day_count):
+        queue.queued_count += picks_per_round
+        staff.work_period(queue, round_index, has_new_picks=True)
+    assert queue.hours == sorted(queue.hours)
+    labels = pd.DataFrame(queue.rows).dropna()
+    for _, rows in labels.groupby("expert"):
+        assert (rows["claimed"].values[1:] >= rows["saved"].values[:-1]).all()
+    return labels.assign(day=(labels["claimed"] // 24).astype(int), hour=labels["claimed"] % 24)
+
+
+def test_experts_do_not_make_up_for_absences_or_closed_days():
+    labels = run_staff(4, expert_count=2, closed_weekdays=("wed",), absences=(Absence(48, 24, 1),))
+    assert np.bincount(labels["day"]).tolist() == [80, 60, 0, 80]
+
+
+def test_experts_who_work_in_bursts_reach_their_daily_limit():
+    counts = np.bincount(run_staff(1, expert_count=2, work_probability=0.1)["hour"].astype(int))
+    assert (counts.sum(), counts.min()) == (80, 0)
+    assert counts.max() > 8
+
+
+def test_experts_work_only_in_their_shifts_and_up_to_the_daily_limit():
+    labels = run_staff(2, expert_count=2, shifts=(ScenarioShift(22, 8, 1), ScenarioShift(6, 4, 1)))
+    assert labels.groupby(["day", "expert"]).size().tolist() == [40] * 4
+    hours = [set(rows["hour"].astype(int)) for _, rows in labels.groupby("expert")]
+    assert hours == [{22, 23, 0, 1, 2, 3, 4, 5}, {6, 7, 8, 9}]
+
+
+def test_experts_on_call_start_within_ten_minutes_and_work_at_the_declared_speed():
+    labels = run_staff(6, picks_per_round=6, hourly_label_capacity=240)
+    rounds = labels.groupby(labels["claimed"] // 0.5)
+    delay_minutes = 60 * (rounds["claimed"].min() % 0.5)
+    assert delay_minutes.max() < 10
+    assert delay_minutes.mean() == pytest.approx(10 / 3, abs=0.5)
+    assert (rounds["expert"].nunique().max(), labels["expert"].nunique()) == (2, 8)
+    seconds = (3600 * (labels["saved"] - labels["claimed"])).groupby(labels["label"]).mean()
+    assert seconds.tolist() == pytest.approx([30, 60], rel=0.15)
+
+
+def test_a_site_on_call_stops_at_the_daily_limit_of_the_experts_who_are_present():
+    absences = Absence(48, 48, 4), Absence(96, 48, 8)
+    labels = run_staff(4, hourly_label_capacity=240, shifts=DAY_SHIFT, absences=absences)
+    assert np.bincount(labels["day"]).tolist() == [320, 160, 0, 320]
+    assert labels["hour"].between(7, 9.5).all()
+
+
+@pytest.mark.parametrize("declared_speed", [None, 240])
+def test_experts_in_sittings_come_once_or_twice_a_day(declared_speed):
+    fields = {"works_in_sittings": True, "hourly_label_capacity": declared_speed}
+    labels = run_staff(10, shifts=DAY_SHIFT, **fields)
+    assert labels.groupby(["day", "expert"]).size().tolist() == [40] * 80
+    days = run_staff(10, picks_per_round=3, shifts=DAY_SHIFT, **fields).groupby(["day", "expert"])
+    assert {(rows["claimed"] != rows["saved"].shift()).sum() for _, rows in days} == {1, 2}
+    assert days["hour"].min().between(7, 15).all()
+
+
+def test_profiles_have_120_experts_in_one_common_shift():
+    scenario = create_scenario([ScenarioSite(n, f"site_{n}", 13 + (n < 3)) for n in range(9)])
+
+    def declare_members(name):
+        staffed = apply_profile(scenario, name)
+        return [staffed.declare_member(site) for site in staffed.sites]
+
+    sizes = [member.expert_count for member in declare_members("on-call")]
+    assert (sizes[0], sizes[-1], sum(sizes)) == (20, 8, 120)
+    assert {member.hourly_label_capacity for member in declare_members("on-call")} == {240}
+    assert {member.daily_label_capacity for member in declare_members("on-call-17")} == {221, 238}
+    assert sum(member.daily_label_capacity for member in declare_members("rationed")) == 2040
+    assert {member.closed_weekdays for member in declare_members("sittings")} == {("sat", "sun")}
