@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from fedlabel.core.federation import Shift
+from fedlabel.core.federation import Shift, TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.config import Role
@@ -42,7 +42,7 @@ def test_new_federation_has_declared_values_and_deployment_delays():
     assert federation.members[0].shifts == (Shift(None, 8, 3, start_hour=22.5),)
     assert federation.members[0].daily_label_capacity == 90
     assert federation.coordinator.urls[0] == "https://coordinator.example:8442"
-    assert (federation.timing.pool_reply_seconds, federation.timing.step_reply_seconds) == (10, 0.5)
+    assert federation.timing == TimingSettings()
     assert "a.example" not in FEDERATION_FILE.read_text()
 
 
@@ -93,9 +93,9 @@ def test_install_refuses_other_keys_under_the_own_name():
 
 def test_install_lists_changes_and_refuses_a_new_cap_after_the_first_start():
     Path("a/nodes/a-store-0/data").mkdir()
-    edit_federation("pool_reply_seconds = 10.0", "pool_reply_seconds = 0")
+    edit_federation("pool_reply_seconds = 0.5", "pool_reply_seconds = 0")
     output = invoke_command("federation install federation.toml --directory a")
-    assert "timing.pool_reply_seconds changes from 10.0 to 0.0" in output
+    assert "timing.pool_reply_seconds changes from 0.5 to 0.0" in output
     edit_federation("epsilon = 8.0", "epsilon = 80")
     with pytest.raises(InvalidInputError, match=r"privacy.epsilon changes from 8.0 to 80.0"):
         invoke_command("federation install federation.toml --directory a")

@@ -68,11 +68,11 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
     async def intercept(site, request):
         reply = await site.participant.handle(request)
         await site.create_participant().handle(request)
-        assert intervals[-1] == intervals[-2] >= (0.5 if has_query(request, PoolQuery) else 0.025)
+        assert intervals[-1] == intervals[-2] >= (0.85 if has_query(request, PoolQuery) else 0.3)
         return reply
 
     monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
     monkeypatch.setattr(participant, "wait_for_append_time", record_interval)
     alliance.intercept = intercept
     await alliance.run_next_round()
-    assert (set(intervals) == {5}) == is_scheduled
+    assert max(intervals) < 1.5

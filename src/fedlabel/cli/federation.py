@@ -22,12 +22,12 @@ from fedlabel.core.federation import (
     Federation,
     Member,
     PrivacySettings,
+    TimingSettings,
 )
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.operations.deployment.membership import (
-    DEPLOYMENT_TIMING,
     add_member,
     compute_fingerprint,
     install_federation,
@@ -132,7 +132,7 @@ def federation() -> None:
 @feature_names_option
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
 @click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
-@click.option("--round-seconds", default=DEPLOYMENT_TIMING.round_seconds, help="The round period.")
+@click.option("--round-seconds", default=TimingSettings().round_seconds, help="The round period.")
 @json_option
 def create_file(
     file: Path,
@@ -160,7 +160,7 @@ def create_file(
         members=tuple(read_toml(path, Member) for path in member_files),
         daily_label_budget=daily_label_budget,
         privacy=PrivacySettings(epsilon=epsilon),
-        timing=replace(DEPLOYMENT_TIMING, round_seconds=round_seconds),
+        timing=TimingSettings(round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),
     )
     write_federation(file, settings)

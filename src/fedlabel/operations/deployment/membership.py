@@ -11,7 +11,6 @@ from fedlabel.core.federation import (
     CoordinatorSettings,
     Federation,
     Member,
-    TimingSettings,
 )
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
@@ -19,8 +18,6 @@ from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys
 
-DEPLOYMENT_TIMING = TimingSettings(pool_reply_seconds=10.0, step_reply_seconds=0.5)
-"""Longer reply delays than a local cluster's, because real sites differ in hardware and load."""
 _FINGERPRINT_BYTES = 16
 
 

@@ -7,36 +7,56 @@ import secrets
 from fedlabel.core.entries import Step, list_queries
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.core.messages import Request, StepRequest
+from fedlabel.core.messages import Request
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.pool_sums import PoolQuery
 
 _STORE_STEP_FACTOR = 4
 """Steps that read labels, and the writes at the end of a round, take longer than the others."""
-_SCHEDULED_INTERVALS_PER_ROUND = 360
-"""Nobody waits for a scheduled round, so each of its replies takes 5 s of the 30 minutes."""
+_SYNC_SECONDS = 0.3
+_ENTRY_SECONDS = 0.5
+"""For a request that appends to the site's log. The following three are added to it."""
+_COMMIT_SECONDS = 0.2
+_READ_SECONDS = 0.35
+"""Once for the labels and once for the pool. It grows in proportion above `_READ_FEATURE_COUNT`."""
+_READ_FEATURE_COUNT = 192
+_VALUE_SECONDS = 1e-5
+"""For each value of the opened sum and of the reply."""
+_MIN_UNSCALED_ROUND_SECONDS = 60
+"""Shorter rounds shorten these times in proportion."""
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
-_MAX_JITTER_SHARE = 0.1
-_COMPUTATION_SHARE = 0.6
+_MAX_JITTER_SHARE = 0.05
+_COMPUTATION_SHARE = 0.5
 """Of an interval. The rest is for storing the record."""
 
 
 def get_reply_interval(timing: TimingSettings, state: PublicState, request: Request) -> float:
-    """Return the earliest reply time, in seconds after the arrival. A retry gets the same."""
-    is_step, proposals = isinstance(request, StepRequest), request.proposals
-    actions = [proposal.entry.action for proposal in proposals]
-    steps = [action for action in actions if isinstance(action, Step)]
+    """Return the earliest reply time, in seconds after the arrival. A retry gets the same.
+
+    It depends only on the request and the federation. See journal/reply-holds.md.
+    """
+    entries = [proposal.entry for proposal in request.proposals]
+    steps = [entry.action for entry in entries if isinstance(entry.action, Step)]
     queries = [query for step in steps for query in list_queries(step.query)]
-    if any(isinstance(query, PoolQuery) for query in queries):
-        seconds = timing.pool_reply_seconds
-    elif any(isinstance(query, LabelQuery) for query in queries) or (proposals and not is_step):
-        seconds = timing.step_reply_seconds * _STORE_STEP_FACTOR
-    else:
-        seconds = timing.step_reply_seconds
-    if seconds and (request.opening or state).is_scheduled and not timing.manual_rounds:
-        return max(seconds, timing.round_seconds / _SCHEDULED_INTERVALS_PER_ROUND)
-    return seconds
+    reads_pool = any(isinstance(query, PoolQuery) for query in queries)
+    reads_labels = any(isinstance(query, LabelQuery) for query in queries)
+    ends_round = len(steps) < len(entries)
+    seconds = timing.step_reply_seconds * (_STORE_STEP_FACTOR if reads_labels or ends_round else 1)
+    if reads_pool:
+        seconds = max(timing.pool_reply_seconds, seconds * reads_labels)
+    if timing.manual_rounds or not seconds:
+        return seconds
+    federation = state.federation or (request.opening.federation if request.opening else None)
+    width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
+    lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
+    min_seconds = (
+        (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
+        + _COMMIT_SECONDS * ends_round
+        + _READ_SECONDS * width_factor * (reads_pool + reads_labels)
+        + _VALUE_SECONDS * sum(lengths)
+    )
+    return max(seconds, min_seconds * min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS))
 
 
 def _compute_delay(start_time: float, interval_seconds: float) -> float:
