@@ -4,7 +4,9 @@ import contextlib
 import http.client
 import io
 import json
+import signal
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -16,6 +18,7 @@ import pytest
 from fedlabel import Client
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.web.bodies import MAX_ACTIVE_UPLOAD_COUNT
+from fedlabel.storage.node.config import Role
 from tests.support.api import send_request
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster, wait_until
 
@@ -131,3 +134,16 @@ def test_single_frames_do_not_queue_behind_large_uploads(cluster):
         results = list(executor.map(client.upload_frames, files, timeout=20))
     assert {(result["accepted_count"], result["rejected_count"]) for result in results} == {(1, 1)}
     assert count_frames(cluster) == frame_count + len(files)
+
+
+def test_upload_leaves_a_silent_server_long_before_its_timeout(cluster):
+    upload_server = cluster.find_nodes(Role.SITE_SERVER, SITE)[-1]
+    with cluster.create_site_client(SITE) as operator:
+        operator.upload_frames(create_parquet(90, 10))
+        cluster.send_signal(upload_server, signal.SIGSTOP)
+        try:
+            start_time = time.monotonic()
+            assert operator.upload_frames(create_parquet(91, 10))["accepted_count"] == 9
+            assert time.monotonic() - start_time < 15
+        finally:
+            cluster.send_signal(upload_server, signal.SIGCONT)

@@ -1,11 +1,14 @@
 """Synchronous HTTPS requests with failover over the replicas of one service."""
 
+import contextlib
 import io
 import math
 import re
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent import futures
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -24,6 +27,8 @@ _MIN_FOOTER_FIRST_BYTES = 16 << 20
 _MAX_IDLE_CONNECTIONS = 32
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.25
+_PROBE_INTERVAL_SECONDS = 0.5
+_PROBE_TIMEOUT_SECONDS = 2.0
 _MIN_PROCESSED_BYTES_PER_SECOND = 2_000_000
 _BEARER_TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/=-]+")
 
@@ -144,13 +149,14 @@ class ReplicaTransport:
         timeout_seconds = min(full_timeout_seconds, self._first_timeout_seconds)
         deadline = time.monotonic() + self._retry_seconds
         backoff_seconds = _MIN_BACKOFF_SECONDS
+        send_once = self._send_monitored if wait_seconds and self._urls[1:] else self._send_once
         while True:
             failures: dict[str, UnavailableError] = {}
             first_index = self._preferred_index
             for url in self._urls[first_index:] + self._urls[:first_index]:
                 self._preferred_index = self._urls.index(url)
                 try:
-                    return self._send_once(method, url + path, body, timeout_seconds)
+                    return send_once(method, url, path, body, timeout_seconds)
                 except UnavailableError as error:
                     failures[url] = error
             is_untrusted = all(isinstance(error, _CertificateError) for error in failures.values())
@@ -162,14 +168,41 @@ class ReplicaTransport:
             timeout_seconds = full_timeout_seconds
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
-    def _send_once(self, method: str, url: str, body: Body | None, timeout_seconds: float) -> bytes:
+    def _send_monitored(
+        self, method: str, url: str, path: str, body: Body | None, timeout_seconds: float
+    ) -> bytes:
+        """Abandon a long request if its replica fails a health check that another one passes."""
+        response: futures.Future[bytes] = futures.Future()
+
+        def send_request() -> None:
+            try:
+                response.set_result(self._send_once(method, url, path, body, timeout_seconds))
+            except Exception as error:
+                response.set_exception(error)
+
+        # An executor's thread would delay the exit of the process until its timeout.
+        threading.Thread(target=send_request, daemon=True).start()
+        while not futures.wait([response], _PROBE_INTERVAL_SECONDS).done:
+            is_alive = self._is_healthy(url) or response.done()
+            if not is_alive and any(self._is_healthy(other) for other in {*self._urls} - {url}):
+                raise UnavailableError("it stopped answering health checks")
+        return response.result()
+
+    def _is_healthy(self, url: str) -> bool:
+        with contextlib.suppress(UnavailableError):
+            return bool(self._send_once("GET", url, "/health", None, _PROBE_TIMEOUT_SECONDS))
+        return False
+
+    def _send_once(
+        self, method: str, url: str, path: str, body: Body | None, timeout_seconds: float
+    ) -> bytes:
         headers = {"Authorization": self._authorization}
         if body is not None:
             headers |= {"Content-Type": body.content_type, "Content-Length": str(body.byte_count)}
         try:
             response = self._pools.urlopen(
                 method,
-                url,
+                url + path,
                 redirect=False,
                 body=None if body is None else body.open_content(),
                 headers=headers,
