@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT, encode_features
 from fedlabel.storage.pool.encoding import quantize_frames
 from fedlabel.tools.benchmark.scorers import create_random_encoder
 
@@ -26,7 +26,8 @@ def quantize_rows(encoder, features):
 
 
 @pytest.mark.parametrize(
-    ("feature_count", "projected_count"), [(1, 1), (9, 30), (64, 64), (131, 65), (4096, 127)]
+    ("feature_count", "projected_count"),
+    [(1, 1), (9, 30), (64, 64), (131, 65), (4096, MAX_PROJECTED_COUNT)],
 )
 def test_codes_are_the_rounded_reference_columns(feature_count, projected_count):
     encoder = create_random_encoder(feature_count, projected_count)
@@ -54,4 +55,4 @@ def test_malformed_encoder_is_refused():
     with pytest.raises(InvalidInputError, match="centers"):
         quantize_frames(create_random_encoder(5), draw_frames(10, 6))
     with pytest.raises(InvalidInputError, match="offsets"):
-        quantize_frames(create_random_encoder(6, 128), draw_frames(10, 6))
+        quantize_frames(create_random_encoder(6, MAX_PROJECTED_COUNT + 1), draw_frames(10, 6))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.model.encoder import encode_features
+from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT, encode_features
 from fedlabel.learning.model.scorer import score_encoded
 from fedlabel.storage.pool import simd
 from fedlabel.storage.pool.cache import EncodedCache
@@ -47,7 +47,7 @@ def score_rows(compiled, frames, row_count):
 
 def test_dot_products_are_exact_for_extreme_vectors():
     zero = np.zeros(1, np.float32)
-    for column_count in (1, 7, 64, 65, 127):
+    for column_count in (1, 7, 64, 65, 127, MAX_PROJECTED_COUNT * 3 // 5, MAX_PROJECTED_COUNT):
         vectors, zeros = create_extreme_vectors(column_count), np.zeros(column_count, np.float32)
         scorer = create_scorer(column_count, 1, biases=zero, score_offsets=zero)
         identity = np.eye(column_count, dtype=np.float32)

@@ -1,7 +1,14 @@
 """Workers encode every replica between scans."""
 
+import time
+from threading import Lock
+
 from msgspec.structs import replace
 
+from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.server.queries import QueryRunner
+from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.storage.pool import cache
 from tests.support.worker_site import assert_equal_scans, create_batch, wait_until_true
 
 
@@ -43,3 +50,27 @@ async def test_next_encoder_is_applied_to_uploads_after_restarts_and_on_new_disk
     request = replace(await site.create_request(), scorer=replace(scorer, encoder=encoder))
     await assert_equal_scans(await site.pools[0].scan(request), await site.reference.scan(request))
     assert await wait_for_encodings(site, 1) < paths
+
+
+async def test_scan_that_encodes_past_its_deadline_skips_no_shard(site, monkeypatch):
+    def compute_slowly(*arguments):
+        with encoding_lock:
+            time.sleep(0.2)
+            return compute_entry(*arguments)
+
+    async def call_worker(_, worker, path, request, *__):
+        return await runners[worker].run_request(request)
+
+    await site.upload_batch(create_batch(0, 12_000))
+    request = replace(await site.create_request(), deadline_seconds=1.0)
+    expected = await site.reference.scan(request)
+    encoded, encoding_lock, compute_entry = cache.EncodedCache(None), Lock(), cache._compute_entry
+    runners = {
+        name: QueryRunner(SegmentStorage(site.get_directory(name)), encoded)
+        for name in site.workers[:2]
+    }
+    monkeypatch.setattr(cache, "_compute_entry", compute_slowly)
+    monkeypatch.setattr(WorkerLinks, "call", call_worker)
+    scan = await site.pools[0].scan(request)
+    assert scan.coverage == 1
+    await assert_equal_scans(scan, expected)

@@ -46,7 +46,7 @@ class FindQuery(msgspec.Struct, frozen=True, tag="find"):
 
 
 class ScoreQuery(msgspec.Struct, frozen=True, tag="score"):
-    """The result is `True` once the shard is scored."""
+    """The result is `True` once the shard is scored, and `False` if it is still being encoded."""
 
 
 class BinsQuery(msgspec.Struct, frozen=True, tag="bins"):

@@ -68,6 +68,8 @@ class EncodedCache:
 
     def __init__(self, directory: Path | None, *, is_read_only: bool = False) -> None:
         """If `is_read_only`, `directory` belongs to another process."""
+        self.scan_encoding_count = 0
+        """The segments that a scan has had to encode."""
         self._is_read_only = is_read_only
         self._directory = directory
         self._lock = threading.Lock()
@@ -140,6 +142,7 @@ class EncodedCache:
             if entry.frames is None:
                 buffer = self._load_buffer(segment, identifier, encoder, sync)
                 entry.frames = QuantizedFrames(**unpack_arrays(buffer))
+                self.scan_encoding_count += not sync
             return entry, entry.frames
 
     def _load_buffer(

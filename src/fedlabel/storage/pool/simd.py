@@ -277,20 +277,27 @@ def multiply_tile(builder: Any, codes: Any, weights: Any, indexes: Any, quad_cou
     """Return the exact dot products of `LANE_COUNT` frames and a tile of weight vectors.
 
     From the two flat `indexes` on, `codes` is `[quad, BLOCK_ROWS]` and `weights` is a tile of
-    `QuantizedWeights`. `quad_count` is at most two spans.
+    `QuantizedWeights`.
     """
     code_index, weight_index = cgutils.unpack_tuple(builder, indexes)
     codes, weights = builder.gep(codes, [code_index]), builder.gep(weights, [weight_index])
     integer = quad_count.type
+    span_size = integer((1 + SPAN_QUADS) * TILE_OUTPUTS)
     length = _call_llvm(builder, "llvm.smin.i64", integer, quad_count, integer(SPAN_QUADS))
     totals = [
         cgutils.alloca_once_value(builder, value)
         for value in _emit_span(builder, codes, weights, length)
     ]
-    with cgutils.if_unlikely(builder, builder.icmp_signed(">", quad_count, length)):
-        codes = builder.gep(codes, [integer(SPAN_QUADS * BLOCK_ROWS)])
-        weights = builder.gep(weights, [integer((1 + SPAN_QUADS) * TILE_OUTPUTS)])
-        values = _emit_span(builder, codes, weights, builder.sub(quad_count, length))
+    with (
+        cgutils.if_unlikely(builder, builder.icmp_signed(">", quad_count, length)),
+        cgutils.for_range_slice(builder, length, quad_count, length) as (quad, span),
+    ):
+        values = _emit_span(
+            builder,
+            builder.gep(codes, [builder.mul(quad, integer(BLOCK_ROWS))]),
+            builder.gep(weights, [builder.mul(builder.add(span, integer(1)), span_size)]),
+            _call_llvm(builder, "llvm.smin.i64", integer, builder.sub(quad_count, quad), length),
+        )
         for slot, value in zip(totals, values, strict=True):
             builder.store(builder.fadd(builder.load(slot), value), slot)
     return cgutils.pack_array(builder, [builder.load(slot) for slot in totals])

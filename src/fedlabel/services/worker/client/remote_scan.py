@@ -46,9 +46,13 @@ class RemoteScan:
         self._excluded_units = np.split(request.excluded_units, shard_starts)
 
     async def score_shards(self) -> None:
-        """Score the pool. This fixes the set of shards."""
-        queries = dict.fromkeys(range(self._manifest.shard_count), ScoreQuery())
-        self._scored_indexes = sorted(await self._read(queries, bool, all, min_timeout_seconds=0.0))
+        """Score the pool. This fixes the set of shards. Encoding restarts a shard's deadline."""
+        indexes = list(range(self._manifest.shard_count))
+        while indexes:
+            queries = dict.fromkeys(indexes, ScoreQuery())
+            results = await self._read(queries, bool, all, min_timeout_seconds=0.0)
+            self._scored_indexes += [index for index, is_scored in results.items() if is_scored]
+            indexes = [index for index, is_scored in results.items() if not is_scored]
 
     @property
     def coverage(self) -> float:
@@ -81,6 +85,9 @@ class RemoteScan:
         combine_results: Callable[[list[T]], T],
         min_timeout_seconds: float = MIN_STEP_TIMEOUT_SECONDS,
     ) -> dict[int, T]:
+        manifest = await self._reader.manifests.read_at_least(0)
+        if manifest.shard_count == self._manifest.shard_count:
+            self._manifest = manifest  # Merges since a prefetch have deleted files.
         read = ShardRead(
             self._manifest.shard_count,
             queries,

@@ -20,8 +20,8 @@ from fedlabel.storage.pool.scan import ShardScan, scan_shard
 from fedlabel.storage.pool.segment import Segment
 
 _MAX_SMALL_PROBE_COUNT = 256
-CACHED_SCAN_COUNT = 2
-"""One for each site server, because both may work on the same round."""
+CACHED_SCAN_COUNT = 3
+"""One for each site server, because both prefetch the next round, and one for a defect search."""
 
 _logger = logging.getLogger(__name__)
 
@@ -88,7 +88,7 @@ class QueryRunner:
         """Return the result of each task that finishes within the request's timeout."""
         scan_request = request.scan.request if request.scan else None
         scans = self._get_cached_scans(request.scan)
-        loop = asyncio.get_running_loop()
+        loop, encoding_count = asyncio.get_running_loop(), self._cache.scan_encoding_count
         futures = [
             loop.run_in_executor(
                 self._get_executor(task), self._run_task, task, scan_request, scans[task.index]
@@ -97,7 +97,10 @@ class QueryRunner:
         ]
         try:
             await asyncio.wait(futures, timeout=request.timeout_seconds)
-            return [future.result() if future.done() else None for future in futures]
+            is_scoring = all(isinstance(task.query, messages.ScoreQuery) for task in request.tasks)
+            is_encoding = is_scoring and self._cache.scan_encoding_count > encoding_count
+            unfinished = False if is_encoding else None
+            return [future.result() if future.done() else unfinished for future in futures]
         finally:
             for future in futures:
                 future.cancel()
