@@ -1,6 +1,10 @@
 """The preprocessing gives fixed values, whatever the file's encoding and the model's layout."""
 
+import json
+import re
+
 import numpy as np
+import onnx
 import pytest
 from PIL import Image
 
@@ -8,17 +12,9 @@ from fedlabel.cli.input_files import IMAGE_SUFFIXES, find_common_directory, find
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.images.extractor import Extractor
 from fedlabel.storage.images.frames import ImageReader
-from tests.support.extractors import write_extractor
+from tests.support.extractors import create_extractor, write_extractor
 
 LEVELS = np.kron([[0, 0.2], [0.6, 1]], np.ones((3, 3)))
-UNNORMALIZED = {"channel_means": (0, 0, 0), "channel_deviations": (1, 1, 1)}
-
-
-def create_extractor(directory, shape="N, 1, 6, 6", operator="Flatten", **settings):
-    output_shape = "N, D" if operator == "Flatten" else shape
-    graph = f"g (float[{shape}] x) => (float[{output_shape}] y) {{ y = {operator}(x) }}"
-    path = write_extractor(directory / "extractor.onnx", graph)
-    return Extractor(path, None, **UNNORMALIZED | settings)
 
 
 def write_image(path, samples):
@@ -83,3 +79,56 @@ def test_ids_and_groups_do_not_depend_on_a_shell_pattern(tmp_path, arguments):
     assert (
         dict(zip(batch.frame_ids.to_pylist(), batch.group_ids.to_pylist(), strict=True)) == expected
     )
+
+
+def write_patch_encoder(path, permutation="0, 1, 2, 3", input_shape="1, 3, 224, 224", **options):
+    """The model gives 96 features for each patch of 32 by 32 pixels."""
+    graph = f"""g (float[{input_shape}] x) => (float[A, B, C, D] y) {{
+        patches = Conv<strides = [32, 32]>(x, weights)
+        y = Transpose<perm = [{permutation}]>(patches)
+    }}"""
+    model = onnx.load(write_extractor(path, graph))
+    weights = np.random.default_rng(0).normal(0, 0.02, (96, 3, 32, 32)).astype(np.float32)
+    model.graph.initializer.append(onnx.numpy_helper.from_array(weights, "weights"))
+    onnx.save(model, path, **options)
+    return path
+
+
+@pytest.mark.parametrize(
+    "options", [{"permutation": "0, 2, 3, 1"}, {"input_shape": "8, 3, 224, 224"}]
+)
+def test_output_layout_and_batch_size_do_not_change_the_features(tmp_path, options):
+    image = write_image(tmp_path / "a.png", np.uint8(255 * LEVELS))
+    expected = Extractor(write_patch_encoder(tmp_path / "a.onnx"), None).compute_features(image)
+    extractor = Extractor(write_patch_encoder(tmp_path / "b.onnx", **options), None)
+    assert extractor.feature_count == 96
+    np.testing.assert_allclose(extractor.compute_features(image), expected, atol=1e-5)
+
+
+def test_remedy_for_external_weights_works(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(InvalidInputError, match="join them") as error:
+        Extractor(write_patch_encoder(tmp_path / "a.onnx", save_as_external_data=True), None)
+    exec(re.search(r"onnx\.save.*", str(error.value))[0])
+    assert Extractor(tmp_path / "joined.onnx", None).feature_count == 96
+
+
+@pytest.mark.parametrize(
+    ("config", "expected"),
+    [
+        ({"size": {"height": 384, "width": 256}}, (0.4, 0.2, (256, 384))),
+        ({"size": 256, "do_normalize": False}, (0, 1, (256, 256))),
+        (
+            {"size": {"shortest_edge": 256}, "do_center_crop": True, "crop_size": 192},
+            (0.4, 0.2, (192, 192)),
+        ),
+    ],
+)
+def test_preprocessor_config_applies_unless_settings_are_pinned(tmp_path, config, expected):
+    path = write_patch_encoder(tmp_path / "model.onnx", input_shape="N, 3, H, W")
+    pinned = Extractor(path, None).settings
+    config = config | {"image_mean": [0.4] * 3, "image_std": [0.2] * 3}
+    (tmp_path / "preprocessor_config.json").write_text(json.dumps(config))
+    found = Extractor(path, None).settings
+    assert (found.channel_means[2], found.channel_deviations[2], found.image_size) == expected
+    assert Extractor(path, pinned).settings == pinned

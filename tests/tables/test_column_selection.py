@@ -102,7 +102,7 @@ def read_times(digits):
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(
     st.datetimes(datetime(1990, 1, 1), datetime(2099, 12, 31), timezones=st.just(UTC)),
-    st.sampled_from([(8, 86_400), (12, 60), (14, 1), (17, 0.001)]),
+    st.sampled_from([(8, 86_400), (10, 3600), (12, 60), (14, 1), (17, 0.001)]),
 )
 def test_compact_date_is_that_date_in_every_format(time, precision):
     digit_count, unit_seconds = precision
@@ -133,3 +133,26 @@ def test_table_classes(tmp_path, labels, options, expected_classes, expected_ind
     assert table.classes == expected_classes.split()
     assert "".join(map(str, table.labels)) == expected_indices
     assert (table.features.shape[1], table.ignored_columns) == (2, ("id", "confidence"))
+
+
+def read_time_column(values):
+    rows = "".join(f"{index},1,{value}\n" for index, value in enumerate(values))
+    return next(read_frame_batches(f"frame_id,f0,captured_at\n{rows}".encode(), 1))
+
+
+def test_invalid_hour_among_compact_hours_is_rejected():
+    batch = read_time_column([2027030108, 2027030109, 2027030125])
+    assert batch.captured_at[0] == datetime(2027, 3, 1, 8, tzinfo=UTC).timestamp()
+    assert [rejection.row for rejection in batch.rejections] == [4]
+
+
+@pytest.mark.parametrize("start", [2_027_030_100, 270_300, 1_801_011_200])
+def test_seconds_that_partly_resemble_dates_stay_seconds(start):
+    seconds = list(range(start, start + 100))
+    assert read_time_column(seconds).captured_at.tolist() == seconds
+
+
+@pytest.mark.parametrize("digits", ["270301", "140327", "2703010830"])
+def test_compact_date_with_a_short_year_is_refused(digits):
+    with pytest.raises(InvalidInputError, match=f"'{digits}' is ambiguous"):
+        read_time_column([digits])

@@ -95,10 +95,7 @@ def _read_images(
     reader = images.create_reader(
         paths, federation.extractor, federation.feature_count, config.image_directory
     )
-    for _, batch, failures in reader.read_batches(files):
-        for path, reason in failures.items():
-            raise InvalidInputError(f"{click.format_filename(path)}: {reason}")
-        yield batch
+    return reader.read_all(files)
 
 
 @click.command("resume-uploads")

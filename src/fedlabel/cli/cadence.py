@@ -1,6 +1,6 @@
 """The text with which commands describe a federation's cadence."""
 
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import Federation, Member, Shift
 from fedlabel.learning.cadence import Cadence
 
 _GOOD_BUDGET_SHARE = 0.9
@@ -11,6 +11,16 @@ def describe_cadence(cadence: Cadence) -> str:
     return (
         f"{cadence.models_per_day:.1f} models a day, at most {cadence.longest_gap_hours:g} hours "
         f"apart, with {cadence.budget_share:.0%} of the label budget"
+    )
+
+
+def describe_shift(site: Member, shift: Shift) -> str:
+    hour, minute = divmod(round(60 * (shift.start_hour or shift.start_hour_utc or 0)), 60)
+    time_zone = "UTC" if shift.start_hour is None else site.time_zone
+    weekdays = " ".join(day for day in shift.weekdays if day not in site.closed_weekdays)
+    return (
+        f"{hour:02}:{minute:02} {time_zone} for {shift.duration_hours:g} hours, "
+        f"{shift.expert_count} experts, {weekdays}"
     )
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import click
+import msgspec
 
 from fedlabel.cli.input_files import find_common_directory
 from fedlabel.cli.options import INPUT_FILE
@@ -33,6 +34,7 @@ class ImageOptions(NamedTuple):
     extractor_file: Path
     image_root: Path | None
     thread_count: int
+    group_by: str | None
 
     def create_reader(
         self,
@@ -50,7 +52,15 @@ class ImageOptions(NamedTuple):
         extractor = Extractor(self.extractor_file, pinned)
         check_feature_count(extractor.feature_count, feature_count)
         root = self.image_root or default_root
-        return ImageReader(extractor, self.thread_count, top_directory, root)
+        has_groups = self.group_by != "none"
+        return ImageReader(
+            extractor, self.thread_count, top_directory if has_groups else None, root
+        )
+
+    def create_site_reader(self, paths: Sequence[Path], session: dict[str, Any]) -> "ImageReader":
+        pinned = msgspec.convert(session.get("extractor"), ExtractorSettings | None)
+        image_directory = Path(name) if (name := session.get("image_directory")) else None
+        return self.create_reader(paths, pinned, session["feature_count"], image_directory)
 
 
 def image_options(default_root: str) -> Callable[[Command], Command]:
@@ -70,14 +80,24 @@ def image_options(default_root: str) -> Callable[[Command], Command]:
             show_default="one for each core",
             help="With --extractor: images processed at once.",
         )
+        @click.option(
+            "--group-by",
+            type=click.Choice(["directory", "none"]),
+            show_default="directory",
+            help="With --extractor: whether the images of a directory show one pack.",
+        )
         @functools.wraps(command)
         def run_command(
-            extractor: Path | None, image_root: Path | None, threads: int | None, **arguments: Any
+            extractor: Path | None,
+            image_root: Path | None,
+            threads: int | None,
+            group_by: str | None,
+            **arguments: Any,
         ) -> None:
-            if extractor is None and (image_root or threads):
-                raise click.UsageError("--image-root and --threads require --extractor")
+            if extractor is None and (image_root or threads or group_by):
+                raise click.UsageError("--image-root, --threads and --group-by need --extractor")
             thread_count = threads or os.cpu_count() or 1
-            images = extractor and ImageOptions(extractor, image_root, thread_count)
+            images = extractor and ImageOptions(extractor, image_root, thread_count, group_by)
             command(images=images, **arguments)
 
         return run_command

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 from msgspec.structs import asdict, replace
 
-from fedlabel.cli.cadence import describe_cadence, list_improvements
+from fedlabel.cli.cadence import describe_cadence, describe_shift, list_improvements
 from fedlabel.cli.extractor_options import check_feature_count, pin_options
 from fedlabel.cli.options import (
     INPUT_FILE,
@@ -26,6 +26,7 @@ from fedlabel.core.federation import (
 )
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.cadence import forecast_cadence
+from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.operations.deployment.membership import (
     add_member,
@@ -64,6 +65,11 @@ _CLASS_EXPOSURE = (
 _file_argument = click.argument("file", type=INPUT_FILE)
 
 
+def _read_new_member(path: Path) -> Member:
+    validate_new_calendar(member := read_toml(path, Member))
+    return member
+
+
 def _describe_extractor(extractor: ExtractorSettings) -> str:
     return ", ".join(f"{name} {value}" for name, value in asdict(extractor).items() if value)
 
@@ -96,6 +102,11 @@ def _print_summary(
         f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
         + " ".join(settings.coordinator.urls),
         *(f"Site:         {compute_fingerprint(site)}  {site.name}" for site in settings.members),
+        *(
+            f"Shift:        {site.name}  {describe_shift(site, shift)}"
+            for site in settings.members
+            for shift in site.shifts
+        ),
         *(f"Suspended:    {name}" for name in settings.suspended_sites),
         *(f"Evicted:      {name}" for name in settings.evicted_sites),
         *(f"Change:       {change}" for change in changes or []),
@@ -157,7 +168,7 @@ def create_file(
         feature_count=feature_count,
         feature_names=feature_names or (),
         extractor=extractor,
-        members=tuple(read_toml(path, Member) for path in member_files),
+        members=tuple(map(_read_new_member, member_files)),
         daily_label_budget=daily_label_budget,
         privacy=PrivacySettings(epsilon=epsilon),
         timing=TimingSettings(round_seconds=round_seconds),
@@ -181,7 +192,7 @@ def show_file(file: Path, as_json: bool) -> None:
 @json_option
 def add_site(file: Path, member_file: Path, as_json: bool) -> None:
     """Add a site to FILE. It joins once every organization has installed FILE."""
-    settings = add_member(read_federation(file), read_toml(member_file, Member))
+    settings = add_member(read_federation(file), _read_new_member(member_file))
     write_federation(file, settings)
     exposure = _JOIN_EXPOSURE.format(name=settings.members[-1].name)
     _print_summary(settings, as_json, exposure=exposure)
@@ -293,5 +304,7 @@ def install_file(file: Path, directory: Path, as_json: bool) -> None:
     """Accept FILE for this organization. Running nodes apply it without a restart."""
     if (directory / "cluster.json").exists():
         directory /= "alliance"
+    for member in read_federation(file).members:
+        validate_new_calendar(member)
     changes = install_federation(Organization(directory), file)
     _print_summary(read_federation(file), as_json, changes)

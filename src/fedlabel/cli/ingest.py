@@ -11,7 +11,7 @@ import msgspec
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.extractor_options import ImageOptions, image_options
-from fedlabel.cli.input_files import find_files, paths_argument, require_files
+from fedlabel.cli.input_files import find_files, paths_argument, print_skipped_files, require_files
 from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.uploaders import ImageUploader, TableUploader, Uploader, format_counts
@@ -109,6 +109,7 @@ def ingest(
         raise click.UsageError("--state-file requires --watch")
     uploader = ImageUploader(client, paths, images) if images else TableUploader(client)
     if watch:
+        print_skipped_files(paths, uploader.suffixes)
         print_progress(f"Watching {', '.join(map(str, paths))}")
         with contextlib.suppress(KeyboardInterrupt):
             _watch_paths(uploader, paths, interval_seconds, state_file)

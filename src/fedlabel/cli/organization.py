@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 from pathlib import Path
 
 import click
@@ -9,7 +10,7 @@ import click
 from fedlabel.cli.options import image_directory_option, organization_option
 from fedlabel.cli.output import json_option, print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
-from fedlabel.learning.calendars import validate_calendar
+from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment.membership import compute_fingerprint
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.rotation import rotate_keys
@@ -46,14 +47,23 @@ def _parse_weekdays(text: str) -> tuple[Weekday, ...]:
     return (WEEKDAYS * 2)[start : start + (end - start) % len(WEEKDAYS) + 1]
 
 
+def _parse_hours(text: str) -> float:
+    """Parse `6`, `6:30` or `6.5`. Other fractions than quarters may be meant as minutes."""
+    if match := re.fullmatch(r"\s*(\d+):([0-5]\d)\s*", text):
+        return int(match[1]) + int(match[2]) / 60
+    if re.search(r"\.(?!00|25)[0-5]\d\s*$", text):
+        raise click.BadParameter(f"{text!r} is ambiguous; write hours and minutes like 06:30")
+    return float(text)
+
+
 def _parse_shift(text: str) -> Shift:
     try:
-        start_hour, duration_hours, expert_count, *days = text.split(",")
+        start, duration, expert_count, *days = text.split(",")
         weekdays = tuple(day for item in days for day in _parse_weekdays(item)) or WEEKDAYS
-        return Shift(None, float(duration_hours), int(expert_count), float(start_hour), weekdays)
+        return Shift(None, _parse_hours(duration), int(expert_count), _parse_hours(start), weekdays)
     except ValueError as error:
         raise click.BadParameter(
-            f"{text!r} is not START,HOURS,EXPERTS[,DAYS], such as 6,8,12 or 6,8,12,mon-fri"
+            f"{text!r} is not START,HOURS,EXPERTS[,DAYS], such as 6,8,12 or 05:45,8,12,mon-fri"
         ) from error
 
 
@@ -101,7 +111,7 @@ def site() -> None:
     multiple=True,
     metavar="START,HOURS,EXPERTS[,DAYS]",
     show_default="8 unknown hours a day",
-    help="A labeling period from the hour START, on DAYS such as mon-fri (public). Repeatable.",
+    help="A labeling period, such as 05:45,8,12,mon-fri (public). Repeatable.",
 )
 @click.option("--time-zone", default="UTC", help="Of shifts and closed days, as Europe/Berlin.")
 @click.option(
@@ -150,7 +160,7 @@ def initialize_site(
         closed_weekdays=closed_weekdays,
         monthly_frame_count=monthly_frames,
     )
-    validate_calendar(member)
+    validate_new_calendar(member)
     path = create_site(Organization(directory), topology, member, image_directory)
     _print_created(path, compute_fingerprint(read_toml(path, Member)), as_json)
 

@@ -5,9 +5,13 @@ from pathlib import Path
 import click
 
 from fedlabel.cli.connection import client_options
+from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.options import INPUT_FILE
 from fedlabel.cli.output import format_table, json_option, print_result
+from fedlabel.cli.uploaders import encode_batch
 from fedlabel.client import Client, JsonObject
+from fedlabel.storage.tables.frames import concatenate_batches
+from fedlabel.storage.tables.labeled import read_table
 
 _PRINTED_VERSION_COUNT = 16
 _FIGURE_HEADINGS = {
@@ -54,11 +58,21 @@ def show_quality(client: Client, as_json: bool) -> None:
 
 @quality.command("set-test-file")
 @click.argument("file", type=INPUT_FILE)
+@image_options(default_root="the directory of FILE")
 @json_option
 @client_options()
-def set_test_file(client: Client, file: Path, as_json: bool) -> None:
-    """Score versions on FILE too, which has features and a label column."""
-    _print_report(client.set_test_file(file), as_json)
+def set_test_file(client: Client, file: Path, images: ImageOptions | None, as_json: bool) -> None:
+    """Score versions on FILE too, which has labels, and features or image paths."""
+    content = _extract_test_file(file, images, client.get_session()) if images else file
+    _print_report(client.set_test_file(content), as_json)
+
+
+def _extract_test_file(file: Path, images: ImageOptions, session: JsonObject) -> bytes:
+    rows, labels = read_table(file, require_ids=True, require_features=False)
+    root = images.image_root or file.parent
+    paths = [root / frame_id for frame_id in rows.frame_ids.to_pylist()]
+    batches = list(images.create_site_reader([root], session).read_all(paths))
+    return encode_batch(concatenate_batches(batches), label=labels)
 
 
 @quality.command("remove-test-file")

@@ -12,12 +12,12 @@ import pyarrow.parquet
 from tqdm import tqdm
 
 from fedlabel.cli.extractor_options import ImageOptions
-from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES
+from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, find_common_directory
 from fedlabel.cli.output import print_progress
 from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
-from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
+from fedlabel.storage.tables.chunk import normalize_name
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 
 
@@ -83,28 +83,41 @@ class ImageUploader(Uploader):
     def __init__(self, client: Client, paths: Sequence[Path], options: ImageOptions) -> None:
         super().__init__(client)
         session = client.get_session()
-        pinned = msgspec.convert(session.get("extractor"), ExtractorSettings | None)
-        image_directory = Path(name) if (name := session.get("image_directory")) else None
-        feature_count = session["feature_count"]
-        self._reader = options.create_reader(paths, pinned, feature_count, image_directory)
-        is_served = image_directory and (
-            options.image_root or self._reader.top_directory.is_relative_to(image_directory)
-        )
-        if not is_served:
+        self._reader = options.create_site_reader(paths, session)
+        self._class_names = () if options.group_by else set(map(normalize_name, session["classes"]))
+        top_directory, served = find_common_directory(paths), session.get("image_directory")
+        if not (served and (options.image_root or top_directory.is_relative_to(served))):
             print_progress(
-                f"Warning: experts will not see these images, because {self._reader.top_directory} "
-                f"is not in the site's image directory ({image_directory or 'not set'})."
+                f"Warning: experts will not see these images, because {top_directory} "
+                f"is not in the site's image directory ({served or 'not set'})."
             )
 
+    def _refuse_class_directories(self, paths: Sequence[Path]) -> list[Path]:
+        """A group cannot be changed after its upload, and a whole class would get one label."""
+        reasons = {
+            path: f"the directory {group_id!r} has the name of a class, but its images would be "
+            "one group with one label. Give --group-by none if each image shows another pack, or "
+            "--group-by directory to keep the group"
+            for path in paths
+            if normalize_name(path.parent.name) in self._class_names
+            and (group_id := self._reader.get_group_id(path.parent))
+        }
+        for reason in dict.fromkeys(reasons.values()):
+            print_progress(f"Not ingested: {reason}.")
+        self.failed_files |= reasons
+        return list(reasons)
+
     def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
-        done_count = 0
+        if refused_paths := self._refuse_class_directories(paths):
+            yield refused_paths
+        paths, done_count = [path for path in paths if path not in self.failed_files], 0
         for batch_paths, batch, failures in self._reader.read_batches(paths):
             for path, reason in failures.items():
                 self._record_failure(path, reason)
             done_count += len(batch_paths)
             if len(batch):
                 settings = self._reader.extractor.settings
-                reply = self._client.upload_frames(_encode_batch(batch), extractor=settings)
+                reply = self._client.upload_frames(encode_batch(batch), extractor=settings)
                 name = f"{done_count:,} of {len(paths):,} images ({_describe_groups(batch)})"
                 self._record_reply(name, reply)
             yield batch_paths
@@ -116,9 +129,9 @@ def _describe_groups(batch: FrameBatch) -> str:
     return f"{group_count:,} groups, {batch.group_ids.null_count:,} without a group"
 
 
-def _encode_batch(batch: FrameBatch) -> bytes:
+def encode_batch(batch: FrameBatch, **columns: pa.Array) -> bytes:
     features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), batch.features.shape[1])
-    columns = {
+    columns |= {
         "frame_id": batch.frame_ids,
         "group_id": batch.group_ids,
         "image_uri": batch.image_uris,

@@ -32,6 +32,22 @@ def validate_calendar(member: Member) -> None:
         )
 
 
+def validate_new_calendar(member: Member) -> None:
+    """Also refuse the mistakes that must not stop a federation which already runs with them."""
+    validate_calendar(member)
+    if member.time_zone.partition("/")[0] in ("localtime", "posixrules", "posix", "right"):
+        raise InvalidInputError(
+            f"time_zone {member.time_zone!r} of site {member.name!r} differs between machines; "
+            "use a name such as Europe/Berlin"
+        )
+    for shift in member.shifts:
+        if shift.expert_count > member.expert_count > 0:
+            raise InvalidInputError(
+                f"site {member.name!r} has {member.expert_count} experts, but a shift with "
+                f"{shift.expert_count}"
+            )
+
+
 def get_daily_capacity(member: Member) -> int:
     return member.daily_label_capacity or DEFAULT_LABELS_PER_EXPERT * member.expert_count
 

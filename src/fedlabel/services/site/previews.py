@@ -4,13 +4,14 @@ import functools
 import io
 import math
 from pathlib import Path
-from typing import Literal
+from typing import Literal, cast
 
 import msgspec
 import numpy as np
 from PIL import Image
 
-from fedlabel.storage.images.decoding import compute_display_range, has_one_channel, open_image
+from fedlabel.storage.images.decoding import read_pixels
+from fedlabel.storage.images.scaling import compute_display_range, find_extremes, mask_dead_samples
 
 _JPEG_QUALITY = 92
 
@@ -23,14 +24,16 @@ class PreviewMetadata(msgspec.Struct, frozen=True):
     height: int
     is_reduced: bool
     display_range: tuple[float, float] = (0, 255)
+    sample_range: tuple[float, float] = (0, 255)
+    """It also covers single pixels, unless they are dead."""
 
 
 def create_preview(path: Path, max_side: int) -> tuple[PreviewMetadata, bytes]:
-    """Return the first image in `path`, with at most `max_side` pixels on each side."""
-    with open_image(path) as image:
-        if has_one_channel(image):
-            return _encode_samples(np.asarray(image), max_side)
-        return _encode_colors(image.convert("RGB"), max_side)
+    """Return the image in `path`, with at most `max_side` pixels on each side."""
+    pixels = read_pixels(path, accepts_palette=True)
+    if pixels.ndim == 2:
+        return _encode_samples(pixels, max_side)
+    return _encode_colors(Image.fromarray(pixels), max_side)
 
 
 def reduce_samples(samples: np.ndarray, factor: int) -> np.ndarray:
@@ -47,16 +50,18 @@ def reduce_samples(samples: np.ndarray, factor: int) -> np.ndarray:
 
 
 def _encode_samples(samples: np.ndarray, max_side: int) -> tuple[PreviewMetadata, bytes]:
-    encoding: Literal["uint8", "uint16", "float32"] = "uint8" if samples.itemsize == 1 else "uint16"
-    if samples.dtype.kind != "u":
-        encoding, samples = "float32", np.where(np.isfinite(samples), samples, np.nan)
+    encoding = cast(Literal["uint8", "uint16", "float32"], samples.dtype.name)
     display_range = compute_display_range(samples)
+    sample_range = find_extremes(
+        np.append(mask_dead_samples(samples), np.float32(display_range[0]))
+    )
     factor = math.ceil(max(samples.shape) / max_side)
     if factor > 1:
         samples = reduce_samples(samples, factor)
     height, width = samples.shape
     content = samples.astype(np.dtype(encoding).newbyteorder("<")).tobytes()
-    return PreviewMetadata(encoding, width, height, factor > 1, display_range), content
+    metadata = PreviewMetadata(encoding, width, height, factor > 1, display_range, sample_range)
+    return metadata, content
 
 
 def _encode_colors(image: Image.Image, max_side: int) -> tuple[PreviewMetadata, bytes]:

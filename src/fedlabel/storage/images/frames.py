@@ -19,8 +19,8 @@ _BATCH_IMAGES_PER_THREAD = 64
 class ImageReader(NamedTuple):
     extractor: Extractor
     thread_count: int
-    top_directory: Path
-    """Each directory below it is a group. An image directly in it has no group."""
+    top_directory: Path | None
+    """Each directory below it is a group. Without it, no image has a group."""
     root_directory: Path | None
     """Ids are relative to it. Without it they are absolute, so that no two images share one."""
 
@@ -32,6 +32,13 @@ class ImageReader(NamedTuple):
         for start in range(0, len(paths), batch_size):
             batch_paths = paths[start : start + batch_size]
             yield batch_paths, *self.read_images(batch_paths)
+
+    def read_all(self, paths: Sequence[Path]) -> Iterator[FrameBatch]:
+        """Yield a frame for each of `paths`, or raise at the first unreadable image."""
+        for _, batch, failures in self.read_batches(paths):
+            for path, reason in failures.items():
+                raise InvalidInputError(f"{str(path)!r} is unreadable: {reason}")
+            yield batch
 
     def read_images(self, paths: Sequence[Path]) -> tuple[FrameBatch, dict[Path, str]]:
         """Return the frames of the readable images, and the error of each other one."""
@@ -48,9 +55,7 @@ class ImageReader(NamedTuple):
         return FrameBatch(ids, features, pa.array(group_ids, pa.string()), image_uris=ids), failures
 
     def _read_image(self, path: Path) -> tuple[str, str | None, np.ndarray] | str:
-        directory = path.parent.resolve()
-        frame_id = self._format_id(directory / path.name)
-        group_id = None if directory == self.top_directory else self._format_id(directory)
+        frame_id = self._format_id(path.parent.resolve() / path.name)
         try:
             if len(frame_id.encode()) > MAX_ID_BYTES:
                 return f"its frame_id is longer than {MAX_ID_BYTES} bytes; see --image-root"
@@ -59,8 +64,13 @@ class ImageReader(NamedTuple):
             return "its path is not UTF-8 text; rename it"
         except InvalidInputError as error:
             return str(error)
-        is_finite = np.isfinite(features).all()
-        return (frame_id, group_id, features) if is_finite else "its features are not finite"
+        if not np.isfinite(features).all():
+            return "its features are not finite"
+        return frame_id, self.get_group_id(path.parent), features
+
+    def get_group_id(self, directory: Path) -> str | None:
+        directory = directory.resolve()
+        return None if self.top_directory in (None, directory) else self._format_id(directory)
 
     def _format_id(self, path: Path) -> str:
         root = self.root_directory

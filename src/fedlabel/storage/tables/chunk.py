@@ -14,6 +14,7 @@ from fedlabel.errors import InvalidInputError
 
 # The row index that pandas or R adds, after `normalize_name`.
 _INDEX_COLUMN = re.compile(r"|index_level_\d+|unnamed:_\d+")
+_LABEL_STUDIO_COLUMNS = {"image": "frame_id", "choice": "label"}
 _MIN_CALL_VALUE_COUNT = 1 << 14
 
 
@@ -38,7 +39,7 @@ class TableChunk(NamedTuple):
 def require_column(name: str, names: Collection[str]) -> None:
     if name not in names:
         raise InvalidInputError(
-            f"the file has no column {name!r}; its columns are {format_names(names)}"
+            f"the file has no column {name!r}; add it, or rename one of {format_names(names)}"
         )
 
 
@@ -74,6 +75,10 @@ def normalize_name(name: str) -> str:
 def select_columns(names: Sequence[str]) -> dict[str, int]:
     """Map each normalized name to its index in `names`, omitting row index columns."""
     normalized = [normalize_name(name) for name in names]
+    if {"annotation_id", *_LABEL_STUDIO_COLUMNS} <= set(
+        normalized
+    ) and "frame_id" not in normalized:
+        return {name: normalized.index(alias) for alias, name in _LABEL_STUDIO_COLUMNS.items()}
     kept = [name for name in normalized if not _INDEX_COLUMN.fullmatch(name)]
     for name, count in Counter(kept).items():
         if count > 1:

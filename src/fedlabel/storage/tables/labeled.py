@@ -1,7 +1,9 @@
 """Files with features and a label in each row. They are read whole, and must have no bad row."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import NamedTuple
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +24,7 @@ from fedlabel.storage.tables.numbers import is_number
 from fedlabel.storage.tables.source import TableSource, open_table
 from fedlabel.storage.tables.texts import MAX_ID_BYTES, convert_to_texts
 
+_LABEL_STUDIO_PREFIX = "/data/local-files/?d="
 _EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version", "expert"}
 
 
@@ -79,7 +82,7 @@ def read_table(
                 labels.append(chunk.columns[label_column])
     if not batches:
         raise InvalidInputError(f"no complete row has a value in column {label_column!r}")
-    return concatenate_batches(batches), pa.concat_arrays(labels)
+    return _decode_label_studio_ids(concatenate_batches(batches)), pa.concat_arrays(labels)
 
 
 def read_labeled_frames(
@@ -105,6 +108,15 @@ def read_labeled_frames(
         _find_class(text, classes, former_names or {}) for text in encoded.dictionary.to_pylist()
     ]
     return batch, np.array(class_indices, np.int64)[np.asarray(encoded.indices)]
+
+
+def _decode_label_studio_ids(batch: FrameBatch) -> FrameBatch:
+    """Label Studio names a local file by a URL, with its path in the query."""
+    if pc.starts_with(batch.frame_ids, _LABEL_STUDIO_PREFIX).false_count:
+        return batch
+    urls = batch.frame_ids.to_pylist()
+    paths = [unquote(url.removeprefix(_LABEL_STUDIO_PREFIX)) for url in urls]
+    return replace(batch, frame_ids=pa.array(paths))
 
 
 def _check_no_rejections(batch: FrameBatch) -> FrameBatch:

@@ -22,7 +22,7 @@ _UNIX_SECONDS_RANGE = (631_152_000, 4_102_444_800)  # The years 1990 to 2099.
 _MAX_UPTIME_SECONDS = 1e7
 """A camera whose clock is not set counts from 1970."""
 _COMPACT_FORMAT = "%Y%m%d%H%M%S"
-_COMPACT_DIGIT_COUNTS = (8, 12, 14, 17, 20)
+_COMPACT_DIGIT_COUNTS = (8, 10, 12, 14, 17, 20)
 _SPREADSHEET_DAY_OF_EPOCH = 25_569
 _SPREADSHEET_DAY_RANGE = (36_526, 73_051)  # The years 2000 to 2099.
 
@@ -116,8 +116,10 @@ def _convert_timestamps(column: pa.Array, time_zone: str | None) -> np.ndarray:
 def _convert_numbers(values: np.ndarray) -> np.ndarray:
     """Read Unix time in s, ms, us or ns, a spreadsheet's day number, or digits such as 20270301.
 
-    For the years 1990 to 2099 their ranges are disjoint. Any other value becomes NaN.
+    For the years 1990 to 2099 their ranges are disjoint, except that YYYYMMDDHH overlaps Unix time.
+    Any other value becomes NaN.
     """
+    _reject_two_digit_years(values)
     seconds = values
     for _ in range(3):
         seconds = np.where(seconds >= _MAX_UNIX_SECONDS, seconds / 1000, seconds)
@@ -127,9 +129,23 @@ def _convert_numbers(values: np.ndarray) -> np.ndarray:
     times[is_day_number] = np.round((values[is_day_number] - _SPREADSHEET_DAY_OF_EPOCH) * 86_400)
     for digit_count in _COMPACT_DIGIT_COUNTS:
         is_compact = _is_within(values / 10.0 ** (digit_count - 4), 1990, 2100)
-        if is_compact.any():
-            times[is_compact] = _convert_compact(values[is_compact] * 10.0 ** (14 - digit_count))
+        dates = _convert_compact(values[is_compact] * 10.0 ** (14 - digit_count))
+        # Only 1% of the Unix times in this range are also valid dates.
+        if digit_count != 10 or 2 * np.isnan(dates).sum() <= len(dates):
+            times[is_compact] = dates
     return times
+
+
+def _reject_two_digit_years(values: np.ndarray) -> None:
+    """YYMMDD is also DDMMYY, or an unset clock. YYMMDDHHMM is also a Unix time after 2036."""
+    for digit_count, first_year in ((6, 10), (10, 21)):
+        numbers = values[_is_within(values / 10 ** (digit_count - 2), first_year, 100)]
+        dates = _convert_compact(2e13 + numbers * 10 ** (12 - digit_count))
+        if 2 * np.isfinite(dates).sum() > np.isfinite(values).sum():
+            raise InvalidInputError(
+                f"captured_at '{numbers[0]:.0f}' is ambiguous, because it may be a date with a "
+                "year of two digits or a number of seconds; write dates as YYYY-MM-DD"
+            )
 
 
 def _is_within(values: np.ndarray, start: float, end: float) -> np.ndarray:

@@ -15,7 +15,6 @@ from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.previews import create_preview
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Download, endpoint
-from fedlabel.storage.images.decoding import IMAGE_FORMATS
 
 MAX_IMAGE_BYTES = 128 * 1024**2
 _DECODER_THREAD_COUNT = 4
@@ -26,6 +25,7 @@ _IMAGE_TYPES = {
     ".tiff": "image/tiff",
     ".jpg": "image/jpeg",
     ".jpeg": "image/jpeg",
+    ".rjpg": "image/jpeg",
     ".webp": "image/webp",
     ".gif": "image/gif",
     ".bmp": "image/bmp",
@@ -46,7 +46,7 @@ def resolve_image(image_directory: Path | None, image_uri: str | None) -> Path:
         path = (image_directory / image_uri).resolve(strict=True)
         if path.is_relative_to(image_directory.resolve()) and path.is_file():
             if path.suffix.lower() not in _IMAGE_TYPES:
-                raise NotFoundError(f"{image_uri} is not one of {', '.join(IMAGE_FORMATS)}")
+                raise NotFoundError(f"{image_uri} is not one of {', '.join(_IMAGE_TYPES)}")
             if path.stat().st_size > MAX_IMAGE_BYTES:
                 raise NotFoundError(f"{image_uri} is larger than {MAX_IMAGE_BYTES >> 20} MiB")
             return path

@@ -49,7 +49,9 @@ function createZoomControls(viewport, onZoom) {
 }
 
 /** Return the `scale`, the `controls`, and `draw(canvas, samples)`, which applies their settings. */
-function createColorMapping({ encoding, display_range: [minimum, maximum] }, onChange) {
+function createColorMapping({ encoding, display_range, sample_range }, onChange) {
+  const [minimum, maximum] = display_range;
+  const stepSize = (maximum - minimum) / RANGE_STEP_COUNT;
   const options = Object.keys(PALETTES).map((name) => new Option(name));
   const palette = createElement("select", { ariaLabel: "Palette" }, ...options);
   palette.value = storage.get("palette") ?? (encoding === "uint8" ? "grey" : "inferno");
@@ -57,8 +59,11 @@ function createColorMapping({ encoding, display_range: [minimum, maximum] }, onC
     storage.set("palette", palette.value);
     onChange();
   };
+  // The sliders start at `display_range`, and reach the ends of `sample_range`.
+  const [min, max] = sample_range.map((value) => (value - minimum) / (stepSize || 1));
+  const limits = { min: Math.floor(min), max: Math.max(Math.ceil(max), RANGE_STEP_COUNT) };
   const sliders = [0, RANGE_STEP_COUNT].map((value) =>
-    createElement("input", { type: "range", max: RANGE_STEP_COUNT, value }),
+    createElement("input", { type: "range", ...limits, value }),
   );
   const [low, high] = sliders;
   low.oninput = () => (low.value = Math.min(low.valueAsNumber, high.valueAsNumber - 1));
@@ -68,9 +73,7 @@ function createColorMapping({ encoding, display_range: [minimum, maximum] }, onC
   const gradient = createElement("div");
   const scale = createElement("div", { className: "scale row muted" });
   const draw = (canvas, samples) => {
-    const range = sliders.map(
-      ({ value }) => minimum + ((maximum - minimum) * value) / RANGE_STEP_COUNT,
-    );
+    const range = sliders.map(({ value }) => minimum + stepSize * value);
     drawSamples(canvas, samples, palette.value, range);
     gradient.style.background = formatGradient(palette.value);
     scale.replaceChildren(

@@ -1,0 +1,103 @@
+"""Image trees and label files as cameras and annotation tools write them."""
+
+import pytest
+import tifffile
+
+from tests.support.commands import run_command, run_json_command
+from tests.support.extractors import write_extractor
+from tests.support.thermal_files import encode_flir_jpeg, render_celsius
+
+IMAGES = {
+    "warming/1.tif": ("normal", 1),
+    "warming/2.tif": ("hot_spot", 2),
+    "warming/3.tif": ("hot_spot", 3),
+    "frozen/1.tif": ("hot_spot", 4),
+    "frozen/2.tif": ("hot_spot", 4),
+    "frozen-other/1.tif": ("normal", 5),
+    "mixed/1.tif": ("hot_spot", 6),
+    "mixed/2.tif": ("cold_cell", 7),
+    "studio 1/1.tif": ("hot_spot", 8),
+    "studio 2/1.tif": ("normal", 9),
+}
+
+
+class ImageSite:
+    def __init__(self, cluster, directory):
+        self.root = directory / "images"
+        self.client = cluster.create_site_client("site_0")
+        self.options = "--directory", cluster.directory, "--site", "site_0"
+        extractor = write_extractor(directory / "extractor.onnx")
+        self.image_options = "--extractor", extractor, "--image-root", self.root, *self.options
+
+    def write_images(self, images):
+        for name, (label, seed) in images.items():
+            (self.root / name).parent.mkdir(parents=True, exist_ok=True)
+            tifffile.imwrite(self.root / name, render_celsius(label == "hot_spot", seed))
+
+    def get_labels(self, prefix):
+        labels = {item["frame_id"]: item["label"] for item in self.client.list_labels()}
+        return {name: label for name, label in labels.items() if name.startswith(prefix)}
+
+
+def encode_labels(prefix, images=IMAGES):
+    rows = [f"{name},{label}" for name, (label, _) in images.items() if name.startswith(prefix)]
+    return "\n".join(["frame_id,label", *rows]).encode()
+
+
+@pytest.fixture(scope="module")
+def site(running_cluster, tmp_path_factory):
+    site = ImageSite(running_cluster, tmp_path_factory.mktemp("site"))
+    site.write_images(IMAGES)
+    assert run_json_command("ingest", site.root, *site.image_options)["duplicate_count"] == 1
+    return site
+
+
+def test_pack_that_warms_up_gets_its_defect(site):
+    site.client.import_labels(encode_labels("warming"))
+    assert site.get_labels("warming") == {"warming/2.tif": "hot_spot"}
+
+
+def test_pack_with_two_defects_is_refused_by_name(site, tmp_path):
+    (path := tmp_path / "labels.csv").write_bytes(encode_labels("mixed"))
+    result = run_command("labels", "import", path, *site.options, expected_status=1)
+    assert "group 'mixed'" in result.stderr
+    assert site.get_labels("mixed") == {}
+
+
+def test_label_of_a_dropped_duplicate_does_not_stop_the_import(site):
+    assert site.client.import_labels(encode_labels("frozen"))["imported_count"] == 2
+    assert site.get_labels("frozen") == {"frozen/1.tif": "hot_spot", "frozen-other/1.tif": "normal"}
+
+
+def test_label_studio_export_is_imported(site):
+    site.client.import_labels(
+        b"annotation_id,annotator,choice,created_at,id,image,lead_time\n"
+        b"1,1,hot_spot,2027-01-05T09:00:00Z,1,/data/local-files/?d=studio%201/1.tif,3.2\n"
+        b"2,1,Normal,2027-01-05T09:00:07Z,2,/data/local-files/?d=studio%202/1.tif,2.1\n"
+    )
+    assert site.get_labels("studio") == {"studio 1/1.tif": "hot_spot", "studio 2/1.tif": "normal"}
+
+
+def test_class_directories_are_not_taken_for_packs(site):
+    labels = ["normal", "hot_spot"] * 15
+    images = {f"cvat/{label}/{i}.tif": (label, 100 + i) for i, label in enumerate(labels)}
+    site.write_images(images)
+    arguments = "ingest", site.root / "cvat", *site.image_options
+    assert "--group-by none" in run_command(*arguments, expected_status=1).stderr
+    run_command(*arguments, "--group-by", "none")
+    assert site.client.import_labels(encode_labels("cvat", images))["imported_count"] == 30
+
+
+def test_files_of_other_types_are_read_or_counted(site):
+    (directory := site.root / "camera").mkdir()
+    for name in ("1.RJPG", "2.seq", "3.csv", "4.csv"):
+        (directory / name).write_bytes(encode_flir_jpeg(render_celsius(seed=200)))
+    result = run_command("ingest", directory, *site.image_options)
+    assert "1 accepted" in result.stdout
+    assert "Skipped 3 files of other types: 2 .csv, 1 .seq." in result.stderr
+
+
+def test_test_file_may_name_images(site, tmp_path):
+    (path := tmp_path / "test.csv").write_bytes(encode_labels(""))
+    report = run_json_command("quality", "set-test-file", path, *site.image_options)
+    assert report["test_row_count"] == len(IMAGES)

@@ -1,0 +1,44 @@
+"""The contrast controls of the labeling page, in Chromium."""
+
+import pytest
+import tifffile
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from benchmarks.support.browser import open_page, wait_for_frame
+from benchmarks.support.queues import queue_frames
+from fedlabel.storage.node.config import Role
+from tests.support.cluster import create_test_cluster
+from tests.support.thermal_files import render_celsius
+
+READ_LEVEL = "(canvas, [y, x]) => canvas.getContext('2d').getImageData(x, y, 1, 1).data[0]"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("viewer")
+    samples = (render_celsius(has_hot_spot=False) * 20 + 28_880).astype("u2")
+    samples[50, 50:53], samples[70, 70], samples[90, 90] = 29_900, 30_500, 65_535
+    tifffile.imwrite(directory / "spots.tif", samples)
+    cluster = create_test_cluster(directory)
+    for name in cluster.find_nodes(Role.SITE_SERVER):
+        cluster.update_config(replace(cluster.configs[name], image_directory=directory))
+    with cluster:
+        yield cluster
+
+
+def test_thin_hot_spot_is_visible_and_the_slider_reaches_a_single_pixel(page, cluster):
+    queue_frames(cluster, "site_0", ["spots"], image_uri="spots.tif")
+    site = cluster.description.get_site("site_0")
+    open_page(page, site.urls[0], site.expert_tokens[0])
+    wait_for_frame(page)
+    page.get_by_label("Palette").select_option("grey")
+
+    def read_levels():
+        positions = [30, 30], [50, 51], [70, 70]
+        return [page.locator("canvas").evaluate(READ_LEVEL, position) for position in positions]
+
+    assert read_levels() == pytest.approx([71, 255, 255], abs=4)
+    page.get_by_label("High").press("End")
+    expect(page.locator(".scale")).to_contain_text("≥ 30,50")
+    assert read_levels() == pytest.approx([35, 125, 255], abs=4)
