@@ -17,7 +17,7 @@ def remove_verification() -> None:
 
     async def plan_without_replies(*arguments):
         proposal = await plan_next_entry(*arguments)
-        return proposal if not proposal or proposal.entry.opening else proposal.drop_replies()
+        return proposal if not proposal or proposal.entry.opening else proposal.replace_replies({})
 
     for owner, name, replacement in (
         (RoundDriver, "_plan_next_entry", plan_without_replies),

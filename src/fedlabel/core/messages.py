@@ -42,7 +42,7 @@ class Reply(msgspec.Struct, frozen=True):
     vector: np.ndarray = np.zeros(0, np.uint64)
     """Masked and noised. The plan alone determines its length."""
     tags: dict[str, bytes] = {}
-    """For each member, a MAC with which it can verify `time`, `vector` and `restore_id`."""
+    """By member, a MAC of `time`, `restore_id` and the part of `vector` that it verifies."""
     versions: Versions | None = None
     restore_id: bytes = b""
     """Random bytes that a restored site repeats until it has taken part in a round."""
@@ -65,8 +65,8 @@ class Proposal(msgspec.Struct, frozen=True, dict=True):
         """The hash chain, the masks and the tags are bound to these stored bytes."""
         return hashlib.sha256(self.data).digest()
 
-    def drop_replies(self) -> "Proposal":
-        proposal = Proposal(self.data)
+    def replace_replies(self, replies: dict[str, Reply]) -> "Proposal":
+        proposal = Proposal(self.data, replies)
         vars(proposal).update(vars(self))
         return proposal
 

@@ -15,8 +15,8 @@ from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometri
 _REFILL_BATCH_SIZE = 512
 _MIN_RESERVOIR_SIZE = 4096
 _MAX_RESERVOIR_SIZE = 2**20
-_RESERVOIR_REQUEST_COUNT = 8
-"""The reservoir holds this many requests of the largest size so far: about one round."""
+_RESERVOIR_REQUEST_COUNT = 2
+"""The reservoir holds this many requests of the largest size so far."""
 
 
 class NoiseSource(Protocol):
@@ -66,14 +66,18 @@ class _Reservoir:
             start = max(0, self._size - count)
             samples = self._samples[start : self._size].copy()
             self._size = start
+        self.reserve_samples(count)
+        if len(samples) == count:
+            return samples
+        return np.concatenate([samples, self._draw_samples(count - len(samples))])
+
+    def reserve_samples(self, count: int) -> None:
+        with self._lock:
             requested_size = min(_RESERVOIR_REQUEST_COUNT * count, _MAX_RESERVOIR_SIZE)
             self._target_size = max(self._target_size, requested_size)
             if not self._is_refilling and self._size < self._target_size:
                 self._is_refilling = True
                 threading.Thread(target=self._refill_samples, name="noise", daemon=True).start()
-        if len(samples) == count:
-            return samples
-        return np.concatenate([samples, self._draw_samples(count - len(samples))])
 
     def _refill_samples(self) -> None:
         while True:
@@ -94,11 +98,18 @@ class ExactNoise:
         self._reservoirs: dict[int, _Reservoir] = {}
 
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
+        return self._get_reservoir(honest_site_count).take_samples(count)
+
+    def reserve_gaussian(self, count: int, honest_site_count: int) -> None:
+        """Start drawing the samples for a later `draw_gaussian`."""
+        self._get_reservoir(honest_site_count).reserve_samples(count)
+
+    def _get_reservoir(self, honest_site_count: int) -> _Reservoir:
         with self._lock:
             if honest_site_count not in self._reservoirs:
                 sampler = _create_sampler(compute_share_std(honest_site_count), is_gaussian=True)
                 self._reservoirs[honest_site_count] = _Reservoir(sampler)
-        return self._reservoirs[honest_site_count].take_samples(count)
+        return self._reservoirs[honest_site_count]
 
     def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
         # A discrete Laplace variable conditioned on being non-negative is geometric.

@@ -27,6 +27,7 @@ from fedlabel.storage.store.etcd import EtcdStore, open_store
 
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _SCHEDULE_POLL_SECONDS = 0.5
+_TIMER_RESOLUTION_SECONDS = 0.002
 
 
 class _Coordinator:
@@ -35,7 +36,7 @@ class _Coordinator:
         self._store = store
         self._get_federation = get_federation = watch_federation(config)
         rounds, models = RoundRegistry(store), ModelRegistry(store)
-        clock = create_clock(config.clock_file)
+        self._clock = clock = create_clock(config.clock_file)
         self._link = WebSocketSiteLink(
             self._get_members,
             VersionReader(rounds, models).read_latest_version,
@@ -68,8 +69,14 @@ class _Coordinator:
         ):
             tasks.create_task(self._accounts.synchronize_copies())
             tasks.create_task(self._driver.serve())
-            start_due_round = self._scheduler.start_due_round
-            await run_periodically("scheduling", start_due_round, _SCHEDULE_POLL_SECONDS)
+            await run_periodically("scheduling", self._start_due_round, _SCHEDULE_POLL_SECONDS)
+
+    async def _start_due_round(self) -> None:
+        await self._scheduler.start_due_round()
+        remaining_seconds = -self._clock() % self._get_federation().timing.round_seconds
+        if 0 < remaining_seconds <= _SCHEDULE_POLL_SECONDS:
+            await asyncio.sleep(remaining_seconds + _TIMER_RESOLUTION_SECONDS)
+            await self._scheduler.start_due_round()
 
     def _get_members(self) -> tuple[Member, ...]:
         """Return the sites that may connect. A leaving site stays for its last round."""

@@ -54,7 +54,7 @@ class RecordBuilder:
     ) -> None:
         self.preparer = RoundPreparer(store, pool)
         self.pool_reader = PoolReader(
-            identity.name, pool, identity.get_sampling_secret, run_blocking
+            identity.name, store, pool, identity.get_sampling_secret, run_blocking
         )
         self.label_reader = LabelReader(identity.name, store, run_blocking)
         self._identity = identity
@@ -74,7 +74,7 @@ class RecordBuilder:
         require(is_answered or is_abort, "only an abort follows a step that has no answer")
         public = await self._run_blocking(lambda: self._verify(state.public, proposal, is_void))
         is_short = not isinstance(state.public.pending_query, LearnerStepQuery)
-        record = EntryRecord(proposal if is_short else proposal.drop_replies())
+        record = EntryRecord(proposal if is_short else proposal.replace_replies({}))
         if proposal.entry.opening:
             reply_time = proposal.replies[self._identity.name].time
             record = EntryRecord(proposal, *await self.preparer.read_inputs(public, reply_time))

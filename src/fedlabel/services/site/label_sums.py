@@ -82,6 +82,15 @@ class LabelReader:
         )
         return ExactSum(vector, Contribution(paid.units, paid.charges, new_labels))
 
+    async def load_features(self, state: SiteState) -> None:
+        await self._drop_erased_features()
+        units = state.ledger.labels.units.tolist()
+        self._features = await read_features(self._store, units, self._features)
+
+    async def _drop_erased_features(self) -> None:
+        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
+            self._features, self._last_erasure = {}, erasure
+
     async def _read_new_labels(self, state: SiteState) -> LabelAccounts:
         public, import_revision = state.public, state.import_revision or math.inf
         position = codec.encode(public.next_index)
@@ -89,8 +98,7 @@ class LabelReader:
             # No later round would train on a label, so the site acknowledges none from here on.
             await self._store.commit({}, {DEPARTURE_KEY: position})
             import_revision = math.inf
-        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
-            self._features, self._last_erasure = {}, erasure
+        await self._drop_erased_features()
         saved = await advance_cutoff(self._store, position, import_revision)
         # A class that was installed during this round is in force from the next one.
         saved = [item for item in saved if (item.label or 0) < len(public.get_federation().classes)]

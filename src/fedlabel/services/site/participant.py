@@ -120,7 +120,6 @@ class Participant:
         state = await self.log.refresh()
         await self.log.compact()
         await self.builder.preparer.delete_old_inputs(state.public)
-        await self.builder.pool_reader.announce_next_encoder(state)
         ledger = state.ledger
         first_live_sequence = max(int(ledger.pins.sequences[0]), ledger.retired_sequence) + 1
         if first_live_sequence > self._expired_sequence:

@@ -3,9 +3,11 @@
 import functools
 import hmac
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
+import xxhash
+from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import charge_to_rho
@@ -21,16 +23,20 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
     Tails,
 )
+from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import UnitBatch
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import quota
+from fedlabel.services.site.assignments import LAST_ERASURE_KEY
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.hashing import mix_bits
 from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
+from fedlabel.storage.store.interface import Item, Store
 
-_ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
+_CACHED_RESULT_COUNT = 8
+"""Those of an ordinary round: a scan, a histogram, a sample, and two tails with their sums."""
 
 T = TypeVar("T")
 PoolQuery = CohortQuery | TailHistogramQuery | TailQuery | ReservationQuery
@@ -67,6 +73,11 @@ def derive_salt(secret: bytes, purpose: str, index: int) -> int:
     """Return a secret uint64, so that a unit's id says nothing about whether it is sampled."""
     digest = hmac.digest(secret, codec.encode((purpose, index)), "sha256")
     return int.from_bytes(digest[:8], "little")
+
+
+def derive_tail_salt(secret: bytes, public: PublicState) -> int:
+    """It changes only with an admission, so that few distinct units pay and enter the ledger."""
+    return derive_salt(secret, "tails", int(public.cohorts.round_indexes[-1]))
 
 
 def draw_picks(state: SiteState, secret: bytes, found: Candidates) -> tuple[np.ndarray, np.ndarray]:
@@ -108,30 +119,37 @@ def _sum_units(
     return sum_isolated_rows(sum_rows, batch, max_charges, query.length)
 
 
+def _compute_key(*inputs: object) -> bytes:
+    return xxhash.xxh3_128_digest(codec.encode(inputs))
+
+
 class PoolReader:
-    """`get_secret` returns the key of the site's sampling hashes."""
+    """Caches results by all of their inputs. `get_secret` returns the key of sampling hashes."""
 
     def __init__(
         self,
         site_name: str,
+        store: Store,
         pool: Pool,
         get_secret: Callable[[SiteState], bytes],
         run_blocking: BlockingRunner,
     ) -> None:
         self._site_name = site_name
+        self._store = store
         self._pool = pool
         self._get_secret = get_secret
         self._run_blocking = run_blocking
-        self._announced_round_index = -1
-        self._scans: dict[tuple[int, PoolView, bytes], Scan] = {}
-        self._candidates: dict[bytes, Candidates] = {}
-        """Of the last tails that were read from the scan in `_scans`."""
+        self._results: dict[object, Any] = {}
+        """The most recently used last."""
+        self._last_erasure: Item | None = None
 
     def release_caches(self) -> None:
-        self._scans, self._candidates = {}, {}
+        self._results = {}
 
     async def compute_sum(self, state: SiteState, query: PoolQuery) -> ExactSum:
         """`state` has not been charged for `query`."""
+        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
+            self._results, self._last_erasure = {}, erasure
         if isinstance(query, CountQuery):
             count = await self._pool.count_units(self._get_view(state, query))
             return ExactSum(query.compute_vector(np.array(count)))
@@ -139,7 +157,8 @@ class PoolReader:
             return ExactSum(await self._sum_sample(state, query))
         scan = await self._get_scan(state, query)
         if isinstance(query, HistogramQuery):
-            counts = await scan.count_bins(query.edges)
+            key = scan, _compute_key(query.edges)
+            counts = await self._memoize_call(key, lambda: scan.count_bins(query.edges))
             return ExactSum(query.compute_vector(counts), coverage=scan.coverage)
         if isinstance(query, ReservationQuery):
             return await self._reserve_picks(state, scan, query)
@@ -148,39 +167,37 @@ class PoolReader:
         if isinstance(query, TailHistogramQuery):
             vector, charges = query.count_units(found.strata, found.scores, remaining)
         else:
-            batch = _create_batch(state, found)
-            sum_units = functools.partial(_sum_units, state, query, batch, remaining)
-            vector, charges = await self._run_blocking(sum_units)
+            vector, charges = await self._memoize_call(
+                (scan, _compute_key(query, state.public.learner, found.units, remaining)),
+                lambda: self._run_blocking(
+                    lambda: _sum_units(state, query, _create_batch(state, found), remaining)
+                ),
+            )
         is_charged = charges > 0
         paid = Contribution(found.units[is_charged], charges[is_charged])
         return ExactSum(vector, paid, scan.coverage)
 
-    def compute_salt(self, state: SiteState, purpose: str, index: int) -> int:
-        return derive_salt(self._get_secret(state), purpose, index)
-
-    async def announce_next_encoder(self, state: SiteState) -> None:
-        """Scan an empty view between rounds, since none may scan before the encoder changes."""
-        public = state.public
-        if public.round or public.round_index == self._announced_round_index or not public.learner:
-            return
-        self._announced_round_index = public.round_index
-        if (scorer := _create_scorer(state)).next_encoder:
-            no_units = np.empty(0, np.uint64)
-            await self._pool.scan(
-                ScanRequest(PoolView(1, 0), scorer, no_units, _ANNOUNCEMENT_TIMEOUT_SECONDS)
-            )
+    async def _memoize_call(self, key: object, compute: Callable[[], Awaitable[T]]) -> T:
+        result: T = self._results.pop(key) if key in self._results else await compute()
+        self._results = dict([*self._results.items(), (key, result)][-_CACHED_RESULT_COUNT:])
+        return result
 
     def _get_view(self, state: SiteState, query: Query) -> PoolView:
         return PoolView(*state.ledger.get_sequence_range(state.public, self._site_name, query))
 
     async def _sum_sample(self, state: SiteState, query: SampleQuery) -> np.ndarray:
-        salt = self.compute_salt(state, "sample", state.public.next_index)
-        view = self._get_view(state, query)
-        features = await self._pool.sample_features(view, query.sample_rate, salt)
-        zeros = np.zeros(len(features), np.int64)
-        batch = UnitBatch(features, zeros, zeros, zeros)
-        sum_units = functools.partial(_sum_units, state, query, batch, zeros + query.charge)
-        return (await self._run_blocking(sum_units))[0]
+        public, view = state.public, self._get_view(state, query)
+        salt = derive_salt(self._get_secret(state), "sample", public.next_index)
+
+        async def compute_vector() -> np.ndarray:
+            features = await self._pool.sample_features(view, query.sample_rate, salt)
+            zeros = np.zeros(len(features), np.int64)
+            batch = UnitBatch(features, zeros, zeros, zeros)
+            sum_units = functools.partial(_sum_units, state, query, batch, zeros + query.charge)
+            return (await self._run_blocking(sum_units))[0]
+
+        key = _compute_key(query, public.learner, public.federation, view, salt)
+        return await self._memoize_call(key, compute_vector)
 
     async def _reserve_picks(
         self, state: SiteState, scan: Scan, query: ReservationQuery
@@ -207,18 +224,14 @@ class PoolReader:
     async def _list_candidates(
         self, state: SiteState, scan: Scan, tails: Tails, has_features: bool
     ) -> Candidates:
-        key = codec.encode(tails)
-        found = self._candidates.get(key)
-        if found is None or (has_features and found.features is None):
-            salt = self.compute_salt(state, "tails", state.public.round_index)
-            found = await scan.list_candidates(tails, salt, has_features)
-            self._candidates = {key: found}
-        return found
+        salt = derive_tail_salt(self._get_secret(state), state.public)
+        key = scan, _compute_key(tails, salt, has_features)
+        return await self._memoize_call(
+            key, lambda: scan.list_candidates(tails, salt, has_features)
+        )
 
     async def _get_scan(self, state: SiteState, query: Query) -> Scan:
-        inputs = codec.encode((_create_scorer(state), len(state.ledger.imported_units)))
-        key = state.public.round_index, self._get_view(state, query), inputs
-        if key not in self._scans:
-            scan = await self._pool.scan(create_scan_request(state, self._site_name, query))
-            self._scans, self._candidates = {key: scan}, {}
-        return self._scans[key]
+        request, public = create_scan_request(state, self._site_name, query), state.public
+        scored = replace(request, scorer=replace(request.scorer, next_encoder=None))
+        key = _compute_key(scored, public.round_index, public.federation)
+        return await self._memoize_call(key, lambda: self._pool.scan(request))

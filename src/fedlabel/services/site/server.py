@@ -27,6 +27,7 @@ from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.participant import Participant, ReplyGuard
+from fedlabel.services.site.prefetch import RoundPrefetcher
 from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.readiness import check_site_readiness
 from fedlabel.services.site.rollback import GuardedStore, guard_store
@@ -74,8 +75,9 @@ async def run_site_server(config: NodeConfig) -> None:
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
         retain_freed_memory()
+        noise = ExactNoise()
         identity = SiteIdentity(
-            config.site, get_masking_key, ExactNoise(), is_simulation=config.is_local_cluster
+            config.site, get_masking_key, noise, is_simulation=config.is_local_cluster
         )
         participant = Participant(identity, get_federation, store, pool, clock)
         guards = _create_guards(config, participant, store)
@@ -83,6 +85,7 @@ async def run_site_server(config: NodeConfig) -> None:
         queue, models = LabelingQueue(store), ModelRegistry(store)
         await _serve_site(
             etcd_store,
+            RoundPrefetcher(participant, pool, noise, clock),
             SiteServices(
                 config,
                 get_federation,
@@ -114,7 +117,9 @@ def _create_guards(
     return [confirm_record, log_reply]
 
 
-async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
+async def _serve_site(
+    etcd_store: EtcdStore, prefetcher: RoundPrefetcher, services: SiteServices
+) -> None:
     config, store = services.config, services.store
     check_dependencies = partial(check_site_readiness, etcd_store, services)
     common_api = CommonApi(
@@ -139,5 +144,6 @@ async def _serve_site(etcd_store: EtcdStore, services: SiteServices) -> None:
         tasks.create_task(services.queue.importer.run_recovery())
         tasks.create_task(monitor.run_refreshes())
         tasks.create_task(eraser.run_erasures())
+        tasks.create_task(prefetcher.run_passes())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

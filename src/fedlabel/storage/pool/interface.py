@@ -57,7 +57,7 @@ class Scan(Protocol):
 
     @property
     def coverage(self) -> float:
-        """The fraction of the shards that were scored by the deadline."""
+        """The fraction of the shards that were scored in time, and that no read has missed."""
 
     async def count_bins(self, edges: np.ndarray) -> np.ndarray:
         """Return the int64 count of stratum s's scores in each `[edges[s, i], edges[s, i + 1])`.

@@ -138,7 +138,7 @@ class SiteVerifier:
         for cache in {shard.cache for shard in shards}:
             cache.retain_encoders(request.scorer)
         scan = ReferenceScan(shards, request)
-        salt = pool_sums.derive_salt(secret, "tails", state.public.round_index)
+        salt = pool_sums.derive_tail_salt(secret, state.public)
         tail = scan.list_candidates(query.tails, salt)
         is_picked = np.less(*pool_sums.draw_picks(state, secret, tail))
         exact = scan.score_in_float(tail.units[is_picked])

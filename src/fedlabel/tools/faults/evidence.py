@@ -124,7 +124,7 @@ class Evidence:
         end_index = await log.fetch_record_count()
         start_index = end_index - 1 if was_rebuilt else self._next_index
         async for proposal in log.read_records(start_index, end_index):
-            self._stored_proposals.append(proposal.drop_replies())
+            self._stored_proposals.append(proposal.replace_replies({}))
         self._next_index = end_index
 
 

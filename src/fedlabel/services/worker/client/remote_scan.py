@@ -39,6 +39,8 @@ class RemoteScan:
         self._scan_id = secrets.randbits(63)
         shard_count = manifest.shard_count
         self._scored_indexes: list[int] = []
+        self._lost_indexes: set[int] = set()
+        """Scored shards that a later read has missed."""
         self._workers: dict[int, str] = {}
         shard_starts = np.searchsorted(
             get_shards(request.excluded_units, shard_count), np.arange(1, shard_count)
@@ -56,7 +58,7 @@ class RemoteScan:
 
     @property
     def coverage(self) -> float:
-        return len(self._scored_indexes) / self._manifest.shard_count
+        return (len(self._scored_indexes) - len(self._lost_indexes)) / self._manifest.shard_count
 
     async def count_bins(self, edges: np.ndarray) -> np.ndarray:
         queries = dict.fromkeys(self._scored_indexes, BinsQuery(edges))
@@ -108,6 +110,7 @@ class RemoteScan:
             parts = await part_scan._read(part_queries, result_type, combine_results)
             if len(parts) == part_count:
                 read.results[index] = combine_results(list(parts.values()))
+        self._lost_indexes |= set(read.list_unanswered()) & set(self._scored_indexes)
         return read.results
 
     def _get_reference(self, worker: str, indexes: list[int]) -> ScanReference:
