@@ -44,8 +44,8 @@ class Session(NamedTuple):
     end_time: float
     turns: Iterator[int]
     frame_seconds: float
-    polling_index: int | None
-    """The expert whose page stays open when the queue is empty."""
+    present_experts: list[int]
+    """Their pages stay open when the queue is empty."""
     is_paced: bool = False
     """If false, `frame_seconds` is the mean for a normal frame, and half of that for a defect."""
 
@@ -66,14 +66,14 @@ class ExpertTeam:
         self._week = is_working.reshape(site.expert_count, len(WEEKDAYS), _MINUTES_PER_DAY)
         self._scenario, self._site = scenario, site
         self._daily_limit = scenario.max_labels_per_expert_per_day
-        self._rng = np.random.default_rng([abs(seed), abs(site.site)])
-        self._day = -1
+        self._seed, self._day = seed, -1
         self.label_counts = np.zeros(site.expert_count, int)
         """The frames that each expert has claimed in the current UTC day."""
 
     def plan_sessions(self, round_index: int, needs_call: bool) -> list[Session]:
         """Plan the period after a round. With `needs_call`, its picks found the team idle."""
         time = self._scenario.get_round_time(round_index)
+        self._rng = np.random.default_rng([abs(self._seed), abs(self._site.site), round_index])
         day, seconds = divmod(time, SECONDS_PER_DAY)
         is_working = self._week[:, (int(day) + _EPOCH_WEEKDAY) % len(WEEKDAYS)]
         if day != self._day:
@@ -90,7 +90,7 @@ class ExpertTeam:
         if self._site.works_in_sittings:
             return [
                 Session(
-                    time + delay, math.inf, self._take_turns(index, [index]), FRAME_SECONDS, None
+                    time + delay, math.inf, self._take_turns(index, [index]), FRAME_SECONDS, [index]
                 )
                 for index, minute in self._sittings
                 if 0 <= (delay := 60 * minute - seconds) < self._scenario.round_seconds
@@ -137,7 +137,7 @@ class ExpertTeam:
             is_called = needs_call or (first > 0 and not is_working[index, first - 1])
             start += is_called * self._rng.uniform(0, _MAX_RESPONSE_SECONDS)
             sessions.append(
-                Session(start, end, self._take_turns(index, team), frame_seconds, index)
+                Session(start, end, self._take_turns(index, team), frame_seconds, [index])
             )
         return sessions
 
@@ -156,6 +156,6 @@ class ExpertTeam:
             return []
         allowances = is_present * (accrued - self.label_counts)
         turns = np.nonzero(np.arange(allowances.max())[:, None] < allowances)[1].tolist()
-        duration, index = self._scenario.round_seconds - 1e-3, int(is_present.argmax())
+        duration, present = self._scenario.round_seconds - 1e-3, np.flatnonzero(is_present).tolist()
         frame_seconds = duration / max(1, len(turns))
-        return [Session(time, time + duration, iter(turns), frame_seconds, index, is_paced=True)]
+        return [Session(time, time + duration, iter(turns), frame_seconds, present, is_paced=True)]

@@ -26,12 +26,10 @@ class SiteStaff:
         self._member = scenario.declare_member(site)
         self._team = ExpertTeam(scenario, site, seed)
         self._max_poll_count = compute_max_idle_count(privacy)
-        self._remaining_poll_count = 0
-        """An open page keeps polling, but polls beyond the barrier's wait have no effect."""
-        self._next_poll_time = 0.0
+        self._polling_experts: set[int] = set()
         self._is_queue_empty = True
         self._events: list[tuple[float, int, Iterator[float]]] = []
-        self._session_numbers = itertools.count()
+        self._process_numbers = itertools.count()
         self._busy_until: dict[int, float] = {}
         self._frame_ids: list[str] = []
 
@@ -39,10 +37,10 @@ class SiteStaff:
         """Work from round `round_index` until the next one. Return the labeled frame ids."""
         sessions = self._team.plan_sessions(round_index, has_new_picks and self._is_queue_empty)
         if has_new_picks:
-            self._remaining_poll_count, self._is_queue_empty = self._max_poll_count, False
+            self._polling_experts.clear()
+            self._polling_experts, self._is_queue_empty = set(), False
         for session in sessions if self._member.has_experts else ():
-            process = self._run_session(site, session)
-            heapq.heappush(self._events, (session.start_time, next(self._session_numbers), process))
+            self._start_process(session.start_time, self._run_session(site, session))
         self._frame_ids, end_time = [], self._scenario.get_round_time(round_index + 1)
         while self._events and self._events[0][0] < end_time:
             _, number, process = heapq.heappop(self._events)
@@ -50,12 +48,13 @@ class SiteStaff:
                 heapq.heappush(self._events, (time, number, process))
         return self._frame_ids
 
+    def _start_process(self, time: float, process: Iterator[float]) -> None:
+        """`process` yields the time of its next action. A frame can stay open during a round."""
+        heapq.heappush(self._events, (time, next(self._process_numbers), process))
+
     def _run_session(self, site: SiteHandle, session: Session) -> Iterator[float]:
-        """Yield the time of each action before it. A frame can stay open during a round."""
         time = session.start_time
-        # A visitor's single claim counts as a poll, so it is made even if the queue is empty.
-        is_idle = self._is_queue_empty and session.polling_index is not None
-        for expert_index in () if is_idle else session.turns:
+        for expert_index in () if self._is_queue_empty else session.turns:
             if time >= session.end_time:
                 break
             if expert_index in self._busy_until:
@@ -74,11 +73,16 @@ class SiteStaff:
             else:
                 self._is_queue_empty = True
                 break
-        while session.polling_index is not None and self._remaining_poll_count:
-            yield (time := max(time, self._next_poll_time))
-            if time >= session.end_time or not self._is_queue_empty:
-                break
-            if time >= self._next_poll_time:
-                site.claim_frame(session.polling_index, time)
-                self._next_poll_time = time + compute_slot_seconds(self._member)
-                self._remaining_poll_count = max(0, self._remaining_poll_count - 1)
+        for expert_index in session.present_experts if self._is_queue_empty else ():
+            if len(self._polling_experts) < 2 and expert_index not in self._polling_experts:
+                self._polling_experts.add(expert_index)
+                self._start_process(time, self._poll_queue(site, expert_index, time))
+
+    def _poll_queue(self, site: SiteHandle, expert_index: int, time: float) -> Iterator[float]:
+        """Leave a page open until the next release. A third page or more polls would not count."""
+        polling_experts = self._polling_experts
+        for _ in range(self._max_poll_count):
+            if expert_index not in polling_experts:
+                return
+            site.claim_frame(expert_index, time)
+            yield (time := time + compute_slot_seconds(self._member))
