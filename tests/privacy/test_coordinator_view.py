@@ -8,6 +8,8 @@ import pytest
 
 from fedlabel.core import codec
 from fedlabel.core.messages import StepRequest
+from fedlabel.core.replies import compute_receipt
+from fedlabel.tools.simulation.in_process import derive_masking_key
 from tests.support.pools import create_batch, draw_features
 from tests.support.protocol import FEATURE_COUNT, create_alliance, label_queue, list_assignments
 
@@ -58,7 +60,10 @@ def test_replies_of_unequal_sites_differ_only_in_vector_values(recording):
         length = request.proposal.entry.action.query.get_length() if is_step else 0
         assert {len(reply.vector) for _, reply in step} == {length}
         assert len({len(codec.encode(reply)) for _, reply in step}) == 1
-        headers = [msgspec.structs.replace(reply, vector=None, tags=None) for _, reply in step]
+        macs = {"tags": None, "receipt": None}
+        headers = [msgspec.structs.replace(reply, vector=None, **macs) for _, reply in step]
+        receipts = [compute_receipt(headers[0], derive_masking_key(name)) for name in exchanges]
+        assert [reply.receipt for _, reply in step] == receipts
         assert len(set(headers)) == 1
 
 
