@@ -59,7 +59,7 @@ def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster,
     copy_disks(running_cluster, members, "data", "copy")
     for seed in (1, 2, 3):
         site.client.upload_frames(site.write_frames(seed))
-    site.run_until_labeled(1)
+    lost_groups = site.run_until_labeled(1)
     wait_until(lambda: first_segments.isdisjoint(site.list_segment_names()))  # They are merged.
     running_cluster.stop(site.servers)
     copy_disks(running_cluster, members, "copy", "data")
@@ -70,12 +70,12 @@ def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster,
     running_cluster.start()
     for seed in range(5):
         site.client.upload_frames(site.write_frames(10 + seed, seed, captured_at="2099-01-01"))
-    assert list_group_seeds(site.run_until_labeled(4)) == {4}
+    assert lost_groups.isdisjoint(site.run_until_labeled(4) | site.run_until_labeled(1))
     assert result["recovered_frame_count"] == 4 * ROW_COUNT
     assert site.run_command("audit")["violations"] == []
     assert "is running" in site.run_failing_command("restore", backup)
 
-    # Only hashes are left of the retired frames, and a second restore must keep them.
+    # A second restore finds the frames only in the files of the first one's pool.
     wait_until(lambda: len({name.partition("-")[0] for name in site.list_segment_names()}) == 1)
     site.erase_nodes(Role.SITE_STORE)
     site.run_command("restore", backup, "--workers-intact")

@@ -17,7 +17,6 @@ from fedlabel.core.mechanisms.sums import BOUND_SCALE, LabelQuery
 from fedlabel.core.messages import Snapshot, StepRequest, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
-from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.site.assignments import REGRESSION_KEY
 from fedlabel.services.site.corrections import Correction, correct_label
@@ -30,37 +29,14 @@ from tests.support.protocol import (
     list_assignments,
     upload_frames,
 )
+from tests.support.restores import (
+    create_backup,
+    get_query,
+    list_trained_units,
+    restore_backup,
+    start_alliance,
+)
 from tests.support.store import FailingStore
-
-
-async def create_backup(site):
-    return [item async for item in iterate_items(site.store, "")]
-
-
-async def restore_backup(site, backup, is_store_lost=True):
-    if is_store_lost:
-        await delete_prefix(site.store, "")
-    await restore_store(site.store, backup, await site.pool.get_sequence())
-    site.participant = site.create_participant()
-
-
-async def start_alliance(**options):
-    """Return an alliance whose first batch is labeled, its observer, site a, and a's labels."""
-    alliance = create_alliance(**options)
-    observer = RecordObserver(alliance)
-    await run_round(alliance)
-    labels = (await alliance.finish_queues())["a"]
-    assert labels
-    return alliance, observer, alliance.sites["a"], labels
-
-
-def get_query(record):
-    return getattr(record.proposal.entry.action, "query", None)
-
-
-def list_trained_units(records):
-    paid = [item.contribution for item in records if isinstance(get_query(item), LabelQuery)]
-    return {unit for item in paid for unit in item.units.tolist()}
 
 
 async def test_labels_of_lost_rounds_get_no_second_budget():

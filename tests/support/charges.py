@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 from fedlabel.core.accounting import Purpose, compute_budgets, compute_epsilon
 from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.services.site.ledger_replication import create_replica
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.simulation.in_process import derive_masking_key
@@ -15,6 +16,7 @@ class RecordObserver:
 
     def __init__(self, alliance):
         self.answers = defaultdict(list)
+        self.replicas = {}
         self.on_record = None
         self._alliance = alliance
         alliance.intercept = self._handle_request
@@ -23,6 +25,8 @@ class RecordObserver:
         log = site.participant.log
         record_count, reply = await log.fetch_record_count(), await site.participant.handle(request)
         assert reply.status != "failed"
+        if reply.status == "ok":  # As a site server sends it to its workers.
+            self.replicas[site.name] = create_replica(log.state, request.opening)
         async for record in log.read_records(record_count, log.record_count):
             if isinstance(record, EntryRecord):
                 self.answers[site.name] += [record] * (record.message is not None)

@@ -16,10 +16,10 @@ from fedlabel.cli.site_servers import (
 from fedlabel.core.state import PublicState
 from fedlabel.operations.backup.accounts import recover_accounts
 from fedlabel.operations.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
-from fedlabel.operations.backup.archive import read_checked_file, write_checked_file
 from fedlabel.operations.backup.server_check import check_servers_stopped
 from fedlabel.operations.migration.alliance import migrate_alliance_store
 from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 

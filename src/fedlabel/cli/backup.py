@@ -80,11 +80,16 @@ def restore(
     ]
     if result.is_store_kept:
         lines.append("The store was not older than the backup, so its labels and ledger were kept.")
-    document = msgspec.structs.asdict(result)
+    document = msgspec.to_builtins(result)
     lines += save_operator_token(directory, document.pop("operator_token"))
     document["are_tokens_revoked"] = result.operator_token is not None
     if result.are_uploads_suspended:
-        lines.append("Uploads and imports are suspended; see `fedlabel resume-uploads --help`.")
+        lines.append(f"Warning: {result.suspension}.")
+    if result.retired_label_count:
+        lines.append(
+            f"Warning: {result.retired_label_count:,} labels of the backup will not be trained on, "
+            "because rounds that an earlier restore lost may have spent their privacy budget."
+        )
     print_result(document, "\n".join([*lines, "Start the site servers."]), as_json)
 
 
@@ -104,7 +109,7 @@ def _read_images(
     "--labels",
     type=INPUT_FILE,
     multiple=True,
-    help="A label file that was imported since the backup. Repeat it for several.",
+    help="A label file that was imported in the same period. Repeat it for several.",
 )
 @click.option(
     "--no-files",
@@ -124,14 +129,15 @@ def resume(
     site: str | None,
     as_json: bool,
 ) -> None:
-    """Accept uploads again after a restore. PATHS hold every frame uploaded since the backup.
+    """Accept uploads again after a restore. PATHS hold the uploads that the site has lost.
 
-    Their groups may have reached an expert or spent privacy, so they are never used again. Older
-    files do no harm, but leave out those that the site has never received.
+    `fedlabel status` tells since when. Their groups may have reached an expert or spent privacy, so
+    they are never used again. Older files do no harm, but leave out those that the site has never
+    received.
     """
     files = require_files(paths, IMAGE_SUFFIXES if images else TABLE_SUFFIXES) if paths else []
     if no_files == bool(files or labels):
-        raise InvalidInputError("give either the files uploaded since the backup or --no-files")
+        raise InvalidInputError("give either the files that the site has lost or --no-files")
     config = find_site_servers(directory, site)[0]
     image_batches = _read_images(config, paths, files, images) if images else ()
     row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, image_batches))

@@ -90,7 +90,8 @@ def _check_roster(
     keys = {member.masking_key for member in federation.members}
     if keys.isdisjoint(member.masking_key for member in state.federation.members):
         raise InvalidInputError("the checkpoints belong to another federation")
-    required = {*federation.site_names, *state.federation.site_names}
+    required = set(state.federation.site_names) - set(state.departed_sites)
+    required.update(federation.select_active().site_names)
     if missing := required - {*federation.evicted_sites, *(item.site for item in checkpoints)}:
         raise InvalidInputError(
             f"the checkpoints of {', '.join(sorted(missing))} are missing; "

@@ -1,25 +1,19 @@
 """A backup directory.
 
 snapshot.bin    SHA-256 of the rest, then the encoded `Snapshot`
-segments/       the files that the snapshot's manifest lists
+segments/       the files that the snapshot lists
 """
 
-import hashlib
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
-from fedlabel.core import codec
-from fedlabel.errors import FormatError, InvalidInputError
+from fedlabel.errors import InvalidInputError
 from fedlabel.services.worker.manifest import Manifest, Shard
-from fedlabel.storage.node.files import PRIVATE_MODE, sync_directory, write_file
+from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
 from fedlabel.storage.store.interface import Item
 
 SNAPSHOT_FILE_NAME = "snapshot.bin"
-_CHECKSUM_BYTES = 32
-
-T = TypeVar("T")
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -31,28 +25,19 @@ class Snapshot(msgspec.Struct, frozen=True):
     """At least as new as `items`."""
     omitted_hash_counts: tuple[tuple[int, int], ...] = ()
     """The index and the number of hashes of each shard that `--skip-lost-shards` left out."""
+    unlisted_names: tuple[str, ...] = ()
+    """The workers' files that a rolled-back or incomplete `manifest` does not list."""
+
+    def list_file_names(self) -> list[str]:
+        return [*self.manifest.locate_files(), *self.unlisted_names]
 
 
 def count_hashes(shard: Shard) -> int:
     return sum(entry.hash_count for entry in shard.segments)
 
 
-def write_checked_file(path: Path, value: object) -> None:
-    data = codec.encode(value)
-    write_file(path, hashlib.sha256(data).digest() + data, PRIVATE_MODE)
-
-
-def read_checked_file(path: Path, value_type: type[T]) -> T:
-    with path.open("rb") as file:
-        checksum, data = file.read(_CHECKSUM_BYTES), file.read()
-    if hashlib.sha256(data).digest() != checksum:
-        raise FormatError(f"{path} is corrupt or has another format; use another copy")
-    return codec.decode(data, value_type)
-
-
 def write_snapshot(directory: Path, snapshot: Snapshot) -> None:
     write_checked_file(directory / SNAPSHOT_FILE_NAME, snapshot)
-    sync_directory(directory)
 
 
 def read_snapshot(directory: Path, site: str | None) -> Snapshot:

@@ -13,6 +13,7 @@ from fedlabel.operations.backup.archive import (
     read_snapshot,
     write_snapshot,
 )
+from fedlabel.services.site.rollback import detect_rollback
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.services.worker.manifest import KEY_PREFIX, Manifest, ManifestStore
@@ -42,18 +43,21 @@ async def create_backup(
             item for item in await store.read_snapshot() if not item.key.startswith(KEY_PREFIX)
         ]
         manifest, lost_indexes = await _copy_pool(manifests, links, storage)
-    if lost_indexes and not skips_lost_shards:
-        raise UnavailableError(
-            f"{len(lost_indexes)} shards have no reachable, complete replica; start the site's "
-            "workers, or pass --skip-lost-shards if their disks are lost or the store was "
-            "rolled back"
-        )
-    hash_counts = {index: count_hashes(manifest.shards[index]) for index in lost_indexes}
-    for index in lost_indexes:
-        manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
-    snapshot = Snapshot(config.site, created_at, items, manifest, tuple(hash_counts.items()))
+        if lost_indexes and not skips_lost_shards:
+            raise UnavailableError(
+                f"{len(lost_indexes)} shards have no reachable, complete replica; start the site's "
+                "workers, or pass --skip-lost-shards if their disks are lost or the store was "
+                "rolled back"
+            )
+        hash_counts = tuple((index, count_hashes(manifest.shards[index])) for index in lost_indexes)
+        for index in lost_indexes:
+            manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
+        unlisted_names: tuple[str, ...] = ()
+        if lost_indexes or await detect_rollback(config, store):
+            unlisted_names = await _copy_unlisted_files(manifest, links, storage)
+    snapshot = Snapshot(config.site, created_at, items, manifest, hash_counts, unlisted_names)
     write_snapshot(directory, snapshot)
-    for name in set(storage.list_names()) - manifest.locate_files().keys():
+    for name in set(storage.list_names()).difference(snapshot.list_file_names()):
         storage.delete(name)
     return snapshot
 
@@ -83,6 +87,19 @@ async def _copy_pool(
         copied, manifest = manifest, await manifests.read()
         if all(copied.shards[index] == manifest.shards[index] for index in failed_indexes):
             return copied, sorted(failed_indexes)
+
+
+async def _copy_unlisted_files(
+    manifest: Manifest, links: WorkerLinks, storage: SegmentStorage
+) -> tuple[str, ...]:
+    """A backup must hold every upload before its date, also those that the store has lost."""
+    listed_names, copied_names = manifest.locate_files(), set()
+    for worker in links.list_worker_names():
+        with contextlib.suppress(UnavailableError):
+            for name in await links.list_segments(worker):
+                if name not in listed_names and await _copy_file(links, storage, name, [worker]):
+                    copied_names.add(name)
+    return tuple(sorted(copied_names))
 
 
 async def _copy_file(

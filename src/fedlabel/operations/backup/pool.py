@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.errors import NotFoundError
-from fedlabel.operations.backup.survivors import RunCopier, build_oldest_segment, split_missing_rows
+from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE, RowCopier, list_row_keys
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -17,9 +17,10 @@ from fedlabel.services.worker.client.reads import ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import Manifest, ManifestStore, place_shards
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
-from fedlabel.storage.pool.hash_segment import NO_HASHES
+from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
+from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text
 from fedlabel.storage.pool.lookup import Probe
-from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.pool.segment import ExpiredUnits, Segment
 from fedlabel.storage.store.interface import Store
 
 
@@ -58,7 +59,7 @@ class PoolRebuilder:
         self._writer = SegmentWriter(links, hints)
         self._ingestor = Ingestor("restore", self.manifests, self._reader, self._writer)
 
-    async def upload_backup(self, backup: Manifest, sources: SegmentSources) -> None:
+    async def upload_backup(self, backup: Manifest, sources: SegmentSources) -> RowCopier:
         """Place the shards of `backup` on the current workers, and send them its files."""
         placed = place_shards(self._links.get_worker_hosts(), backup.shard_count)
         shards = tuple(
@@ -68,44 +69,78 @@ class PoolRebuilder:
         manifest = await self.manifests.update(
             lambda created: replace(backup, pool_id=created.pool_id, shards=shards)
         )
+        keys = []
         for shard in shards:
             for entry in shard.segments:
                 name = manifest.get_file_name(entry)
-                data = (await sources.read_segment(sources.names_by_digest[entry.digest])).buffer
+                segment = await sources.read_segment(sources.names_by_digest[entry.digest])
+                keys.append(list_row_keys(segment.get_rows()))
                 await asyncio.gather(
-                    *(self._links.put_segment(worker, name, data) for worker in shard.replicas)
+                    *(
+                        self._links.put_segment(item, name, segment.buffer)
+                        for item in shard.replicas
+                    )
                 )
+        return RowCopier(keys)
 
-    async def recover_files(self, backup: Manifest, sources: SegmentSources) -> None:
-        """Add the content of files that `backup` lacks. Pools that it replaced give only hashes."""
+    async def recover_files(
+        self, backup: Manifest, sources: SegmentSources, copier: RowCopier, used_sequence: int
+    ) -> bool:
+        """Add the content of the files that `backup` does not list.
+
+        Return false if a shard has missed an upload up to `used_sequence` that others hold. That
+        shows because a frame and the hash of its id belong to different shards.
+        """
         listed = {entry.digest for shard in backup.shards for entry in shard.segments}
-        names = sorted(
-            name for digest, name in sources.names_by_digest.items() if digest not in listed
-        )
-        copier = RunCopier()
-        for name in names:
-            if (pool_id := parse_file_name(name).pool_id) in backup.obsolete_pool_ids:
-                continue
-            rows = (await sources.read_segment(name)).get_rows()
-            omitted, later = split_missing_rows(rows, backup, pool_id == backup.pool_id)
-            if len(omitted.units):
-                hashes = Probe(NO_HASHES, np.unique(omitted.units))
-                build_segment = functools.partial(copier.build_segment, omitted)
-                await self._ingestor.add_segments(hashes, build_segment)
-                copier.mark_copied(omitted)
-            await self._ingestor.ingest([later])
-            await self._compact_shards()
-        # A frame and its fingerprints can be in different files, so all frames must come first.
-        for name in names:
+        files = []
+        for name in (
+            sources.names_by_digest[key] for key in sources.names_by_digest.keys() - listed
+        ):
             segment = await sources.read_segment(name)
-            units = np.union1d(segment.run_units, segment.expired.units)
-            hashes = Probe(segment.fingerprints, units)
-            await self.add_oldest_hashes(hashes, segment.features.shape[1])
+            await self.add_oldest_hashes(
+                Probe(segment.fingerprints, NO_HASHES), segment.features.shape[1]
+            )
+            is_obsolete = parse_file_name(name).pool_id in backup.obsolete_pool_ids
+            files.append((is_obsolete, segment.min_sequence, name))
+        last_sequences = np.zeros(backup.shard_count, np.int64)
+        missed_sequences, max_sequence = last_sequences.copy(), used_sequence
+        for is_obsolete, _, name in sorted(files):
+            segment = await sources.read_segment(name)
+            rows, expired = copier.select_new_rows(segment.get_rows()), segment.expired
+            if is_obsolete:  # Its successor may have given the same sequences to other uploads.
+                oldest = np.minimum(rows.sequences, OLDEST_SEQUENCE)
+                rows = rows._replace(sequences=oldest, unit_sequences=oldest)
+                expired = ExpiredUnits(
+                    expired.units, np.minimum(expired.sequences, OLDEST_SEQUENCE)
+                )
+            id_hashes = hash_text(rows.frame_ids, Domain.FRAME_ID)
+            probe = Probe(np.unique(id_hashes), np.union1d(rows.units, expired.units))
+            build_segment = functools.partial(copier.build_segment, rows, expired)
+            result = await self._ingestor.add_segments(probe, build_segment)
+            copier.mark_copied(rows)
+            await self._compact_shards()
+            is_missed = np.isin(id_hashes, probe.fingerprints[~result.is_known])
+            missed = rows.sequences * (is_missed & (rows.sequences <= used_sequence))
+            np.maximum.at(missed_sequences, get_shards(id_hashes, backup.shard_count), missed)
+            np.maximum.at(
+                last_sequences, get_shards(rows.units, backup.shard_count), rows.sequences
+            )
+            max_sequence = int(
+                max(last_sequences.max(), expired.sequences.max(initial=max_sequence))
+            )
+        await self.manifests.update(
+            lambda current: replace(current, sequence=max(current.sequence, max_sequence))
+        )
+        return bool(np.all(missed_sequences <= np.maximum(last_sequences, backup.sequence)))
 
     async def add_oldest_hashes(self, hashes: Probe, feature_count: int) -> None:
         """Store the unknown ones of `hashes`, as if they belonged to the site's first upload."""
-        build_segment = functools.partial(build_oldest_segment, feature_count)
-        await self._ingestor.add_segments(hashes, build_segment)
+        await self._ingestor.add_segments(
+            hashes,
+            lambda probe, result, _: build_hash_segment(
+                feature_count, probe, result, OLDEST_SEQUENCE
+            ),
+        )
         await self._compact_shards()
 
     async def _compact_shards(self) -> None:

@@ -19,8 +19,10 @@ from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
 from fedlabel.operations.migration.site import migrate_site_store
 from fedlabel.services.site.assignments import GENERATION_KEY
+from fedlabel.services.site.upload_totals import read_upload_totals
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
+from fedlabel.services.worker.ledger_replica import LEDGER_READ_PATH, LedgerReplica
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.services.worker.transport import TRANSFER_TIMEOUT_SECONDS
@@ -44,6 +46,10 @@ class RestoreResult(msgspec.Struct, frozen=True):
     is_store_kept: bool
     """The store was at least as new as the backup, so none of its records was discarded."""
     are_uploads_suspended: bool
+    suspension: str | None
+    """Names the files that `resume_uploads` needs."""
+    retired_label_count: int
+    """Labels that only the backup held, and whose privacy budget lost rounds may have spent."""
     operator_token: str | None
     """Set if all tokens were revoked."""
 
@@ -58,33 +64,45 @@ async def restore_site(
     only the store was lost. See journal/backup-and-restore.md.
     """
     snapshot = read_snapshot(directory, config.site)
-    storage = _open_verified_segments(directory, snapshot.manifest)
+    storage = _open_verified_segments(directory, snapshot.list_file_names())
     check_servers_stopped(config)
     async with open_store(config) as store, open_worker_links(config) as links:
         with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
             await migrate_site_store(store)
         restore = StagedRestore(snapshot.items, await store.read_snapshot())
-        base, sources = (
-            await restore.select_newer_copy(snapshot.manifest),
-            SegmentSources(links, storage),
-        )
-        await sources.locate_files(snapshot.manifest.locate_files(), base.pool_id)
+        base = await restore.select_newer_copy(snapshot.manifest)
+        replica, sources = await _read_ledger_replica(links), SegmentSources(links, storage)
+        pool_id = base.pool_id
+        if replica and replica.pool_id not in base.obsolete_pool_ids:
+            pool_id = replica.pool_id
+        await sources.locate_files(snapshot.list_file_names(), pool_id)
         if are_workers_intact:
             _check_workers_intact(links.list_worker_names(), sources.holders, base)
+        if pool_id != base.pool_id:  # An earlier restore has replaced the backup's pool.
+            base = replace(base, obsolete_pool_ids=(*base.obsolete_pool_ids, base.pool_id))
         rebuilder = PoolRebuilder(restore.staging, links, SegmentStorage(config.data_directory))
         omitted_hash_counts = {} if restore.keeps_current else dict(snapshot.omitted_hash_counts)
-        is_complete = await _rebuild_pool(rebuilder, base, sources, omitted_hash_counts)
+        used_sequence = replica.ledger.pins.get_last_sequence() if replica else 0
+        is_complete = await _rebuild_pool(
+            rebuilder, base, sources, omitted_hash_counts, used_sequence
+        )
         is_suspended = not (are_workers_intact and is_complete)
         suspended_at = create_clock(config.clock_file)() if is_suspended else None
+        totals = await read_upload_totals(restore.staging)
+        last_upload_at = totals.last_upload_at if is_complete else None
         manifest = await rebuilder.manifests.update(
-            lambda current: replace(current, suspended_at=suspended_at)
+            lambda current: replace(
+                current, suspended_at=suspended_at, last_upload_at=last_upload_at
+            )
         )
         tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable())
         tables.append(await read_account_table(restore.other))
         token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
         await _start_generation(restore.staging, links)
         check_servers_stopped(config)
-        await restore.write_store(store, manifest.sequence)
+        retired_count = await restore.write_store(
+            store, manifest.sequence, replica, not is_suspended
+        )
     frame_count = manifest.count_frames()
     recovered_count = max(0, frame_count - snapshot.manifest.count_frames())
     return RestoreResult(
@@ -93,6 +111,8 @@ async def restore_site(
         recovered_count,
         restore.keeps_current,
         is_suspended,
+        manifest.describe_suspension(),
+        retired_count,
         token,
     )
 
@@ -104,6 +124,15 @@ async def _call_workers(links: WorkerLinks, path: str, message: T) -> list[T]:
     ]
 
 
+async def _read_ledger_replica(links: WorkerLinks) -> LedgerReplica | None:
+    replicas: list[LedgerReplica] = []
+    for worker in links.list_worker_names():
+        replicas += await links.call(
+            worker, LEDGER_READ_PATH, None, list[LedgerReplica], TRANSFER_TIMEOUT_SECONDS
+        )
+    return max(replicas, key=lambda replica: replica.position, default=None)
+
+
 async def _start_generation(staging: Store, links: WorkerLinks) -> None:
     """Supersede every watermark. The system time covers those on the servers' disks."""
     watermarks = await _call_workers(links, WATERMARK_PATH, Watermark())
@@ -111,9 +140,9 @@ async def _start_generation(staging: Store, links: WorkerLinks) -> None:
     await staging.commit({}, {GENERATION_KEY: codec.encode(generation)})
 
 
-def _open_verified_segments(directory: Path, manifest: Manifest) -> SegmentStorage:
+def _open_verified_segments(directory: Path, names: Sequence[str]) -> SegmentStorage:
     storage = SegmentStorage(directory)
-    for name in manifest.locate_files():
+    for name in names:
         try:
             storage.open(name)
         except NotFoundError as error:
@@ -138,10 +167,12 @@ async def _rebuild_pool(
     base: Manifest,
     sources: SegmentSources,
     omitted_hash_counts: dict[int, int],
+    used_sequence: int,
 ) -> bool:
     """Return whether every shard has regained the hashes that it is known to have had."""
     for index, shard in enumerate(base.shards):
-        if any(entry.digest not in sources.names_by_digest for entry in shard.segments):
+        is_lost = any(entry.digest not in sources.names_by_digest for entry in shard.segments)
+        if is_lost or (shard.segments and base.pool_id in base.obsolete_pool_ids):
             omitted_hash_counts[index] = count_hashes(shard)
             base = base.replace_segments(index, shard.segments, [])
     pool_ids = {base.pool_id, *(parse_file_name(name).pool_id for name in sources.holders)}
@@ -151,9 +182,13 @@ async def _rebuild_pool(
         obsolete_pool_ids=tuple(sorted(pool_ids.union(base.obsolete_pool_ids))),
         suspended_at=None,
     )
-    await rebuilder.upload_backup(restored, sources)
-    await rebuilder.recover_files(base, sources)
+    copier = await rebuilder.upload_backup(restored, sources)
+    is_consistent = await rebuilder.recover_files(base, sources, copier, used_sequence)
     shards = (await rebuilder.manifests.read()).shards
-    return base.suspended_at is None and all(
-        count_hashes(shards[index]) >= count for index, count in omitted_hash_counts.items()
+    return (
+        is_consistent
+        and base.suspended_at is None
+        and all(
+            count_hashes(shards[index]) >= count for index, count in omitted_hash_counts.items()
+        )
     )

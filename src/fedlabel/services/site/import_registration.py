@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedlabel.errors import ConflictError
+from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.storage.pool.interface import Frame
 
@@ -14,10 +14,13 @@ async def register_import(services: SiteServices, frames: Sequence[Frame]) -> No
     frame_ids = {frame.unit: frame.frame_id for frame in frames}
     units = np.array(sorted(frame_ids), np.uint64)
     await services.store.verify_watermarks()
-    sequences = await services.pool.register_units(units)
     state = await services.participant.log.refresh()
-    retired_sequence = max(state.ledger.retired_sequence, state.restored_sequence or 0)
-    if retired_units := units[(sequences > 0) & (sequences <= retired_sequence)].tolist():
+    if state.restore and frames:
+        raise UnavailableError("this site was restored, and imports no label until it has rejoined")
+    sequences, ledger = await services.pool.register_units(units), state.ledger
+    is_retired = (sequences > 0) & (sequences <= ledger.retired_sequence)
+    is_retired |= np.isin(units, ledger.imported_units)
+    if retired_units := units[is_retired & ~ledger.labels.find_rows(units)[1]].tolist():
         raise ConflictError(
             f"nothing was imported, because {len(retired_units):,} rows, such as frame_id "
             f"{frame_ids[retired_units[0]]!r}, belong to groups that this site held before its "

@@ -120,8 +120,7 @@ class Participant:
         state = await self.log.refresh()
         await self.log.compact()
         await self.builder.preparer.delete_old_inputs(state.public)
-        ledger = state.ledger
-        first_live_sequence = max(int(ledger.pins.sequences[0]), ledger.retired_sequence) + 1
+        first_live_sequence = int(state.ledger.pins.sequences[0]) + 1
         if first_live_sequence > self._expired_sequence:
             await self._pool.expire_units(first_live_sequence)
             self._expired_sequence = first_live_sequence

@@ -3,10 +3,12 @@
 import msgspec
 import numpy as np
 
+from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
+from fedlabel.services.worker.ledger_replica import LedgerReplica
 from fedlabel.storage.pool.interface import Frame
 
 
@@ -54,6 +56,11 @@ class RestoreRecord(msgspec.Struct, frozen=True, tag="restore"):
     """Sorted by unit."""
     unlabeled_ids: list[str]
     """The assignments that were closed without a class."""
+    accounts: LabelAccounts = LabelAccounts()
+    """Of labels that an earlier restore dropped, and that its lost steps may have charged."""
+    replica: LedgerReplica | None = None
+    """The newest one on the workers."""
+    accepts_uploads: bool = False
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True, tag="snapshot"):

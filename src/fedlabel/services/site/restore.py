@@ -9,19 +9,15 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
-from fedlabel.core.ledger import Contribution, Ledger
-from fedlabel.core.mechanisms.sums import BOUND_SCALE
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.assignments import (
     CLAIM_PREFIX,
     CUTOFF_KEY,
     DISCARDED_PREFIX,
     QUEUE_PREFIX,
-    REGRESSION_KEY,
     REVIEW_PREFIX,
     UNPUBLISHED_PREFIX,
     Assignment,
-    format_assignment_id,
     resolve_imports,
     update_assignments,
 )
@@ -29,33 +25,25 @@ from fedlabel.services.site.preparation import find_preparation_revision
 from fedlabel.services.site.progress import list_indexed_ids
 from fedlabel.services.site.records import RestoreRecord, SavedLabel
 from fedlabel.services.site.round_outputs import publish_labels
-from fedlabel.services.site.state import SiteState, open_site_log
+from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store, iterate_items
 
 _RESTORE_ID_BYTES = 16
 
 
-async def mark_restored(
-    store: Store, pool_sequence: int, later_answers: Sequence[Assignment] = ()
-) -> None:
-    """Call before any server starts. The revisions in `store` must be those of the backup.
-
-    Open assignments are cancelled, because an expert may have received or labeled them after the
-    backup. `later_answers` have survived elsewhere, and replace the backup's records.
-    """
-    log = open_site_log(store)
-    state = await log.refresh()
-    record = await create_restore_record(store, state, pool_sequence, later_answers)
+async def cancel_open_assignments(store: Store) -> None:
+    """An expert may have received or labeled them after the backup."""
     for prefix in QUEUE_PREFIX, CLAIM_PREFIX:
         await update_assignments(store, await list_indexed_ids(store, prefix), _cancel_assignment)
-    # The cutoff keeps experts from replacing a label that a lost round may have used.
-    await log.append(state, record, writes={REGRESSION_KEY: None, CUTOFF_KEY: b""})
 
 
 async def create_restore_record(
     store: Store, state: SiteState, pool_sequence: int, later_answers: Sequence[Assignment] = ()
 ) -> RestoreRecord:
-    """Store `later_answers`, and list every answer that a lost step may have trained on."""
+    """Store `later_answers`, and list every answer that a lost step may have trained on.
+
+    The revisions of the labels in `store` must be those of the backup.
+    """
     offsets = await _compute_version_offsets(store, state)
     by_id = {item.assignment_id: item for item in later_answers}
     offsets |= dict.fromkeys(item.frame.unit for item in later_answers)
@@ -107,51 +95,18 @@ async def _compute_version_offsets(store: Store, state: SiteState) -> dict[int, 
     return {unit: 1 if early_labels.get(unit) == label else 2 for unit, label in labels.items()}
 
 
-async def recover_ledger(
-    store: Store, backup: SiteState, current: PublicState, is_attested: bool
-) -> Ledger:
-    """Return the ledger with which a site continues at `current` after it may have lost steps.
-
-    Every unit of the restored pool is retired, and every label is charged the public maximum of
-    the lost label steps. Unless `current` `is_attested`, any number of steps may have followed it.
-    """
-    restore, ledger = backup.restore, backup.ledger
-    assert restore is not None
-    labels = ledger.labels.add_labels(await _publish_saved_labels(store, backup, current))
-    lost_charge = (current.label_charge_bound - backup.public.label_charge_bound) * BOUND_SCALE
-    lost_decay = (current.label_decay_bound - backup.public.label_decay_bound) / BOUND_SCALE
-    if lost_charge or lost_decay or not is_attested:
-        remaining = (labels.limits - labels.charges) * math.exp(-lost_decay) - float(lost_charge)
-        remaining = np.maximum(0, is_attested * remaining * (1 - 1e-12)).astype(np.int64)
-        labels = replace(labels, charges=labels.limits - remaining)
-        # An answer without a class may have been corrected after the backup, and then trained on.
-        exhausted = labels.units[(remaining == 0) & (labels.versions > current.lineage.version)]
-        retired_ids = {*restore.unlabeled_ids, *map(format_assignment_id, exhausted.tolist())}
-        await update_assignments(store, sorted(retired_ids), _retire_answer)
-    federation, batch, budget = current.get_federation(), current.batch, current.budget
-    if batch.is_late or batch.find_due_test(current.time, True, federation.timing):
-        # The batch's picks may have paid for a wait. They are cancelled, and it gets no new ones.
-        ledger = replace(ledger, wait_slot_count=(batch.first_round_index, 0.0))
-    return replace(
-        ledger,
-        labels=labels,
-        retired_sequence=max(restore.sequence, ledger.pins.get_last_sequence()),
-        reserved=Contribution(),
-        # The site does not know its picks of this period. The next round starts a new one.
-        assigned_count=(budget.period_index, budget.upper_bound - budget.carried_bound),
-    )
-
-
-def _retire_answer(_: str, old: Assignment | None) -> Assignment | None:
-    return replace(old, is_retired=True) if old and not old.is_retired else None
-
-
-async def _publish_saved_labels(
+async def publish_saved_labels(
     store: Store, backup: SiteState, current: PublicState
 ) -> LabelAccounts:
     """Record the lost versions that include the backup's labels, and return their accounts."""
     assert backup.restore is not None
-    saved, public, next_version = backup.restore.labels, backup.public, current.lineage.version + 1
+    public, next_version = backup.public, current.lineage.version + 1
+    # No sum includes a label until a round has its class.
+    old_classes = (public.federation or current.get_federation()).classes
+    saved = [
+        item for item in backup.restore.labels if item.label < len(current.get_federation().classes)
+    ]
+    offsets = [item.version_offset if item.label < len(old_classes) else None for item in saved]
     # A label after a round's cutoff misses a version only if that round has published one.
     cutoff_round_index = public.round_index + (public.round is None)
     is_version_missed = public.round is None or cutoff_round_index in current.lineage.rounds
@@ -162,7 +117,7 @@ async def _publish_saved_labels(
         1: min(next_version, public.lineage.version + 1),
         2: min(next_version, public.lineage.version + 1 + is_version_missed),
     }
-    versions = np.array([offset_versions[item.version_offset] for item in saved], np.int64)
+    versions = np.array([offset_versions[offset] for offset in offsets], np.int64)
     labels = backup.ledger.create_labels(
         current,
         units=np.array([item.unit for item in saved], np.uint64),

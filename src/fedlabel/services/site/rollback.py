@@ -18,6 +18,7 @@ from fedlabel.services.site.assignments import (
     REGRESSION_KEY,
     REGRESSION_MESSAGE,
 )
+from fedlabel.services.site.ledger_replication import LedgerReplicator
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
@@ -59,6 +60,7 @@ class GuardedStore:
             f"watermarks/{config.name}/{index}" for index in range(_MARKER_KEY_COUNT)
         )
         self._links = links
+        self.replicate_ledger = LedgerReplicator(store, links).replicate_ledger
         self._latest = Watermark()
         self._unverified: set[Watermark] = set()
         self._is_verified = False
@@ -186,3 +188,11 @@ async def guard_store(config: NodeConfig, store: Store) -> AsyncIterator[Guarded
             yield guarded_store
         finally:
             await guarded_store.cancel_exchanges()
+
+
+async def detect_rollback(config: NodeConfig, store: Store) -> bool:
+    async with guard_store(config, store) as guarded_store:
+        with contextlib.suppress(RollbackError):
+            await guarded_store.verify_watermarks()
+            return False
+    return True

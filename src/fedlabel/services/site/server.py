@@ -107,9 +107,11 @@ def _create_guards(
     # One thread keeps the replies in order, and a busy disk off the event loop.
     outbound_log, writer = OutboundLog(config.data_directory), ThreadPoolExecutor(1, "outbound")
 
-    async def confirm_record(_: Request, reply: Reply) -> None:
-        if reply.vector.size:
-            await store.confirm_log_head(participant.log.revision)
+    async def confirm_record(request: Request, reply: Reply) -> None:
+        writes = [store.confirm_log_head(participant.log.revision)] if reply.vector.size else []
+        if reply.status == "ok":
+            writes.append(store.replicate_ledger(participant.log.state, request.opening))
+        await asyncio.gather(*writes)
 
     async def log_reply(request: Request, reply: Reply) -> None:
         await asyncio.wrap_future(writer.submit(outbound_log.append_reply, request, reply))

@@ -7,8 +7,8 @@ from fedlabel.core.entries import Step
 from fedlabel.core.messages import SyncRequest
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.ledger_recovery import recover_ledger
 from fedlabel.services.site.records import SnapshotRecord
-from fedlabel.services.site.restore import recover_ledger
 from fedlabel.services.site.round_outputs import publish_labels
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
@@ -36,7 +36,7 @@ async def prepare_installation(
             await models.save_version(public.published_lineage, export_classifier(public))
         await publish_labels(store, ledger.labels, version + 1)
     if has_lost_steps(state, request) or not is_attested:
-        ledger = await recover_ledger(store, state, public, is_attested)
+        ledger = await recover_ledger(store, state, public, request.proposals, is_attested)
     if state.restore and public.federation:
         # The site has reported the cap since the restore, and a reported spend never falls.
         ledger = replace(ledger, max_charges=compute_budgets(public.federation.privacy))

@@ -31,6 +31,8 @@ class SiteState(msgspec.Struct, frozen=True):
     """That of `restore`, until a round has been prepared with it."""
     can_attest: bool = True
     """Whether the site knows that it has answered no step after `public`."""
+    unattested_index: int = -1
+    """The last head that no other member confirmed, so that it may have hidden answered steps."""
     is_upgrading: bool = False
     """`public` was migrated here, and is replaced by the coordinator's result."""
     installed_at: int = 0
@@ -48,6 +50,8 @@ def open_site_log(store: Store) -> ReplicatedLog[SiteState, SiteRecord]:
 
 def apply_record(state: SiteState, record: SiteRecord) -> SiteState:
     if isinstance(record, RestoreRecord):
+        labels = state.ledger.labels.add_rows(record.accounts)
+        state = replace(state, ledger=replace(state.ledger, labels=labels))
         return replace(state, restore=record, restore_id=record.restore_id, can_attest=False)
     if isinstance(record, SnapshotRecord):
         return SiteState(
@@ -56,6 +60,9 @@ def apply_record(state: SiteState, record: SiteRecord) -> SiteState:
             restore_id=state.restore_id,
             can_attest=record.is_attested,
             installed_at=record.installed_at,
+            unattested_index=state.unattested_index
+            if record.is_attested
+            else record.public_state.next_index,
         )
     return finish_action(prepare_action(state, record), record)
 

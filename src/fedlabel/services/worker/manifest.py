@@ -8,6 +8,7 @@ import asyncio
 import secrets
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from datetime import datetime
 
 import msgspec
 from msgspec.structs import replace
@@ -65,13 +66,23 @@ class Manifest(msgspec.Struct, frozen=True):
     """Pools that a restore has replaced. Their files are garbage."""
     suspended_at: float | None = msgspec.field(default=None, name="min_captured_at")
     """The Unix time of a restore that may have lost hashes. While it is set, no unit is added."""
+    last_upload_at: datetime | None = None
+    """The time up to which the last restore recovered every upload, if it knew one."""
+
+    def describe_suspension(self) -> str | None:
+        if self.suspended_at is None:
+            return None
+        time = self.last_upload_at
+        return (
+            "uploads and imports are suspended, because this site was restored and cannot "
+            "recognize the frames that it lost; the operator must run `fedlabel resume-uploads` "
+            "with every file that the site has received "
+            + (f"since {time:%Y-%m-%d %H:%M} UTC" if time else "so far")
+        )
 
     def check_not_suspended(self) -> None:
-        if self.suspended_at is not None:
-            raise ConflictError(
-                "uploads and imports are suspended, because this site was restored and cannot "
-                "recognize the frames that it lost; the operator must run `fedlabel resume-uploads`"
-            )
+        if message := self.describe_suspension():
+            raise ConflictError(message)
 
     @property
     def shard_count(self) -> int:

@@ -63,6 +63,8 @@ def list_pool_warnings(pool: PoolStatus, uploads: UploadTotals) -> Iterator[str]
             "replica on a running worker, so uploads fail. Labeling continues, and rounds use the "
             "other shards. Start the workers that are down."
         )
+    if pool.suspension:
+        yield f"Labeling and rounds continue, but {pool.suspension}."
     if uploads.last_rejected_count:
         yield (
             f"Rows rejected in the last upload: {uploads.last_rejected_count:,}. Its valid rows "

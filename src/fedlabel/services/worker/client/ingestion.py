@@ -293,6 +293,7 @@ class Ingestor:
             if not (
                 current.sequence + 1 == sequence
                 and current.has_same_shards(base)
+                and current.suspended_at == base.suspended_at
                 and all(segment.is_committable(current) for segment in written)
             ):
                 return replace(current, waiting_server=current.waiting_server or self._server_name)

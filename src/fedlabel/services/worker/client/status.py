@@ -35,6 +35,8 @@ class PoolStatus(msgspec.Struct, frozen=True):
     last_coverage: float | None
     """Of the last scan by this site server."""
     workers: list[WorkerStatus]
+    suspension: str | None = None
+    """Why uploads are refused, and the remedy."""
 
 
 def _describe_worker(name: str, shard_count: int, report: WorkerReport | None) -> WorkerStatus:
@@ -77,4 +79,5 @@ def describe_pool(
             _describe_worker(name, loads[name], reports.get(name))
             for name in dict.fromkeys([*worker_names, *loads])
         ],
+        suspension=manifest.describe_suspension(),
     )

@@ -10,6 +10,12 @@ from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker import messages, transport
+from fedlabel.services.worker.ledger_replica import (
+    LEDGER_READ_PATH,
+    LEDGER_WRITE_PATH,
+    LedgerFiles,
+    LedgerReplica,
+)
 from fedlabel.services.worker.manifest import SegmentEntry, describe_segment
 from fedlabel.services.worker.server.background_encoding import (
     BackgroundEncoder,
@@ -65,6 +71,7 @@ class _WorkerApi:
         self._queries = queries
         self._replica = replica
         self._watermarks = WatermarkStore(config.data_directory)
+        self._ledger_files = LedgerFiles(config.data_directory)
         self._accounts = AccountFile(config)
         # Every thread that merges would retain a large malloc arena.
         self._merger = ThreadPoolExecutor(1, "merge", lower_thread_priority)
@@ -84,6 +91,8 @@ class _WorkerApi:
                 web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
                 web.post(WATERMARK_PATH, self._exchange_watermark),
                 web.post(ACCOUNT_TABLE_PATH, self._exchange_accounts),
+                web.post(LEDGER_WRITE_PATH, self._write_ledger),
+                web.post(LEDGER_READ_PATH, self._read_ledger),
                 web.get(messages.SCORER_PATH, self._get_scorer),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
                 web.get(segment_path, self._get_segment),
@@ -115,6 +124,13 @@ class _WorkerApi:
     async def _exchange_accounts(self, request: web.Request) -> web.Response:
         table = codec.decode(await request.read(), AccountTable)
         return _create_response(await self._accounts.exchange_table(table))
+
+    async def _write_ledger(self, request: web.Request) -> web.Response:
+        replica = codec.decode(await request.read(), LedgerReplica)
+        return _create_response(await asyncio.to_thread(self._ledger_files.write_replica, replica))
+
+    async def _read_ledger(self, _: web.Request) -> web.Response:
+        return _create_response(await asyncio.to_thread(self._ledger_files.read_replicas))
 
     async def _list_segments(self, _: web.Request) -> web.Response:
         return _create_response(await asyncio.to_thread(self._storage.list_names))

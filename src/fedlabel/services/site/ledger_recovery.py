@@ -1,0 +1,151 @@
+"""The ledger with which a restored site rejoins. See docs/storage.md.
+
+The newest surviving ledger is either the restored store's or a worker's replica. Every unit is
+charged the public maximum of the steps that follow it.
+"""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.accounts import LabelAccounts
+from fedlabel.core.entries import Abort, Step, list_queries
+from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import BOUND_SCALE, TailHistogramQuery, TailQuery
+from fedlabel.core.messages import Proposal
+from fedlabel.core.state import PublicState
+from fedlabel.services.site.assignments import Assignment, format_assignment_id, update_assignments
+from fedlabel.services.site.ledger_replication import create_replica, get_label_bounds
+from fedlabel.services.site.restore import publish_saved_labels
+from fedlabel.services.site.state import SiteState
+from fedlabel.services.worker.ledger_replica import LedgerReplica
+from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.storage.store.interface import Store
+
+
+def charge_lost_steps(
+    labels: LabelAccounts, start_bounds: tuple[int, int], current: PublicState
+) -> LabelAccounts:
+    """Charge each label the most that the label steps since `start_bounds` can have cost it."""
+    charge, decay = map(float, np.subtract(get_label_bounds(current), start_bounds))
+    if not (charge or decay):
+        return labels
+    remaining = (labels.limits - labels.charges) * math.exp(-decay / BOUND_SCALE)
+    remaining = np.maximum(0, (remaining - charge * BOUND_SCALE) * (1 - 1e-12))
+    return replace(labels, charges=labels.limits - remaining.astype(np.int64))
+
+
+def has_lost_label_steps(ledger: Ledger, start: PublicState) -> bool:
+    """Return whether an earlier restore may have lost label steps that follow `start`."""
+    if ledger.label_loss_index is None:  # Releases before 0.3.0 did not record it.
+        return ledger.retired_sequence > 0
+    return ledger.label_loss_index > start.next_index
+
+
+async def recover_ledger(
+    store: Store,
+    backup: SiteState,
+    current: PublicState,
+    last_proposals: list[Proposal],
+    is_attested: bool,
+) -> Ledger:
+    """Unless `current` `is_attested`, any number of steps may have followed it."""
+    restore, own = backup.restore, create_replica(backup)
+    assert restore is not None
+    newest = max(own, restore.replica or own, key=lambda replica: replica.position)
+    if newest.position[0] > current.next_index:  # The alliance has lost an answered step too.
+        newest, is_attested = own, False
+    ledger = await _recover_labels(store, backup, newest, current, is_attested)
+    tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
+    if tail_charge is None and restore.accepts_uploads:
+        # The workers were rolled back, so they may lack uploads that the lost rounds have used.
+        manifest = await ManifestStore(store, dict).update(
+            lambda manifest: replace(manifest, suspended_at=float(current.time))
+        )
+        sequence = manifest.sequence
+    if tail_charge is None or not is_attested:
+        ledger = replace(ledger, retired_sequence=max(sequence, ledger.pins.get_last_sequence()))
+    elif tail_charge:
+        tail_charge += ledger.get_lost_tail_charge(current)
+        ledger = replace(ledger, lost_tail_charge=(current.round_index, tail_charge))
+    if ledger.pins.round_indexes[-1] < current.round_index:
+        ledger = ledger.admit_uploads(current, sequence)
+    batch, budget, picks = current.batch, current.budget, ledger.reserved
+    if batch.is_late or batch.find_due_test(current.time, True, current.get_federation().timing):
+        # The batch's picks may have paid for a wait. They are cancelled, and it gets no new ones.
+        ledger = replace(ledger, wait_slot_count=(batch.first_round_index, 0.0))
+    return replace(
+        ledger,
+        units=ledger.units.add_step(current.round_index, picks.units, picks.charges, True),
+        reserved=Contribution(),
+        # The site may not know its picks of this period. The next round starts a new one.
+        assigned_count=(budget.period_index, budget.upper_bound - budget.carried_bound),
+    )
+
+
+def _bound_tail_charge(
+    replica: LedgerReplica, current: PublicState, last_proposals: list[Proposal]
+) -> int | None:
+    """Bound a pool unit's charge after `replica`. Return `None` if picks may follow it."""
+    (next_index, round_index), digest, actions = replica.position, current.head_digest, []
+    for proposal in reversed(last_proposals):
+        if proposal.digest == digest and proposal.entry.index >= next_index:
+            digest = proposal.entry.previous_digest
+            actions.append(proposal.entry.action)
+    steps = [action for action in actions if isinstance(action, Step)]
+    is_behind = next_index + len(actions) < current.next_index or round_index < current.round_index
+    if is_behind or actions[: len(steps)] not in ([], [Abort()]):
+        return None
+    charge = 0
+    for query in list_queries(steps[0].query if steps else None):
+        if isinstance(query, TailQuery | TailHistogramQuery):
+            charge += query.charge
+        elif isinstance(query, ReservationQuery):
+            charge += query.compute_charge(current.get_federation())
+    return charge
+
+
+async def _recover_labels(
+    store: Store, backup: SiteState, newest: LedgerReplica, current: PublicState, is_attested: bool
+) -> Ledger:
+    """Return the ledger of `newest` with an account for every label of the restored store."""
+    assert backup.restore is not None
+    ledger, start, bounds = newest.ledger, backup.public, newest.label_bounds
+    used_units = np.setdiff1d(ledger.labels.units, backup.ledger.labels.units)
+    has_retired_labels = ledger.first_retained_version > start.lineage.version + 1
+    if has_retired_labels or has_lost_label_steps(ledger, start):
+        # A label without an account in `ledger` may have been trained on since the backup.
+        bounds = get_label_bounds(start)
+        picks, old_picks = (
+            item.units.units[item.units.is_assigned] for item in (ledger, backup.ledger)
+        )
+        used_units = np.union1d(used_units, np.setdiff1d(picks, old_picks))
+        expired_sequence = max(ledger.retired_sequence, int(ledger.pins.sequences[0]))
+        ledger = replace(ledger, retired_sequence=expired_sequence)
+    saved = backup.ledger.labels.add_labels(await publish_saved_labels(store, backup, current))
+    labels = charge_lost_steps(ledger.labels, newest.label_bounds, current)
+    labels = labels.add_rows(charge_lost_steps(saved, bounds, current))
+    if not is_attested:
+        labels = replace(labels, charges=labels.limits)
+    if bounds != get_label_bounds(current) or not is_attested:
+        # An answer without a class may have been corrected after the backup, and then trained on.
+        is_spent = (labels.charges >= labels.limits) & (labels.versions > current.lineage.version)
+        spent_ids = map(format_assignment_id, labels.units[is_spent].tolist())
+        retired_ids = sorted({*backup.restore.unlabeled_ids, *spent_ids})
+        await update_assignments(store, retired_ids, _retire_answer)
+    loss_index = ledger.label_loss_index or 0
+    is_unknown = ledger.label_loss_index is None and newest.ledger.retired_sequence
+    if is_unknown or newest.label_bounds != get_label_bounds(current):
+        loss_index = max(loss_index, current.next_index)
+    return replace(
+        ledger,
+        labels=labels.select_rows(labels.versions >= ledger.first_retained_version),
+        imported_units=np.union1d(ledger.imported_units, used_units),
+        label_loss_index=loss_index if is_attested else current.next_index + 1,
+    )
+
+
+def _retire_answer(_: str, old: Assignment | None) -> Assignment | None:
+    return replace(old, is_retired=True) if old and not old.is_retired else None

@@ -1,0 +1,71 @@
+"""Copies the ledger to the workers before a reply leaves. See journal/ledger-replica.md.
+
+It is best effort, because rounds must continue without workers. A restored site checks a replica
+against the alliance's log before it relies on it.
+"""
+
+import asyncio
+import contextlib
+from functools import partial
+
+from msgspec.structs import replace
+
+from fedlabel.core.entries import Opening
+from fedlabel.core.state import PublicState
+from fedlabel.errors import UnavailableError
+from fedlabel.services.site.state import SiteState
+from fedlabel.services.web.concurrency import CoalescedRead
+from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.ledger_replica import LEDGER_WRITE_PATH, LedgerReplica
+from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.storage.store.interface import Store
+
+_MAX_WORKER_COUNT = 4
+_MAX_FILE_COUNT = 128
+_WAIT_SECONDS = 3.0
+_WRITE_TIMEOUT_SECONDS = 30.0
+
+
+def get_label_bounds(public: PublicState) -> tuple[int, int]:
+    return public.label_charge_bound, public.label_decay_bound
+
+
+def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerReplica:
+    position = state.public.next_index, (opening or state.public).round_index
+    return LedgerReplica(state.ledger, position, get_label_bounds(state.public))
+
+
+class LedgerReplicator:
+    def __init__(self, store: Store, links: WorkerLinks) -> None:
+        self._links = links
+        self._manifests = ManifestStore(store, links.get_worker_hosts)
+        self._latest = create_replica(SiteState())
+        self._writers: dict[str, CoalescedRead[None]] = {}
+        self._stored: dict[str, tuple[LedgerReplica, int]] = {}
+        """What each worker has acknowledged, and its number of files."""
+
+    async def replicate_ledger(self, state: SiteState, opening: Opening | None) -> None:
+        """Return once one worker has stored the ledger of `state`, or none can."""
+        pool_id = (await self._manifests.read_at_least(0)).pool_id
+        replica = replace(create_replica(state, opening), pool_id=pool_id)
+        self._latest = max(replica, self._latest, key=lambda item: item.position)
+        writes = [
+            self._writers.setdefault(name, CoalescedRead(partial(self._write, name))).start_read()
+            for name in self._links.list_worker_names()[:_MAX_WORKER_COUNT]
+        ]
+        for write in asyncio.as_completed(writes, timeout=_WAIT_SECONDS):
+            with contextlib.suppress(TimeoutError, UnavailableError):
+                await write
+                return
+
+    async def _write(self, worker: str) -> None:
+        replica, (base, file_count) = self._latest, self._stored.get(worker, (None, 0))
+        if base and base.position == replica.position:
+            return
+        send = partial(self._links.call, worker, LEDGER_WRITE_PATH)
+        if base and file_count < _MAX_FILE_COUNT:
+            changes = await asyncio.to_thread(replica.extract_changes, base)
+            file_count = await send(changes, int, _WRITE_TIMEOUT_SECONDS)
+        if not 0 < file_count < _MAX_FILE_COUNT:
+            file_count = await send(replica, int, _WRITE_TIMEOUT_SECONDS)
+        self._stored[worker] = replica, file_count

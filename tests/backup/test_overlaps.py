@@ -1,0 +1,97 @@
+"""Restores that overlap with imports, rollbacks and other restores, on real processes."""
+
+import pytest
+
+from fedlabel.errors import ConflictError
+from fedlabel.storage.node.config import Role
+from tests.support.cluster import wait_until
+from tests.support.sites import ROW_COUNT, OperatedSite
+from tests.support.store import copy_disks
+
+
+def restore_site(site, backup, *options):
+    result = site.run_command("restore", backup, *options)
+    site.cluster.start()
+    wait_until(lambda: not site.client.get_status()["protocol"]["is_restored"])
+    return result
+
+
+def publish_version(site):
+    with site.cluster.create_coordinator_client() as coordinator:
+        wait_until(lambda: [site.label_queue(), coordinator.run_round()][1]["model_version"])
+    site.label_queue()
+
+
+def test_lost_store_costs_neither_the_pool_nor_the_labels_of_a_second_backup(
+    running_cluster, tmp_path
+):
+    site = OperatedSite(running_cluster, "site_0", tmp_path)
+    first_backup, second_backup = tmp_path / "first", tmp_path / "second"
+    site.client.upload_frames(site.write_frames(0))
+    groups = site.run_until_labeled(0)
+    site.run_command("backup", first_backup)
+    site.client.upload_frames(site.write_frames(1))
+    groups |= site.run_until_labeled(1)
+    site.client.import_labels(site.write_frames(2, row_count=5, label="normal"))
+    site.run_command("backup", second_backup)
+
+    for _ in range(2):  # The second time, the workers hold another pool than the backup.
+        site.erase_nodes(Role.SITE_STORE)
+        result = restore_site(site, first_backup, "--workers-intact")
+        assert (result["frame_count"], result["are_uploads_suspended"]) == (2 * ROW_COUNT, False)
+        for seed in (0, 1):
+            new_groups = site.run_until_labeled(seed)
+            assert new_groups.isdisjoint(groups)
+            groups |= new_groups
+        wait_until(lambda: len({name.partition("-")[0] for name in site.list_segment_names()}) == 1)
+        assert site.client.get_status()["pool"]["frame_count"] == 2 * ROW_COUNT
+
+    running_cluster.stop(site.servers)
+    assert restore_site(site, second_backup, "--workers-intact")["is_store_kept"]
+    publish_version(site)
+    imported = [item for item in site.client.list_labels() if item["frame_id"].startswith("2-")]
+    assert [bool(item["first_model_version"]) for item in imported] == [True] * 5
+    assert site.run_command("audit")["violations"] == []
+
+
+def test_rolled_back_workers_are_detected_although_declared_intact(running_cluster, tmp_path):
+    site, backup = OperatedSite(running_cluster, "site_1", tmp_path), tmp_path / "backup"
+    nodes = running_cluster.find_nodes(site=site.name)
+    site.client.upload_frames(site.write_frames(0))
+    site.run_until_labeled(0)
+    site.run_command("backup", backup)
+    copy_disks(running_cluster, nodes, "data", "copy")
+    lost_frames = site.write_frames(1)
+    site.client.upload_frames(lost_frames)
+    site.run_until_labeled(1)
+    copy_disks(running_cluster, nodes, "copy", "data")
+    running_cluster.stop(site.servers)
+
+    restore_site(site, backup, "--workers-intact")
+    with pytest.raises(ConflictError, match=r"resume-uploads.* since 20"):
+        site.client.upload_frames(lost_frames)
+    assert "resume-uploads" in str(site.client.get_status()["warnings"])
+    site.run_command("resume-uploads", lost_frames)
+    site.client.upload_frames(site.write_frames(2, group_seed=1))
+    site.client.upload_frames(site.write_frames(3))
+    assert {group[0] for group in site.run_until_labeled(3)} == {"3"}
+    # Units without a budget keep their frames.
+    site.run_command("defects", "list", "--output", tmp_path / "defects.csv", "--top", 10_000)
+    assert "0-0/0" in (tmp_path / "defects.csv").read_text()
+
+
+def test_backup_of_a_rolled_back_store_holds_every_earlier_upload(running_cluster, tmp_path):
+    site, backup = OperatedSite(running_cluster, "site_2", tmp_path), tmp_path / "backup"
+    members, frames = running_cluster.find_nodes(Role.SITE_STORE, site.name), site.write_frames(0)
+    copy_disks(running_cluster, members, "data", "copy")
+    site.client.upload_frames(frames)
+    site.run_until_labeled(0)
+    running_cluster.stop(site.servers)
+    copy_disks(running_cluster, members, "copy", "data")
+    site.run_command("backup", backup)
+
+    site.erase_nodes()
+    result = restore_site(site, backup)
+    site.run_command("resume-uploads", "--no-files")
+    assert site.client.upload_frames(frames)["duplicate_count"] == ROW_COUNT
+    assert result["frame_count"] == ROW_COUNT

@@ -1,0 +1,40 @@
+"""Backups and restores of in-process sites."""
+
+from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.operations.backup.store import restore_store
+from fedlabel.storage.store.interface import iterate_items
+from tests.support.charges import RecordObserver, run_round
+from tests.support.protocol import (
+    create_alliance,
+)
+
+
+async def create_backup(site):
+    return [item async for item in iterate_items(site.store, "")]
+
+
+async def restore_backup(site, backup, is_store_lost=True, replica=None):
+    if is_store_lost:
+        await delete_prefix(site.store, "")
+    await restore_store(site.store, backup, await site.pool.get_sequence(), replica)
+    site.participant = site.create_participant()
+
+
+async def start_alliance(**options):
+    """Return an alliance whose first batch is labeled, its observer, site a, and a's labels."""
+    alliance = create_alliance(**options)
+    observer = RecordObserver(alliance)
+    await run_round(alliance)
+    labels = (await alliance.finish_queues())["a"]
+    assert labels
+    return alliance, observer, alliance.sites["a"], labels
+
+
+def get_query(record):
+    return getattr(record.proposal.entry.action, "query", None)
+
+
+def list_trained_units(records):
+    paid = [item.contribution for item in records if isinstance(get_query(item), LabelQuery)]
+    return {unit for item in paid for unit in item.units.tolist()}
