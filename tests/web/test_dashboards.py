@@ -52,7 +52,8 @@ def test_site_dashboard_shows_uploads_open_frames_and_a_failed_worker(page, clus
     expect(page.locator(".notice", has_text=worker_name)).to_contain_text("Labeling continues")
     check_layout(page, "site-dashboard")
     options = ("--directory", cluster.directory, "--site", "site_1")
-    assert f"expert_2  {claim['frame_id']}  20" in run_command("queue", "claims", *options).stdout
+    _, row = run_command("queue", "claims", *options).stdout.splitlines()
+    assert re.fullmatch(rf"expert_2  +{claim['frame_id']}  +20\S+", row)
     expert.save_label(claim["assignment_id"], "normal")
 
 
@@ -114,7 +115,6 @@ def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibl
     )
     open_alliance_dashboard(alliance_page, cluster)
     open_site_dashboard(site_page, cluster, "site_0")
-    open_site_dashboard(sign_in_page, cluster, "site_2")
     finish_queue(cluster, "site_0")
     site = cluster.description.get_site("site_0")
     open_page(expert_page, site.urls[0], site.expert_tokens[0])
@@ -124,6 +124,7 @@ def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibl
     expect(page.get_by_text("Out of date")).to_be_visible()
     expect(get_value(page, surviving_name)).to_have_text("unhealthy")
     expect(page.get_by_role("region", name="Nodes").locator(".good")).to_have_count(0)
+    open_site_dashboard(sign_in_page, cluster, "site_2")  # The cache of accounts has expired.
     expect(sign_in_page.get_by_role("alert")).to_contain_text(cause)
     for dashboard in (alliance_page, site_page):
         warning = dashboard.get_by_text("The round is waiting for site_2")

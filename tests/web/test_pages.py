@@ -15,10 +15,10 @@ from benchmarks.support.browser import launch_chromium, open_page, wait_for_fram
 from benchmarks.support.queues import queue_frames
 from benchmarks.support.thermal_images import HOT_SPOT_POSITION, render_pack
 from fedlabel.storage.node.config import Role
+from tests.support.api import finish_queue
 from tests.support.cluster import create_test_cluster
-from tests.support.pages import (
-    check_layout,
-)
+from tests.support.commands import run_command
+from tests.support.pages import check_layout
 
 MARKUP = '<img src=x onerror="document.title=1"><b>&amp;'
 CLASSES = (
@@ -55,6 +55,11 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture(autouse=True)
+def empty_queue(cluster):
+    finish_queue(cluster, "site_0")
+
+
 def open_labeling_page(page, cluster, site_name="site_0"):
     site = cluster.description.get_site(site_name)
     open_page(page, site.urls[0], site.expert_tokens[0])
@@ -71,6 +76,34 @@ def label_last_frame(page, key="1"):
     wait_for_frame(page)
     page.keyboard.press(key)
     expect(page.get_by_text("No frames to label")).to_be_visible()
+
+
+def pause_clock(page):
+    """Run the page's timers on a fake clock, so that load on this machine cannot widen a gap."""
+    page.clock.install(time=0)
+    page.clock.pause_at(60)
+
+
+def answer_first_frame(page, cluster, prefix, key="1", frame_count=2):
+    """Return the ids of the answered and of the next frame. No time has passed since `key`."""
+    queue_frames(cluster, "site_0", [f"{prefix}-{index}" for index in range(frame_count)])
+    open_labeling_page(page, cluster)
+    first_id = wait_for_frame(page)
+    pause_clock(page)
+    page.keyboard.press(key)
+    expect(page.locator("#frame-id")).not_to_have_text(first_id)
+    expect(page.locator("figcaption")).to_be_visible()
+    return first_id, page.text_content("#frame-id")
+
+
+def press_keys(page, keys, gap_ms):
+    for key in keys:
+        page.clock.run_for(gap_ms)
+        page.keyboard.press(key)
+
+
+def find_answer(cluster, frame_id):
+    return cluster.create_site_client("site_0").find_label(frame_id=frame_id)
 
 
 def read_brightness(page, position):
@@ -164,9 +197,7 @@ def test_a_double_press_saves_one_answer(page, cluster, device):
         "touchscreen": lambda: page.touchscreen.tap(box["x"] + 50, box["y"] + 20),
         "keyboard": lambda: page.keyboard.press("2"),
     }[device]
-    # The page's timers run on a fake clock, so that load on this machine cannot widen a gap.
-    page.clock.install(time=0)
-    page.clock.pause_at(60)
+    pause_clock(page)
     for answer_count, gap_ms in enumerate(gaps_ms, start=1):
         frame_id = wait_for_frame(page)
         press()
@@ -178,6 +209,97 @@ def test_a_double_press_saves_one_answer(page, cluster, device):
         assert page.text_content("#save-state") == f"Saved {frame_id} as “hot_spot”"
         assert list(read_labels(cluster, device).values()).count("hot_spot") == answer_count
     label_last_frame(page)
+
+
+@pytest.mark.parametrize("gap_ms", [0, 150, 450, 700])
+def test_backspace_and_the_right_key_correct_the_first_frame(page, cluster, gap_ms):
+    prefix = f"typo-{gap_ms}-ms"
+    first_id, second_id = answer_first_frame(page, cluster, prefix)
+    press_keys(page, ["Backspace", "2"], gap_ms)
+    expect(page.locator("#save-state")).to_have_text(f"Saved {first_id} as “hot_spot”")
+    assert read_labels(cluster, prefix) == {first_id: "hot_spot", second_id: None}
+
+
+def test_a_correction_of_an_unacknowledged_answer_survives_a_reload(page, cluster):
+    queue_frames(cluster, "site_0", ["unsent-0", "unsent-1"])
+    open_labeling_page(page, cluster)
+    frame_id = wait_for_frame(page)
+    page.context.route("**/v1/labels/*", lambda route: route.abort())
+    for key in ("1", "Backspace", "2"):
+        page.keyboard.press(key)
+    page.reload()
+    page.context.unroute_all()
+    expect(page.locator("#save-state")).to_have_text(f"Saved {frame_id} as “hot_spot”")
+    assert read_labels(cluster, "unsent") == {frame_id: "hot_spot", wait_for_frame(page): None}
+
+
+@pytest.mark.parametrize("gap_ms", [0, 400])
+def test_a_note_right_after_an_answer_goes_into_the_note_form(page, cluster, gap_ms):
+    prefix, note = f"note-{gap_ms}-ms", "cracked bead at cable 2"
+    _, second_id = answer_first_frame(page, cluster, prefix, frame_count=8)
+    press_keys(page, "?", gap_ms)
+    press_keys(page, [*note, "Enter"], 200)
+    expect(page.locator("#save-state")).to_have_text(f"Saved {second_id} as “Other defect”")
+    assert find_answer(cluster, second_id)["note"] == note
+    assert list(filter(None, read_labels(cluster, prefix).values())) == ["normal"]
+
+
+@pytest.mark.parametrize(
+    ("name", "keys"),
+    [
+        ("unshifted", "/cracked bead"),
+        ("early", "2456"),
+        ("repeated", "1124"),
+        ("early-typo", ["2", "Backspace", "4"]),
+        ("delete", ["Delete", "4"]),
+        ("two-back", ["Backspace", "Backspace", "4"]),
+    ],
+)
+def test_keys_after_a_refused_key_are_refused_until_a_pause(page, cluster, name, keys):
+    prefix = f"refused-{name}:"
+    first_id, second_id = answer_first_frame(page, cluster, prefix)
+    press_keys(page, keys, 400)
+    page.clock.resume()
+    shown_id = wait_for_frame(page)
+    assert read_labels(cluster, prefix) == {first_id: "normal", second_id: None}
+    check_layout(page, "refused-key", f"{CONTROLS}, #refusal")
+    page.keyboard.press("2")
+    expect(page.locator("#save-state")).to_have_text(f"Saved {shown_id} as “hot_spot”")
+    expect(page.locator("#refusal")).to_be_hidden()
+
+
+@pytest.mark.parametrize("device", ["mouse", "touchscreen"])
+def test_a_double_press_does_not_reach_the_button_that_appears_under_it(page, cluster, device):
+    first_id, second_id = answer_first_frame(page, cluster, f"under-{device}")
+    press = page.mouse.click if device == "mouse" else page.touchscreen.tap
+    for name in ("Other defect", "Back to the classes", "Correct the last", "Keep the saved"):
+        page.clock.run_for(1000)
+        box = page.get_by_role("button", name=name).bounding_box()
+        for _ in range(2):
+            press(box["x"] + 50, box["y"] + 8)
+            page.clock.run_for(250)
+    page.clock.resume()
+    assert wait_for_frame(page) == second_id
+    assert page.text_content("#save-state") == f"Saved {first_id} as “normal”"
+    assert find_answer(cluster, second_id) is None
+
+
+def test_an_answer_that_an_operator_has_corrected_cannot_be_chosen_again(page, cluster):
+    frame_id, _ = answer_first_frame(page, cluster, "overruled")
+    assignment_id = find_answer(cluster, frame_id)["assignment_id"]
+    cluster.create_site_client("site_0").correct_label(assignment_id, "hot_spot")
+    press_keys(page, ["Backspace", "1"], 1000)
+    expect(page.locator("#save-state")).to_contain_text(f"Could not save {frame_id} as “normal”")
+    assert find_answer(cluster, frame_id)["label"] == "hot_spot"
+
+
+def test_a_reopened_other_defect_keeps_its_note(page, cluster):
+    _, frame_id = answer_first_frame(page, cluster, "reopened")
+    press_keys(page, [*"?ring", "Enter"], 1000)
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+    with page.expect_response("**/v1/labels/*"):
+        press_keys(page, ["Backspace", "?", "Enter"], 1000)
+    assert find_answer(cluster, frame_id)["note"] == "ring"
 
 
 @pytest.mark.parametrize(
@@ -240,7 +362,8 @@ def test_a_loading_image_blocks_only_the_classes(page, cluster):
     expect(page.get_by_role("button", name="Cannot label")).to_be_enabled()
     check_layout(page, "loading", CONTROLS)
     page.keyboard.press("1")
-    page.keyboard.press("0")
+    expect(page.locator("#refusal")).to_contain_text("The key “1”")
+    page.get_by_role("button", name="Cannot label").click()
     expect(page.locator("#save-state")).to_have_text("Saved loading as “Cannot label”")
 
 
@@ -256,20 +379,66 @@ def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluste
     site = cluster.description.get_site("site_0")
     open_page(page, f"{site.urls[0]}/review", site.operator_token)
     reviews = page.get_by_role("region", name="Other defects to review")
-    reviews.get_by_role("row", name="unlisted 1 <b>ring expert_0").get_by_role("button").click()
+    reviews.get_by_role("row", name="pack 7 1 <b>ring expert_0").get_by_role("button").click()
     expect(page.locator("canvas")).to_be_visible()
     for label in ("weld_defect", "cold_cell"):
         page.get_by_label("Class", exact=True).select_option(label)
         page.get_by_role("button", name="Save the correction").click()
         expect(page.locator("#save-result")).to_contain_text(f"Saved unlisted as “{label}”")
     expect(reviews).to_contain_text("None.")
-    page.get_by_label("Field").select_option("group_id")
-    page.get_by_label("Id", exact=True).fill("pack 7")
+    page.fill("#search-text", "pack 7")
     page.keyboard.press("Enter")
     expect(page.locator("#search-result")).to_contain_text("cold_cell")
     history = page.locator("#history td:first-child")
     expect(history).to_have_text(["Other defect", "weld_defect", "cold_cell"])
     check_layout(page, "review")
+
+
+def test_the_review_page_follows_new_answers_corrections_and_classes(page, cluster):
+    site, expert = cluster.description.get_site("site_2"), cluster.create_site_client("site_2", 0)
+    open_page(page, f"{site.urls[0]}/review", site.operator_token)
+    reviews = page.get_by_role("region", name="Other defects to review")
+    expect(reviews).to_contain_text("None.")
+    queue_frames(cluster, "site_2", ["bulged"], group_id="pack 9")
+    expert.save_other_defect(expert.claim_assignment()["assignment_id"], "a bulge")
+    expect(reviews).to_contain_text("a bulge")
+    page.get_by_role("link", name="Dashboard").click()
+    page.locator(".notice", has_text="other defect").get_by_role("link").click()
+
+    result = page.locator("#search-result")
+    for text in ("bulged ", " pack 9"):
+        for query, expected in (("absent", "No frame or pack “absent”"), (text, "a bulge")):
+            page.fill("#search-text", query)
+            page.keyboard.press("Enter")
+            expect(result).to_contain_text(expected)
+    result.get_by_role("button", name="Open").click()
+    run_command("federation", "add-class", cluster.directory / "federation.toml", "swelling")
+    page.get_by_label("Class", exact=True).select_option("swelling")
+    page.get_by_role("button", name="Save the correction").click()
+    expect(result).to_contain_text("swelling")
+    expect(reviews).to_contain_text("None.")
+
+
+@pytest.mark.parametrize("absence", ["stopped", "hidden", "unattended"])
+def test_no_frame_is_claimed_for_an_absent_expert(page, cluster, absence):
+    hide_page = "(value) => Object.defineProperty(document, 'hidden', { value, writable: true })"
+    operator = cluster.create_site_client("site_0")
+    page.clock.install()
+    open_labeling_page(page, cluster)
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+    page.get_by_label("Stop after this frame").set_checked(absence == "stopped")
+    page.evaluate(hide_page, absence == "hidden")
+    page.clock.fast_forward("10:00" if absence == "unattended" else 1)
+    for index in range(4):
+        with page.expect_response("**/v1/queue"):
+            if index == 2:
+                queue_frames(cluster, "site_0", [absence])
+    assert list(operator.iterate_items("/v1/claims")) == []
+    check_layout(page, absence, "#empty-queue > *, #save-state")
+    page.evaluate(hide_page, False)
+    page.get_by_label("Stop after this frame").uncheck()
+    page.mouse.click(100, 300)
+    assert wait_for_frame(page) == absence
 
 
 def test_caps_lock_does_not_change_a_key(page, cluster):

@@ -1,14 +1,15 @@
 // The labeling page: claim a frame, wait for an answer, save it, and repeat.
 //
-// A class is accepted only for a frame that the expert has had time to see. An unacknowledged
-// answer is resent after a reload.
+// A class is accepted only for a frame that the expert has had time to see. Each action changes the
+// view at once, while answers are saved in order. Unacknowledged ones are resent after a reload.
 
 import {
   describeAnswer,
   enableActions,
   highlightAnswer,
+  resetNote,
+  setActionHandler,
   showClasses,
-  waitForAction,
 } from "./answers.js";
 import { ApiError, callApi, sleep, storage } from "./api.js";
 import { createBadge, formatTime, getElement } from "./dom.js";
@@ -17,12 +18,15 @@ import { watchRequest } from "./outage.js";
 import { showPicture } from "./picture.js";
 import { startSession, waitForTick } from "./session.js";
 
-/** The default double-click interval of desktop systems. See journal/labeling-page.md. */
-const MIN_ANSWER_INTERVAL_MS = 500;
 /** A press that follows the picture sooner cannot be a reaction to it. */
 const MIN_DISPLAY_MS = 200;
+const UNATTENDED_MS = 5 * 60_000;
+const FRAME_ACTIONS = ["open-note", "discard", "classify", "save-note"];
 
-let answerInterval = Promise.resolve();
+let viewController = new AbortController();
+let shownAssignment = null;
+let hasOpenFrame = false;
+let lastInputTime = Date.now();
 let pendingSave = Promise.resolve();
 
 function showSaveState(tone, textContent) {
@@ -42,120 +46,154 @@ function showMessage(title, reason = "", forecast = "") {
   showSection("empty-queue", title);
 }
 
-function showFrameHeading(assignment, badge) {
+/** Resolve once the picture of `assignment` is on the page. */
+function showFrame(assignment, badge, answer, signal) {
   const { frame_id: frameId, captured_at: capturedAt } = assignment;
+  shownAssignment = assignment;
   getElement("frame-id").textContent = frameId;
   getElement("frame-time").textContent = capturedAt && `Captured ${formatTime(capturedAt)}`;
   getElement("frame-note").replaceChildren(badge);
   showClasses(assignment.classes);
+  highlightAnswer(answer);
   showSection("frame", "● Frame to label");
+  return showPicture(getElement("picture"), assignment, signal);
 }
 
-/** Show `assignment`, and resolve with an answer or with an action of one of `otherTypes`. */
-async function presentFrame(assignment, badge, otherTypes, savedAnswer) {
-  const controller = new AbortController();
-  const { signal } = controller;
-  const enable = (...types) => signal.aborted || enableActions([...otherTypes, ...types]);
-  showFrameHeading(assignment, badge);
-  highlightAnswer(savedAnswer);
-  const display = showPicture(getElement("picture"), assignment, signal).then(() =>
-    sleep(MIN_DISPLAY_MS),
-  );
-  Promise.all([answerInterval, sleep(MIN_DISPLAY_MS)]).then(async () => {
-    enable("discard");
-    await display;
-    enable("discard", "classify");
+/** End the current view, and run `showView(signal)` until it is ended in turn. */
+function startView(showView) {
+  viewController.abort();
+  viewController = new AbortController();
+  const { signal } = viewController;
+  showView(signal).catch((error) => {
+    if (!signal.aborted) throw error;
   });
-  const action = await waitForAction();
-  controller.abort();
-  enableActions([]);
-  answerInterval = sleep(MIN_ANSWER_INTERVAL_MS);
-  return action;
 }
 
-async function presentEmptyQueue(otherTypes) {
-  showMessage("No frames to label", ...describeEmptyQueue(await callSite("GET", "/v1/queue")));
-  enableActions(otherTypes);
-  const action = await Promise.race([waitForAction(), waitForTick().then(() => ({}))]);
-  enableActions([]);
-  return action;
+function enableWithCorrection(types, signal) {
+  signal.throwIfAborted();
+  enableActions(storage.get("lastAnswer") ? [...types, "correct"] : types);
 }
 
-function callSite(method, path) {
-  return watchRequest(callApi(method, path), ({ warnings }) =>
+async function callSite(method, path, signal) {
+  const result = await watchRequest(callApi(method, path, { signal }), ({ warnings }) =>
     showMessage(
       "The site is unavailable",
       "Your saved answers are kept. Tell your operator:",
       warnings[0],
     ),
   );
+  signal.throwIfAborted();
+  return result;
 }
 
-function describeRefusal({ status }, answer) {
+/** Return an assignment, or else show why there is none. */
+async function claimFrame(signal) {
+  // An unanswered frame delays every site's model, so none is claimed for an absent expert.
+  const isOffDuty = getElement("stop").checked || document.hidden;
+  const mayBeAbsent = isOffDuty || Date.now() - lastInputTime > UNATTENDED_MS;
+  let queue = mayBeAbsent ? await callSite("GET", "/v1/queue", signal) : null;
+  if (!isOffDuty && !queue?.queued_count) {
+    const assignment = await callSite("POST", "/v1/claims", signal);
+    if (assignment) return assignment;
+  }
+  queue ??= await callSite("GET", "/v1/queue", signal);
+  if (getElement("stop").checked) {
+    showMessage("You have stopped", "Close the page, or clear “Stop after this frame” to go on.");
+  } else if (queue.queued_count) {
+    showMessage("● Frames are waiting", "Click anywhere or press Enter to start.");
+  } else {
+    showMessage("No frames to label", ...describeEmptyQueue(queue));
+  }
+}
+
+async function waitForAssignment(signal) {
+  for (;;) {
+    if (storage.get("isSigningOut")) viewController.abort();
+    try {
+      const assignment = await claimFrame(signal);
+      hasOpenFrame = Boolean(assignment);
+      if (assignment) return assignment;
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      showMessage("Labeling is suspended", "Tell your operator:", `${error.message}.`);
+    }
+    enableWithCorrection([], signal);
+    await waitForTick();
+  }
+}
+
+async function showNextFrame(signal) {
+  enableWithCorrection(["open-note"], signal);
+  await pendingSave;
+  const assignment = await waitForAssignment(signal);
+  const badge = createBadge("neutral", `${storage.get("savedCount") ?? 0} saved this session`);
+  const display = showFrame(assignment, badge, undefined, signal).then(() => sleep(MIN_DISPLAY_MS));
+  enableWithCorrection(["open-note"], signal);
+  await sleep(MIN_DISPLAY_MS);
+  enableWithCorrection(["open-note", "discard"], signal);
+  await display;
+  enableWithCorrection(FRAME_ACTIONS, signal);
+}
+
+/** The expert has seen this frame before, so the next key may answer it. */
+function showLastFrame(signal) {
+  const { assignment, answer } = storage.get("lastAnswer");
+  const badge = createBadge("warning", "Correcting the last answer");
+  const { classes } = storage.get("session");
+  resetNote(answer?.note);
+  enableActions([...FRAME_ACTIONS, "cancel"]);
+  return showFrame({ ...assignment, classes, isCorrection: true }, badge, answer, signal);
+}
+
+function describeRefusal({ status }, assignment) {
   if (status === 400) return "the list of classes has changed. Choose again.";
-  if (answer.replace)
+  if (assignment.isCorrection)
     return "the saved answer can no longer be changed here. Ask your operator to correct it.";
   return "the frame was already answered in another tab, or was withdrawn.";
 }
 
-async function sendAnswer({ assignment, answer }) {
+async function sendOldestAnswer() {
+  const [{ assignment, answer }] = storage.get("unsavedAnswers");
   const description = `${assignment.frame_id} as “${describeAnswer(answer)}”`;
-  highlightAnswer(answer);
+  const path = `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`;
   showSaveState("warning", `Saving ${description}…`);
   try {
-    await callApi("PUT", `/v1/labels/${encodeURIComponent(assignment.assignment_id)}`, {
-      body: answer,
-    });
-    storage.set("savedAnswer", { assignment, answer });
-    storage.set("savedCount", storage.get("savedCount") + (answer.replace ? 0 : 1));
+    const body = { ...answer, replace: assignment.isCorrection };
+    const saved = await callApi("PUT", path, { body });
+    // The site acknowledges the repeat of an answer that an operator has since corrected.
+    if (saved.correction_count && saved.label !== answer.label) throw new ApiError(409);
+    storage.set("savedCount", storage.get("savedCount") + (assignment.isCorrection ? 0 : 1));
     showSaveState("good", `Saved ${description}`);
   } catch (error) {
-    showSaveState("bad", `Could not save ${description}: ${describeRefusal(error, answer)}`);
+    showSaveState("bad", `Could not save ${description}: ${describeRefusal(error, assignment)}`);
+    if (storage.get("unsavedAnswers").length === 1) storage.set("lastAnswer", { assignment });
   }
-  storage.set("unsavedAnswer", null);
+  storage.set("unsavedAnswers", storage.get("unsavedAnswers").slice(1));
 }
 
-function saveAnswer(submission) {
-  storage.set("unsavedAnswer", submission);
-  pendingSave = sendAnswer(submission);
-  return pendingSave;
+const scheduleSave = () => (pendingSave = pendingSave.then(sendOldestAnswer));
+
+function handleAction(type, answer) {
+  if (answer) {
+    const submission = { assignment: shownAssignment, answer };
+    storage.set("lastAnswer", submission);
+    storage.set("unsavedAnswers", [...(storage.get("unsavedAnswers") ?? []), submission]);
+    highlightAnswer(answer);
+    scheduleSave();
+  }
+  startView(type === "correct" ? showLastFrame : showNextFrame);
 }
 
-async function correctLastAnswer() {
-  const { assignment, answer: savedAnswer } = storage.get("savedAnswer");
-  const badge = createBadge("warning", "Correcting the last answer");
-  assignment.classes = storage.get("session").classes;
-  const { answer } = await presentFrame(assignment, badge, ["cancel"], savedAnswer);
-  if (answer) await saveAnswer({ assignment, answer: { ...answer, replace: true } });
-}
-
-async function labelNextFrame() {
-  const assignment = await callSite("POST", "/v1/claims");
-  const badge = createBadge("neutral", `${storage.get("savedCount") ?? 0} saved this session`);
-  const otherTypes = storage.get("savedAnswer") ? ["correct"] : [];
-  const { type, answer } = await (assignment
-    ? presentFrame(assignment, badge, otherTypes)
-    : presentEmptyQueue(otherTypes));
-  if (answer) await saveAnswer({ assignment, answer });
-  if (type === "correct") await correctLastAnswer();
-}
-
-if (storage.get("unsavedAnswer")) saveAnswer(storage.get("unsavedAnswer"));
+storage.get("unsavedAnswers")?.forEach(scheduleSave);
 const session = await startSession(["expert"], "Expert token", () => pendingSave);
 showClasses(session.classes);
 window.onbeforeunload = (event) => {
-  if (storage.get("unsavedAnswer")) event.preventDefault();
+  if (hasOpenFrame || storage.get("unsavedAnswers")?.length) event.preventDefault();
 };
+for (const type of ["keydown", "pointerdown"]) {
+  addEventListener(type, () => (lastInputTime = Date.now()));
+}
 // Chromium does not freeze a background tab that holds a Web Lock.
 navigator.locks.request("labeling", { mode: "shared" }, () => new Promise(() => {}));
-
-await pendingSave;
-while (!storage.get("isSigningOut")) {
-  try {
-    await labelNextFrame();
-  } catch (error) {
-    if (!(error instanceof ApiError)) throw error;
-    showMessage("Labeling is suspended", "Tell your operator:", `${error.message}.`);
-    await waitForTick();
-  }
-}
+setActionHandler(handleAction);
+startView(showNextFrame);

@@ -1,32 +1,37 @@
 // The operator's review page: reports of unlisted defects, and corrections of any answer.
 
-import { callApi, storage } from "./api.js";
-import { createPagedPanel, createTable, showResult } from "./components.js";
-import { createButton, createNotice, formatTime, getElement } from "./dom.js";
+import { callApi, sleep, storage } from "./api.js";
+import { createPagedPanel, createTable, showResult, updateChildren } from "./components.js";
+import { createButton, createElement, createNotice, formatTime, getElement } from "./dom.js";
 import { showPicture } from "./picture.js";
 import { startSession } from "./session.js";
 
+const REFRESH_INTERVAL_MS = 5000;
 const SEARCH_TIMEOUT_MS = 60_000;
 const STATE_NAMES = { other_defect: "Other defect", unlabelable: "Cannot label" };
 
+const foundAnswers = createElement("div");
 const lists = [
   createPagedPanel("Other defects to review", "/v1/reviews", renderAnswers),
   createPagedPanel("All labels", "/v1/labels", renderAnswers),
 ];
 let detailController = new AbortController();
+let shownId = null;
+let foundIds = [];
 
 const describeState = ({ label, state }) => label ?? STATE_NAMES[state] ?? state;
 
-const refreshLists = () => Promise.all(lists.map((list) => list.refresh()));
+const getAssignment = (assignmentId) => callApi("GET", `/v1/assignments/${assignmentId}`);
 
 function renderAnswers(items) {
   const rows = items.map((item) => [
     item.frame_id,
+    item.group_id,
     item.note ?? describeState(item),
     item.expert ?? "imported",
     createButton("Open", () => showDetail(item.assignment_id)),
   ]);
-  return createTable(rows, ["Frame", "Answer or note", "Expert", ""]);
+  return createTable(rows, ["Frame", "Pack", "Answer or note", "Expert", ""]);
 }
 
 function showHistory(detail) {
@@ -37,16 +42,31 @@ function showHistory(detail) {
       : detail.expert;
     return [describeState(answer), answer.note, author ?? "imported", answer.first_model_version];
   });
-  getElement("history").replaceChildren(
-    createTable(rows, ["Answer", "Note", "By", "First version"]),
-  );
+  const table = createTable(rows, ["Answer", "Note", "By", "First version"]);
+  updateChildren(getElement("history"), [table]);
 }
 
-async function saveCorrection(assignmentId, signal) {
+function showClassOptions() {
+  const options = storage.get("session").classes.map((name) => new Option(name, name));
+  updateChildren(getElement("class"), [new Option("Choose a class", ""), ...options]);
+}
+
+async function refreshPage() {
+  const [assignmentId, assignmentIds] = [shownId, foundIds];
+  const [detail, items] = await Promise.all([
+    assignmentId && getAssignment(assignmentId),
+    Promise.all(assignmentIds.map(getAssignment)),
+    ...lists.map((list) => list.refresh()),
+  ]);
+  if (detail && assignmentId === shownId) showHistory(detail);
+  if (assignmentIds === foundIds) updateChildren(foundAnswers, [renderAnswers(items)]);
+  showClassOptions();
+}
+
+async function saveCorrection(assignmentId) {
   const body = { label: getElement("class").value };
   const result = await callApi("POST", `/v1/labels/${assignmentId}/corrections`, { body });
-  if (!signal.aborted) showHistory(result);
-  refreshLists();
+  await refreshPage();
   const text = `Saved ${result.frame_id} as “${result.label}”. ${result.message}`;
   return createNotice(result.training === "full" ? "good" : "warning", text);
 }
@@ -55,16 +75,17 @@ async function showDetail(assignmentId) {
   detailController.abort();
   detailController = new AbortController();
   const { signal } = detailController;
-  const detail = await callApi("GET", `/v1/assignments/${assignmentId}`);
+  const detail = await getAssignment(assignmentId);
   if (signal.aborted) return;
+  shownId = assignmentId;
   getElement("frame-id").textContent = detail.frame_id;
   getElement("frame-facts").textContent =
-    `Group: ${detail.group_id ?? "–"} · Captured: ${formatTime(detail.captured_at)}`;
-  const options = storage.get("session").classes.map((name) => new Option(name, name));
-  getElement("class").replaceChildren(new Option("Choose a class", ""), ...options);
+    `Pack: ${detail.group_id ?? "–"} · Captured: ${formatTime(detail.captured_at)}`;
+  showClassOptions();
+  getElement("correction").reset();
   getElement("correction").onsubmit = (event) => {
     event.preventDefault();
-    showResult(getElement("save-result"), "Saving…", saveCorrection(assignmentId, signal));
+    showResult(getElement("save-result"), "Saving…", saveCorrection(assignmentId));
   };
   getElement("save-result").replaceChildren();
   showHistory(detail);
@@ -73,18 +94,28 @@ async function showDetail(assignmentId) {
   scrollTo(0, 0);
 }
 
-async function findAnswers(query) {
-  const { items } = await callApi("GET", `/v1/labels?${query}`, { timeoutMs: SEARCH_TIMEOUT_MS });
-  return renderAnswers(items);
+async function findAnswers(text) {
+  const requests = [...new Set([text, text.trim() || text])].flatMap((id) =>
+    ["frame_id", "group_id"].map((field) => {
+      const query = new URLSearchParams({ [field]: id });
+      return callApi("GET", `/v1/labels?${query}`, { timeoutMs: SEARCH_TIMEOUT_MS });
+    }),
+  );
+  const items = (await Promise.all(requests)).flatMap((page) => page.items);
+  foundIds = [...new Set(items.map((item) => item.assignment_id))];
+  if (!items.length) return createNotice("neutral", `No frame or pack “${text}” has an answer.`);
+  await refreshPage();
+  return foundAnswers;
 }
 
 await startSession(["operator"], "Operator token");
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
-  const query = new URLSearchParams({
-    [getElement("search-field").value]: getElement("search-text").value,
-  });
-  showResult(getElement("search-result"), "Searching…", findAnswers(query));
+  const request = findAnswers(getElement("search-text").value);
+  showResult(getElement("search-result"), "Searching…", request);
 };
 getElement("search").parentElement.after(...lists.map((list) => list.element));
-await refreshLists();
+for (;;) {
+  await refreshPage();
+  await sleep(REFRESH_INTERVAL_MS);
+}

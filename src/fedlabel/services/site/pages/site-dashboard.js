@@ -21,6 +21,7 @@ import {
   createButton,
   createElement,
   createNote,
+  createNotice,
   formatCount,
   formatTime,
   getElement,
@@ -36,6 +37,12 @@ function formatBytes(byteCount) {
 }
 
 const formatPercent = (fraction) => `${Math.floor(100 * fraction)}%`;
+
+function renderReviewNotices({ review_count: count }) {
+  const text = `Answers of “other defect” that wait for an operator's review: ${formatCount(count)}. `;
+  const link = createElement("a", { href: "/review", hidden: !isOperator }, "Review them");
+  return count ? [createNotice("warning", text, link)] : [];
+}
 
 function renderFigures({ labeling, pool, privacy, protocol }) {
   return [
@@ -144,6 +151,7 @@ function createDefectPanel() {
 }
 
 const renderStatus = (status) => [
+  ...renderReviewNotices(status.labeling),
   ...renderFigures(status),
   renderBatch(
     status.protocol.batch,
