@@ -259,10 +259,10 @@ def test_keys_after_a_refused_key_are_refused_until_a_pause(page, cluster, name,
     prefix = f"refused-{name}:"
     first_id, second_id = answer_first_frame(page, cluster, prefix)
     press_keys(page, keys, 400)
+    check_layout(page, "refused-key", f"{CONTROLS}, #refusal")
     page.clock.resume()
     shown_id = wait_for_frame(page)
     assert read_labels(cluster, prefix) == {first_id: "normal", second_id: None}
-    check_layout(page, "refused-key", f"{CONTROLS}, #refusal")
     page.keyboard.press("2")
     expect(page.locator("#save-state")).to_have_text(f"Saved {shown_id} as “hot_spot”")
     expect(page.locator("#refusal")).to_be_hidden()

@@ -113,6 +113,7 @@ def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):
     page.clock.install(time=0)
     open_page(page, site.urls[0], site.expert_tokens[0])
     page.clock.pause_at(3600)
+    page.keyboard.press("Shift")
     expect(page.locator("#empty-forecast")).to_contain_text("The round at 1 Mar 2027, 08:30")
     batch = run_scheduled_round(cluster, FIRST_ROUND_TIME)
     expect(page).to_have_title("● Frame to label · fedlabel")

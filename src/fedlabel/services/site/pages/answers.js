@@ -13,6 +13,7 @@ const NEUTRAL_KEYS = ["+", "-", " ", "Escape"];
 const DOUBLE_PRESS_MS = 500;
 const DOUBLE_PRESS_PIXELS = 40;
 const REFUSAL_PAUSE_MS = 1000;
+const REFUSAL_DISPLAY_MS = 10_000;
 const ANSWER_TYPES = ["classify", "discard"];
 const ALL_TYPES = [...ANSWER_TYPES, "open-note", "save-note", "correct", "cancel"];
 
@@ -24,6 +25,7 @@ let shownClasses = null;
 let handleAction = () => {};
 let enabledTypes = [];
 let hold = { types: [] };
+let refusalTimer;
 let lastClick = { time: -Infinity };
 
 export const describeAnswer = (answer) =>
@@ -59,6 +61,8 @@ function holdActions(types, durationMs) {
 
 function refuseInput(reason) {
   if (hold.types !== ALL_TYPES) refusal.textContent = `${reason} Pause, and check the frame.`;
+  clearTimeout(refusalTimer);
+  refusalTimer = setTimeout(() => (refusal.textContent = ""), REFUSAL_DISPLAY_MS);
   holdActions(ALL_TYPES, REFUSAL_PAUSE_MS);
 }
 
