@@ -5,7 +5,7 @@ import asyncio
 from fedlabel.storage.store.blobs import CHUNK_BYTES
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store_server.install import ETCD_VARIABLE
-from fedlabel.storage.store_server.packages import unpack_conda_package
+from tests.support.old_etcd import install_old_etcd
 from tests.support.store import run_store_members
 
 
@@ -20,8 +20,8 @@ async def read_during_writes(config, values):
 
 
 def test_snapshot_is_complete_and_of_one_revision(tmp_path, monkeypatch):
-    (tmp_path / "package").mkdir()  # Only etcd 3.4 limits the size of a response.
-    monkeypatch.setenv(ETCD_VARIABLE, str(unpack_conda_package(tmp_path / "package")))
+    # Only etcd 3.4 limits the size of a response.
+    monkeypatch.setenv(ETCD_VARIABLE, str(install_old_etcd(tmp_path)))
     values = {f"chunks/{index}": bytes([index]) * CHUNK_BYTES for index in range(20)}
     with run_store_members(tmp_path) as (cluster, names):
         items = asyncio.run(read_during_writes(cluster.configs[names[0]], values))

@@ -5,13 +5,13 @@ import time
 
 import pytest
 
-from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.errors import FedlabelError, InvalidInputError, UnavailableError
 from fedlabel.operations.deployment.processes import get_log_file
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store_server.install import ETCD_VARIABLE, find_etcd
-from fedlabel.storage.store_server.packages import unpack_conda_package
+from fedlabel.storage.store_server.install import ETCD_VARIABLE, TOOLS_VARIABLE, find_etcd
 from tests.support.cluster import wait_until
+from tests.support.old_etcd import install_old_etcd
 from tests.support.store import retry_call, run_store_members
 
 MOCK_SCRIPT = """#!/bin/sh
@@ -65,6 +65,22 @@ def test_the_setting_takes_precedence_over_path(tmp_path, monkeypatch):
         find_etcd()
 
 
+@pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.16"])
+def test_the_setting_cannot_select_a_version_with_wrong_answers(tmp_path, monkeypatch, version):
+    monkeypatch.setenv(ETCD_VARIABLE, str(write_mock(tmp_path / "etcd", version)))
+    with pytest.raises(InvalidInputError, match="can give wrong answers"):
+        find_etcd()
+
+
+def test_a_failed_installation_does_not_fall_back_to_3_4_16(tmp_path, monkeypatch):
+    monkeypatch.delenv(ETCD_VARIABLE, raising=False)
+    for variable in ("PATH", TOOLS_VARIABLE):
+        monkeypatch.setenv(variable, str(tmp_path))
+    write_mock(tmp_path / "etcd-3.4.16", "3.4.16")
+    with pytest.raises(FedlabelError, match=f"apt-get.*set {ETCD_VARIABLE}"):
+        find_etcd()
+
+
 def test_a_new_version_gets_its_flags_and_restarts_back_off(stopped_cluster, start_members):
     start_members("3.7.4", rejected_flag="experimental-")
     wait_until(lambda: len(list_exits(stopped_cluster)) >= 4)
@@ -78,7 +94,9 @@ def test_a_new_version_gets_its_flags_and_restarts_back_off(stopped_cluster, sta
     [
         ("3.5.30", None, "pre-vote", "flag provided but not defined"),
         ("3.6.9", None, "unknown", "which etcd 3.4.16 wrote; use etcd 3.4 or 3.5"),
-        ("3.4.45", "3.5.30", "unknown", "which etcd 3.5.30 wrote; use etcd 3.5 or 3.6"),
+        ("3.4.45", "3.5.32", "unknown", "which etcd 3.5.32 wrote; use etcd 3.5 or 3.6"),
+        ("3.6.11", "3.5.30", "unknown", r"use etcd 3.5.32\+ first"),
+        ("3.7.0", "3.6.9", "unknown", r"use etcd 3.6.11\+ first"),
     ],
 )
 @pytest.mark.timeout(60)
@@ -95,8 +113,7 @@ def test_an_unsuitable_executable_is_refused_and_the_data_is_kept(
 
 
 async def test_data_of_etcd_3_4_16_opens_with_the_default_executable(tmp_path, monkeypatch):
-    (tmp_path / "package").mkdir()
-    monkeypatch.setenv(ETCD_VARIABLE, str(unpack_conda_package(tmp_path / "package")))
+    monkeypatch.setenv(ETCD_VARIABLE, str(install_old_etcd(tmp_path)))
     with run_store_members(tmp_path) as (cluster, names):
         async with open_store(cluster.configs[names[0]]) as store:
             revision = await retry_call(store.commit, {}, {"key": b"value"})

@@ -1,9 +1,12 @@
 """Failover and disk recovery on real etcd members."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 import signal
+import socket
+import zlib
 
 import pytest
 
@@ -12,6 +15,7 @@ from fedlabel.operations.deployment.processes import get_log_file
 from fedlabel.storage.store.etcd import EtcdStore
 from fedlabel.storage.store.gateway import open_gateway
 from fedlabel.storage.store_server.admission import OVERRIDE_FILE_NAME
+from fedlabel.storage.store_server.install import ETCD_VARIABLE, find_etcd
 from fedlabel.storage.store_server.process import QUOTA_VARIABLE, get_etcd_directory
 from fedlabel.storage.store_server.wal import LogPosition, read_log_position
 from tests.support.cluster import wait_until
@@ -49,8 +53,14 @@ class Members:
         directory = self.configs[index].data_directory
         directory.with_name("copy").rename(directory)
 
+    def read_log(self, index):
+        return get_log_file(self.configs[index]).read_text()
+
+    def list_previous_copies(self, index):
+        return list(self.configs[index].data_directory.glob("etcd-previous-*"))
+
     def wait_for_log(self, index, text):
-        wait_until(lambda: text in get_log_file(self.configs[index]).read_text())
+        wait_until(lambda: text in self.read_log(index))
 
     async def write_key(self, key, value=b"value"):
         await retry_call(self.store.commit, {}, {key: value})
@@ -115,6 +125,94 @@ async def test_two_lost_disks_need_the_operator(members):
     (members.configs[0].data_directory / OVERRIDE_FILE_NAME).touch()
     members.start(0)
     await members.assert_replicated("acknowledged")
+    wait_until(lambda: not members.list_previous_copies(0))
+
+
+@pytest.fixture
+def intercept_etcd(tmp_path, monkeypatch):
+    """Request it before `members`, whose processes keep the environment of their first start."""
+    path, hook_file = tmp_path / "intercepted-etcd", tmp_path / "hook.sh"
+    hook_file.touch()
+    path.write_text(f'#!/bin/sh\n. {hook_file}\nexec {find_etcd()} "$@"')
+    path.chmod(0o755)
+    monkeypatch.setenv(ETCD_VARIABLE, str(path))
+
+    def run_on_flag(flag, script):
+        hook_file.write_text(f'case "$*" in *--version*) ;; *{flag}*) {script};; esac')
+
+    return run_on_flag
+
+
+def hash_files(directory):
+    paths = [directory / "member/snap/db", *directory.glob("member/wal/*.wal")]
+    return {path.name: zlib.crc32(path.read_bytes()) for path in paths}
+
+
+async def test_the_last_disk_survives_a_failed_rebuild(intercept_etcd, members):
+    await members.write_key("acknowledged")
+    members.kill(0, 1, 2)
+    members.erase_disk(1)
+    members.erase_disk(2)
+    expected = hash_files(directory := get_etcd_directory(members.configs[0]))
+    intercept_etcd("force-new-cluster", f"truncate -s 100 {directory}/member/wal/*.wal; exit 2")
+    (members.configs[0].data_directory / OVERRIDE_FILE_NAME).touch()
+    members.start(1, 2, wait=False)
+    for index in (1, 2):
+        members.wait_for_log(index, "not starting etcd")
+    members.start(0, wait=False)
+    members.wait_for_log(0, "etcd exited with status 2")
+    with pytest.raises(UnavailableError):  # No empty store takes the place of the data.
+        await members.store.get("acknowledged")
+    assert list(map(hash_files, members.list_previous_copies(0))) == [expected]
+
+
+async def test_a_damaged_disk_is_kept_until_its_replacement_votes(
+    intercept_etcd, members, tmp_path
+):
+    await members.write_key("acknowledged")
+    members.kill(0)
+    (get_etcd_directory(members.configs[0]) / "member/snap/db").write_bytes(b"damaged" * 9999)
+    intercept_etcd("state=existing", f"[ -e {tmp_path}/unblocked ] || exit 1")
+    members.start(0, wait=False)
+    wait_until(lambda: members.read_log(0).count("the learner stopped") >= 2)
+    (copy,) = members.list_previous_copies(0)
+    assert (copy / "member/snap/db").read_bytes().startswith(b"damaged")
+    (tmp_path / "unblocked").touch()
+    await members.assert_replicated("acknowledged")
+    wait_until(lambda: not members.list_previous_copies(0))
+
+
+@pytest.mark.parametrize("cause", ["port", "signal"])
+async def test_exits_for_another_cause_do_not_replace_the_disk(
+    intercept_etcd, members, tmp_path, cause
+):
+    async def get_member_id():
+        return (await members.call_member(0, "/v3/maintenance/status", {}))["header"]["member_id"]
+
+    member_id = await get_member_id()
+    members.kill(0)
+    with contextlib.ExitStack() as stack:
+        if cause == "port":
+            address = members.configs[0].peer_listen_address
+            stack.enter_context(socket.create_server((address.host, address.port)))
+        else:
+            is_allowed = f'[ -e {tmp_path}/unblocked ] || echo "$*" | grep -q probe'
+            intercept_etcd("data-dir", f"{is_allowed} || kill -9 $$")
+        members.start(0, wait=False)
+        wait_until(lambda: members.read_log(0).count("starting etcd") >= 5)
+    (tmp_path / "unblocked").touch()
+    assert await get_member_id() == member_id
+
+
+async def test_etcd_is_stopped_with_sigterm(intercept_etcd, members, tmp_path):
+    members.kill(0)
+    loop = f"trap 'sleep 0.1; touch {tmp_path}/stopped; exit' TERM; echo trapping; "
+    loop += "while :; do sleep 0.05; done"
+    intercept_etcd("data-dir", loop)
+    members.start(0, wait=False)
+    members.wait_for_log(0, "trapping")
+    members.cluster.stop(members.names[:1])
+    assert (tmp_path / "stopped").exists()
 
 
 async def test_a_commit_delayed_in_a_paused_member_is_not_applied_again(members):

@@ -156,3 +156,8 @@ def test_seconds_that_partly_resemble_dates_stay_seconds(start):
 def test_compact_date_with_a_short_year_is_refused(digits):
     with pytest.raises(InvalidInputError, match=f"'{digits}' is ambiguous"):
         read_time_column([digits])
+
+
+def test_nul_padding_does_not_split_a_group():
+    (batch,) = read_frame_batches(b"frame_id,group_id,f0\na,pack,1\nb,pack\0\0,2\n", 1)
+    assert batch.group_ids.to_pylist() == ["pack", "pack"]

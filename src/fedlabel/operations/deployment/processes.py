@@ -19,7 +19,7 @@ from fedlabel.operations.deployment.fork_server import DetachRequest, NodeReques
 from fedlabel.operations.deployment.runner import START_ORDER
 from fedlabel.storage.node.config import STORE_ROLES, NodeConfig
 from fedlabel.storage.node.pid_file import find_pid
-from fedlabel.storage.store_server.install import prepare_etcd
+from fedlabel.storage.store_server.install import find_etcd
 
 _TERMINATE_TIMEOUT_SECONDS = 5.0
 _KILL_TIMEOUT_SECONDS = 60.0
@@ -59,7 +59,7 @@ class NodeLauncher:
             stopped = [config for config in configs if find_pid(config.config_file) is None]
             stopped.sort(key=lambda config: START_ORDER.index(config.role))
             if any(config.role in STORE_ROLES for config in stopped):
-                prepare_etcd()
+                find_etcd()  # Only this process can show the progress and errors of an install.
             nodes = [
                 NodeRequest(
                     config.role,

@@ -25,18 +25,20 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """`None` for an empty disk. A lower bound while the member is voting."""
     is_voting: bool = False
     is_failing: bool = False
-    """etcd repeatedly exits soon after it starts on this disk."""
+    """etcd repeatedly exits soon after it starts on this disk, but starts on an empty one."""
+    has_previous_copy: bool = False
+    """A rebuild or a replacement has not finished."""
 
     @property
     def is_unused(self) -> bool:
         """Whether the log has at most the initial membership, which etcd writes in term 1."""
-        return self.position is None or self.position.term <= 1
+        return (self.position is None or self.position.term <= 1) and not self.has_previous_copy
 
 
 class Action(StrEnum):
     BOOTSTRAP = "create a new cluster"
     RESTART = "restart from the local disk"
-    REPLACE = "discard the local disk and rejoin as a learner"
+    REPLACE = "rejoin as a learner with an empty directory"
     FORCE_NEW_CLUSTER = "rebuild the cluster from the local disk alone"
 
 
@@ -87,7 +89,7 @@ def explain_refusal(own: MemberStatus, peers: PeerStatuses) -> str:
             "acknowledged writes; start every store member, with an empty disk if its disk is lost"
         )
     members = [own, *filter(None, peers.values())]
-    survivor_names = [member.name for member in members if member.position]
+    survivor_names = [item.name for item in members if item.position or item.has_previous_copy]
     if len(survivor_names) <= len(members) // 2:
         return (
             "a majority of the store's disks is empty, so acknowledged writes may be lost; put a "

@@ -1,9 +1,11 @@
-"""Find a suitable etcd executable, or install one."""
+"""Find a supported etcd executable, or install Debian's build without root privileges."""
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -11,54 +13,70 @@ from pathlib import Path
 import platformdirs
 
 from fedlabel.errors import FedlabelError, InvalidInputError
-from fedlabel.storage.store_server.packages import PACKAGES
-from fedlabel.storage.store_server.versions import RECOMMENDED_VERSIONS, read_etcd_version
+from fedlabel.storage.store_server.versions import SUPPORTED_VERSIONS, read_etcd_version
 
 ETCD_VARIABLE = "FEDLABEL_ETCD"
 TOOLS_VARIABLE = "FEDLABEL_TOOLS_DIRECTORY"
-_ADVICE = f"install etcd ({RECOMMENDED_VERSIONS}), and put it on PATH or set {ETCD_VARIABLE}"
+_VERSION = "3.5.30"
+_PACKAGE = f"etcd-server:amd64={_VERSION}-2"
+_PACKAGE_SHA256 = "11a4f7e350c5020b83edff5160a6063d4e56ac9cd014d21ce8916378bf96de79"
+_PACKAGE_SOURCE = "deb [trusted=yes] http://deb.debian.org/debian forky main"
+"""`_PACKAGE_SHA256` authenticates the package, so Ubuntu needs no Debian keyring."""
 
 
 def find_etcd() -> Path:
-    """Return `$FEDLABEL_ETCD`, else an `etcd` on `PATH` without known bugs, else a pinned copy."""
+    """Return `$FEDLABEL_ETCD`, else a supported `etcd` on `PATH`, else the pinned build."""
     if setting := os.environ.get(ETCD_VARIABLE):
         if not (executable := shutil.which(setting)):
             raise InvalidInputError(f"{ETCD_VARIABLE}={setting} is not an executable file")
+        read_etcd_version([executable])
         return Path(executable).absolute()
     if executable := shutil.which("etcd"):
         with contextlib.suppress(InvalidInputError):
-            if not read_etcd_version([executable]).has_known_bugs:
-                return Path(executable).absolute()
+            read_etcd_version([executable])
+            return Path(executable).absolute()
     tools_directory = os.environ.get(TOOLS_VARIABLE) or platformdirs.user_cache_dir("fedlabel")
-    directory = Path(tools_directory).absolute()
-    return _find_installed_etcd(directory) or _install_etcd(directory)
+    path = Path(tools_directory, f"etcd-{_VERSION}").absolute()
+    try:
+        if not path.exists():
+            _install_etcd(path)
+    except (FedlabelError, OSError) as error:
+        raise FedlabelError(
+            f"cannot install etcd {_VERSION} ({error}); install one of {SUPPORTED_VERSIONS} "
+            f"yourself, and put it on PATH or set {ETCD_VARIABLE}"
+        ) from error
+    return path
 
 
-def prepare_etcd() -> None:
-    """Install and check etcd in the user's own process, which shows progress and errors."""
-    version = read_etcd_version([find_etcd()])
-    if version.has_known_bugs:
-        print(f"Warning: etcd {version} has known bugs; for production, {_ADVICE}", file=sys.stderr)
-
-
-def _find_installed_etcd(directory: Path) -> Path | None:
-    paths = (directory / f"etcd-{version}" for version in PACKAGES)
-    return next(filter(Path.exists, paths), None)
-
-
-def _install_etcd(directory: Path) -> Path:
-    directory.mkdir(parents=True, exist_ok=True)
-    with (directory / "etcd.lock").open("w") as lock_file:
+def _install_etcd(path: Path) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.with_name("etcd.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if path := _find_installed_etcd(directory):
-            return path
-        for version, unpack_package in PACKAGES.items():
-            print(f"Installing etcd {version} into {directory}", file=sys.stderr)
-            try:
-                with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
-                    executable = unpack_package(Path(temporary_directory))
-                    read_etcd_version([executable])
-                    return executable.rename(directory / f"etcd-{version}")
-            except (FedlabelError, OSError) as error:
-                print(f"Cannot install etcd {version}: {error}", file=sys.stderr)
-    raise FedlabelError(f"no pinned etcd package can be installed on this machine; {_ADVICE}")
+        if not path.exists():
+            print(f"Installing etcd {_VERSION} into {path.parent}", file=sys.stderr)
+            with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+                executable = _unpack_package(Path(directory))
+                read_etcd_version([executable])
+                executable.rename(path)
+
+
+def _unpack_package(directory: Path) -> Path:
+    """Keep the package lists in `directory`, so that no system file changes."""
+
+    def run_program(*command: str | Path) -> None:
+        result = subprocess.run(command, capture_output=True, text=True, cwd=directory)
+        if result.returncode:
+            raise FedlabelError(result.stderr.strip().rpartition("\n")[2])
+
+    (sources_file := directory / "sources.list").write_text(f"{_PACKAGE_SOURCE}\n")
+    settings = {"Etc::sourcelist": sources_file, "Etc::sourceparts": "-"}
+    settings |= {"State::lists": directory / "lists", "Cache": directory}
+    (directory / "lists").mkdir()
+    apt = ["apt-get", *(f"--option=Dir::{name}={value}" for name, value in settings.items())]
+    run_program(*apt, "update")
+    run_program(*apt, "download", _PACKAGE)
+    (archive,) = directory.glob("*.deb")
+    if (sha256 := hashlib.sha256(archive.read_bytes()).hexdigest()) != _PACKAGE_SHA256:
+        raise FedlabelError(f"{_PACKAGE} has SHA-256 {sha256}, not {_PACKAGE_SHA256}")
+    run_program("dpkg-deb", "--extract", archive, "root")
+    return directory / "root/usr/bin/etcd"

@@ -16,7 +16,6 @@ from fedlabel.storage.store_server.process import (
     get_own_member,
     get_quota_bytes,
 )
-from fedlabel.storage.store_server.versions import EtcdVersion
 
 _CHECK_INTERVAL_SECONDS = 2
 _DEFRAGMENT_TIMEOUT_SECONDS = 300
@@ -52,7 +51,7 @@ async def defragment_member(config: NodeConfig, gateway: Gateway) -> None:
     sync_directory(get_etcd_directory(config) / "member/snap")  # etcd does so only since 3.5.37.
 
 
-async def _maintain_once(config: NodeConfig, gateway: Gateway, version: EtcdVersion) -> None:
+async def _maintain_once(config: NodeConfig, gateway: Gateway) -> None:
     async def call(method: str, request: object) -> bytes:
         url = get_own_member(config).client_address.url
         return await gateway.call_member(url, f"/v3/{method}", request, _DEFRAGMENT_TIMEOUT_SECONDS)
@@ -62,8 +61,7 @@ async def _maintain_once(config: NodeConfig, gateway: Gateway, version: EtcdVers
     if not any("NOSPACE" in error and member_id in error for error in status.errors):
         free_bytes = status.db_size - status.db_size_in_use
         is_fragmented = free_bytes > max(_MIN_FREE_BYTES, status.db_size_in_use)
-        # etcd reuses free pages, so disk space is not worth the risk of a corruption.
-        if is_fragmented and _is_own_time_slot(config) and not version.has_known_bugs:
+        if is_fragmented and _is_own_time_slot(config):
             await defragment_member(config, gateway)
     elif status.db_size_in_use < 0.8 * get_quota_bytes():
         await defragment_member(config, gateway)
@@ -80,11 +78,11 @@ async def _maintain_once(config: NodeConfig, gateway: Gateway, version: EtcdVers
         await defragment_member(config, gateway)
 
 
-async def run_maintenance(config: NodeConfig, gateway: Gateway, version: EtcdVersion) -> None:
+async def run_maintenance(config: NodeConfig, gateway: Gateway) -> None:
     """Maintain the member of `config` until cancelled."""
     while True:
         await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
         try:
-            await _maintain_once(config, gateway, version)
+            await _maintain_once(config, gateway)
         except (UnavailableError, OSError) as error:
             logger.debug("postponed store maintenance: %s", error)

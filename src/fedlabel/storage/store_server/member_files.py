@@ -18,12 +18,11 @@ _INTERRUPTED_PATTERNS = ("snap/*.snap.db", "snap/tmp*", "snap/db.tmp*")
 
 def clean_member_files(config: NodeConfig) -> MemberFiles:
     """Delete the copies that etcd makes of a WAL with a torn write, and describe what remains."""
-    etcd_directory = get_etcd_directory(config)
-    directory = etcd_directory / "member"
+    directory = get_etcd_directory(config) / "member"
     for path in directory.glob("wal/*.broken"):
         path.unlink(missing_ok=True)
     leftovers = [path for pattern in _INTERRUPTED_PATTERNS for path in directory.glob(pattern)]
-    leftovers += config.data_directory.glob(f"{etcd_directory.name}-unreadable-*/member")
+    leftovers += config.data_directory.glob("etcd-*/member")
     sequences = [int(path.name.partition("-")[0], 16) for path in directory.glob("wal/*.wal")]
     return MemberFiles(
         min(sequences, default=0), max(sequences, default=0), list(map(str, leftovers))

@@ -41,6 +41,12 @@ class Membership:
         members = msgspec.json.decode(body, type=_MemberList).members
         return {member.peer_urls[0]: member for member in members}
 
+    async def has_all_voters(self) -> bool:
+        """Return whether the store commits, and each configured member has a vote."""
+        await self.commit_barrier()
+        members = (await self._call("list", {})).values()
+        return sum(not member.is_learner for member in members) == len(self._config.store_members)
+
     async def remove_member(self) -> None:
         if member := (await self._call("list", {})).get(self._peer_url):
             await self._call("remove", {"ID": member.member_id})

@@ -10,7 +10,6 @@ import subprocess
 import sys
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
-from typing import NamedTuple
 
 from fedlabel.storage.node.config import Address, NodeConfig, StoreMember
 from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS
@@ -20,10 +19,13 @@ from fedlabel.storage.store_server.versions import (
     read_etcd_version,
     record_etcd_version,
 )
+from fedlabel.storage.store_server.wal import read_log_position
 
 QUOTA_VARIABLE = "FEDLABEL_STORE_QUOTA_BYTES"
 ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
 _PR_SET_PDEATHSIG = 1
+_STOP_TIMEOUT_SECONDS = 1.0
+"""A leader would wait several seconds to hand over to peers that are stopping too."""
 _GO_THREAD_COUNT = 4 if (os.cpu_count() or 1) >= 16 else 2
 """More threads cost CPU time, but a large request then delays fewer small ones."""
 _GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": str(_GO_THREAD_COUNT)}
@@ -89,26 +91,17 @@ def _build_flags(config: NodeConfig, version: EtcdVersion) -> list[str]:
     return _format_flags(flags)
 
 
-class EtcdCommand(NamedTuple):
-    arguments: list[str]
-    version: EtcdVersion
-
-
-def prepare_etcd_command(config: NodeConfig) -> EtcdCommand:
-    """Raise `InvalidInputError` if the executable rejects a flag or cannot open the member's data.
-
-    A failed start would otherwise be taken for a damaged disk, which the member then discards.
-    """
+def prepare_etcd_command(config: NodeConfig) -> list[str]:
+    """Raise `InvalidInputError` if the executable rejects a flag or cannot open the data."""
     executable = find_etcd()
     arguments = [str(executable), *_build_flags(config, read_etcd_version([executable]))]
-    version = read_etcd_version(arguments)
-    record_etcd_version(get_etcd_directory(config), version)
-    return EtcdCommand(arguments, version)
+    record_etcd_version(get_etcd_directory(config), read_etcd_version(arguments))
+    return arguments
 
 
 @contextlib.asynccontextmanager
 async def start_etcd(
-    command: EtcdCommand, extra_flags: Mapping[str, object]
+    command: list[str], extra_flags: Mapping[str, object]
 ) -> AsyncIterator[subprocess.Popen[bytes]]:
     """Run etcd until the block ends or, on Linux, until this process is killed."""
     parent_pid = os.getpid()
@@ -123,7 +116,7 @@ async def start_etcd(
     # etcd refuses to start if an ETCD_* variable duplicates a flag.
     environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
     process = subprocess.Popen(
-        command.arguments + _format_flags(extra_flags),  # The last value of a flag applies.
+        command + _format_flags(extra_flags),  # The last value of a flag applies.
         stdin=subprocess.DEVNULL,
         env=_GO_ENVIRONMENT | environment,
         preexec_fn=request_parent_death_signal,
@@ -131,5 +124,24 @@ async def start_etcd(
     try:
         yield process
     finally:
-        process.kill()  # Safe, and a graceful stop waits seconds for peers that are stopping too.
+        process.terminate()
+        try:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                await asyncio.to_thread(process.wait, _STOP_TIMEOUT_SECONDS)
+        finally:
+            process.kill()
         await asyncio.to_thread(process.wait)
+
+
+async def probe_empty_start(config: NodeConfig, command: list[str], directory: Path) -> bool:
+    """Return whether etcd binds its ports, loads its keys and writes a log in a new `directory`.
+
+    Its cluster has another id and no other running member, so it neither votes nor answers.
+    """
+    urls = [f"probe-{member.name}={member.peer_address.url}" for member in config.store_members]
+    flags = {"name": f"probe-{config.name}", "data-dir": directory}
+    flags |= {"initial-cluster": ",".join(urls), "initial-cluster-token": "probe"}
+    async with start_etcd(command, flags) as process:
+        while process.poll() is None and read_log_position(directory) is None:
+            await asyncio.sleep(0.1)
+        return process.poll() is None

@@ -16,22 +16,21 @@ from aiohttp import web
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.backoff import STABLE_SECONDS, RestartBackoff
 from fedlabel.storage.node.config import NodeConfig, StoreMember
-from fedlabel.storage.node.files import sync_directory
 from fedlabel.storage.node.tls import create_internal_server_context
 from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
 from fedlabel.storage.store_server.admission import Action, MemberStatus
 from fedlabel.storage.store_server.archiver import Archiver
+from fedlabel.storage.store_server.disk import MemberDisk
 from fedlabel.storage.store_server.maintenance import run_maintenance
 from fedlabel.storage.store_server.member_files import create_purge_routes
 from fedlabel.storage.store_server.membership import Membership
 from fedlabel.storage.store_server.process import (
-    EtcdCommand,
     get_etcd_directory,
     prepare_etcd_command,
+    probe_empty_start,
     start_etcd,
 )
-from fedlabel.storage.store_server.wal import read_log_position
 
 STATUS_PATH = "/v1/status"
 _POLL_SECONDS = 0.1
@@ -49,19 +48,16 @@ class _Supervisor:
         self._config = config
         self._gateway = gateway
         self._membership = Membership(config, gateway)
-        self._etcd_directory = get_etcd_directory(config)
-        self._learner_marker = config.data_directory / "learner"
-        """Exists while `_etcd_directory` belongs to an unfinished replacement."""
+        self._disk = MemberDisk(get_etcd_directory(config))
         self._status: MemberStatus | None = None
         self._failure_count = 0
         self._backoff = RestartBackoff()
 
     async def _read_status(self, *, is_voting: bool) -> MemberStatus:
-        position = None
-        if not self._learner_marker.exists():
-            position = await asyncio.to_thread(read_log_position, self._etcd_directory)
+        position = await asyncio.to_thread(self._disk.read_position)
         is_failing = self._failure_count >= _MAX_FAILURE_COUNT
-        return MemberStatus(self._config.name, position, is_voting, is_failing)
+        has_copy = bool(self._disk.list_previous_copies())
+        return MemberStatus(self._config.name, position, is_voting, is_failing, has_copy)
 
     async def handle_status(self, _: web.Request) -> web.Response:
         status = self._status
@@ -115,54 +111,60 @@ class _Supervisor:
         finally:
             quorum.cancel()
 
-    def _set_learner_marker(self, is_learner: bool) -> None:
-        if is_learner:
-            self._learner_marker.touch()
-        else:
-            self._learner_marker.unlink(missing_ok=True)
-        sync_directory(self._config.data_directory)
-
     async def _prepare_start(self, action: Action) -> dict[str, object]:
         """Return the etcd flags for `action`."""
         if action is Action.REPLACE:
             await self._membership.remove_member()
-            self._set_learner_marker(True)
+            self._disk.begin_replacement()
             self._status = MemberStatus(self._config.name, None)
-            shutil.rmtree(self._etcd_directory, ignore_errors=True)
             return await self._membership.add_learner()
         assert self._status is not None
         if self._status.position is None:
-            # Usually the remains of an interrupted first start, but no quorum has confirmed that.
-            with contextlib.suppress(FileNotFoundError):
-                self._etcd_directory.rename(f"{self._etcd_directory}-unreadable-{time.time_ns()}")
-            self._set_learner_marker(False)
+            self._disk.prepare_bootstrap()
+        if action is Action.FORCE_NEW_CLUSTER:
+            # The flag truncates the log, and before etcd 3.5.36 it can also corrupt it.
+            await asyncio.to_thread(self._disk.save_copy)
         self._status = msgspec.structs.replace(self._status, is_voting=True)
         return {"force-new-cluster": "true"} if action is Action.FORCE_NEW_CLUSTER else {}
 
-    async def _run_etcd(self, command: EtcdCommand, action: Action) -> None:
+    async def _delete_previous_copies(self) -> None:
+        while paths := self._disk.list_previous_copies():
+            with contextlib.suppress(UnavailableError, OSError):
+                if await self._membership.has_all_voters():
+                    await asyncio.to_thread(shutil.rmtree, paths[0])
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _run_etcd(self, command: list[str], action: Action) -> None:
         """Return when etcd has exited."""
         async with start_etcd(command, await self._prepare_start(action)) as process:
             if action is Action.REPLACE:
                 await self._membership.promote_learner(lambda: process.poll() is None)
-                self._set_learner_marker(False)
+                self._disk.finish_replacement()
                 self._failure_count = 0
                 self._status = MemberStatus(self._config.name, None, is_voting=True)
                 logger.info("caught up and became a voting member")
             start_time = time.monotonic()
-            maintenance = asyncio.create_task(
-                run_maintenance(self._config, self._gateway, command.version)
-            )
+            maintenance = asyncio.create_task(run_maintenance(self._config, self._gateway))
+            deletion = asyncio.create_task(self._delete_previous_copies())
             try:
                 await asyncio.to_thread(process.wait)
             finally:
                 maintenance.cancel()
+                deletion.cancel()
         logger.error("etcd exited with status %d", process.returncode)
         is_stable = time.monotonic() - start_time > STABLE_SECONDS
-        self._failure_count = 1 if is_stable else self._failure_count + 1
+        if process.returncode >= 0:  # A signal says nothing about the disk.
+            self._failure_count = 1 if is_stable else self._failure_count + 1
+        if self._failure_count == _MAX_FAILURE_COUNT:
+            directory = self._disk.clear_scratch_directory()
+            if not await probe_empty_start(self._config, command, directory):
+                logger.error("etcd also fails without data; check its ports, keys and free space")
+                self._failure_count = 0
 
     async def supervise_etcd(self) -> None:
         while True:
             self._status = None
+            self._disk.clear_scratch_directory()
             try:
                 command = await asyncio.to_thread(prepare_etcd_command, self._config)
                 action = await self._wait_for_admission()

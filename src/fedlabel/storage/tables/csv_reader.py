@@ -140,5 +140,5 @@ def _create_chunk(columns: dict[str, pa.Array], row_count: int, counter: _RowCou
 
 
 def _trim_texts(texts: pa.Array) -> pa.Array:
-    texts = pc.utf8_trim_whitespace(texts)
+    texts = pc.utf8_trim_whitespace(pc.utf8_rtrim(texts, "\0"))
     return pc.if_else(pc.equal(texts, ""), None, texts)
