@@ -179,12 +179,23 @@ class Client:
         """Return the site's production version, or raise `NotFoundError`."""
         return self._call("GET", "/v1/models/approved")
 
-    def approve_model(self, version: int) -> JsonObject:
-        return self._call("PUT", "/v1/models/approved", {"version": version})
+    def approve_model(self, version: int, threshold: float | None = None) -> JsonObject:
+        """Without `threshold`, the site estimates the alarm threshold from its labels."""
+        document = {"version": version, "threshold": threshold}
+        return self._call("PUT", "/v1/models/approved", document, wait_seconds=30)
 
-    def list_defects(self, top: int = 100) -> JsonObject:
-        """Return, as `items`, the `top` groups that the latest model finds most suspect."""
-        return self._call("GET", f"/v1/defects?{urlencode({'top': top})}", wait_seconds=90)
+    def list_defects(
+        self,
+        top: int = 100,
+        *,
+        threshold: float | None = None,
+        version: int | None = None,
+        site_model: bool = False,
+    ) -> JsonObject:
+        """Return, as `items`, the `top` groups that `version` (default: latest) suspects most."""
+        options = {"top": top, "threshold": threshold, "version": version, "site_model": site_model}
+        query = urlencode({name: value for name, value in options.items() if value is not None})
+        return self._call("GET", f"/v1/defects?{query}", wait_seconds=90)
 
     def get_quality(self) -> JsonObject:
         """Return the site's own quality figures for each version, and its feature drift."""
@@ -199,9 +210,15 @@ class Client:
     def remove_test_file(self) -> None:
         self._call("DELETE", "/v1/quality/test-file")
 
-    def download_model(self, version: int) -> bytes:
-        """Return `version` as an ONNX file."""
-        return self._transport.send("GET", f"/v1/models/{version}/onnx", wait_seconds=10)
+    def download_model(self, version: int, *, with_threshold: bool = False) -> bytes:
+        """Return `version` as an ONNX file, optionally with the site's alarm threshold."""
+        path = f"/v1/models/{version}/onnx?with_threshold={int(with_threshold)}"
+        return self._transport.send("GET", path, wait_seconds=30)
+
+    def download_site_model(self, version: int | None = None) -> bytes:
+        """Return `version` (default: latest) refitted on the site's labels. Keep it at the site."""
+        path = f"/v1/site-model/onnx?version={version or 0}"
+        return self._upload_transport.send("GET", path, wait_seconds=90)
 
     # Accounts
 

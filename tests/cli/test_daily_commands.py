@@ -100,7 +100,9 @@ def test_predict_and_evaluate_match_onnx_runtime_and_scikit_learn(model_file, tm
     actual = np.column_stack([predictions[f"probability_{name}"] for name in CLASSES])
     np.testing.assert_allclose(actual, expected, atol=1e-4)
     assert predictions["frame_id"] == table["frame_id"]
-    assert predictions["prediction"].to_pylist() == [CLASSES[i] for i in actual.argmax(axis=1)]
+    threshold = json.loads(session.get_modelmeta().custom_metadata_map["threshold"])
+    indices = (actual[:, 1:].sum(axis=1) >= threshold) * (1 + actual[:, 1:].argmax(axis=1))
+    assert predictions["prediction"].to_pylist() == [CLASSES[index] for index in indices]
 
     labels = np.array(table["label"])
     precisions = [average_precision_score(labels == CLASSES[i], actual[:, i]) for i in (1, 2)]

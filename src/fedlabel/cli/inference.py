@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 from tqdm import tqdm
 
+from fedlabel.cli.evaluation import describe_alarms, describe_ranking
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import (
     IMAGE_SUFFIXES,
@@ -17,11 +18,11 @@ from fedlabel.cli.input_files import (
     paths_argument,
     require_files,
 )
-from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
+from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, FiniteFloatRange, create_threshold_option
 from fedlabel.cli.output import json_option, print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns, print_rejections, write_rows
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
+from fedlabel.learning.model import decisions
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.tables.chunk import format_names
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
@@ -41,6 +42,19 @@ _model_option = click.option(
     required=True,
     help="An ONNX file from `fedlabel model export` or `fedlabel simulate`.",
 )
+_threshold_option = create_threshold_option("the model's own")
+
+
+def _choose_threshold(classifier: OnnxModel, threshold: float | None) -> float:
+    if threshold is not None:
+        return threshold
+    if classifier.threshold is not None:
+        return classifier.threshold
+    print_progress(
+        f"Warning: the model has no alarm threshold, so {decisions.FALLBACK_THRESHOLD} applies. "
+        "`fedlabel model export` adds one that fits the site's labels."
+    )
+    return decisions.FALLBACK_THRESHOLD
 
 
 def _align_batch(classifier: OnnxModel, batch: FrameBatch) -> FrameBatch:
@@ -98,29 +112,34 @@ def _name_file(file: Path) -> Iterator[None]:
         raise InvalidInputError(f"{file}: {error}") from error
 
 
-def _has_groups(file: Path) -> bool:
+def _has_column(file: Path, name: str) -> bool:
     with _name_file(file), open_table(file, RESERVED_COLUMNS) as table:
-        return "group_id" in table.column_types
+        return name in table.column_types
 
 
 @click.command()
 @paths_argument
 @_model_option
 @click.option("--output", type=OUTPUT_FILE, required=True, help="A .csv or .parquet file.")
+@_threshold_option
 @image_options(default_root="the directory of PATHS")
 @json_option
 def predict(
     paths: tuple[Path, ...],
     model_file: Path,
     output: Path,
+    threshold: float | None,
     images: ImageOptions | None,
     as_json: bool,
 ) -> None:
-    """Write the likeliest class and all probabilities of each frame in files or directories."""
+    """Write a prediction and all probabilities of each frame in files or directories.
+
+    The prediction is the likeliest defect if the frame reaches the threshold, and else normal.
+    """
     if output.exists() and any(map(output.samefile, paths)):
         raise InvalidInputError(f"--output {output} would replace the input file")
     classifier = OnnxModel(model_file.read_bytes())
-    frames = _FrameInput(classifier)
+    frames, threshold = _FrameInput(classifier), _choose_threshold(classifier, threshold)
     if images:
         batches = frames.read_images(paths, require_files(paths, IMAGE_SUFFIXES), images)
         has_groups = True
@@ -128,7 +147,8 @@ def predict(
         if any(output.resolve().is_relative_to(path.resolve()) for path in paths):
             raise InvalidInputError(f"--output {output} must be outside the input directories")
         files = require_files(paths, TABLE_SUFFIXES)
-        batches, has_groups = frames.read_tables(files), any(map(_has_groups, files))
+        batches = frames.read_tables(files)
+        has_groups = any(_has_column(file, "group_id") for file in files)
     class_names = pa.array(classifier.classes)
     schema = pa.schema(
         {"frame_id": pa.string(), "prediction": pa.string()}
@@ -139,7 +159,7 @@ def predict(
     def predict_batches() -> Iterator[pa.Table]:
         for batch in filter(len, batches):
             probabilities = classifier.predict_probabilities(batch.features)
-            predictions = class_names.take(probabilities.argmax(axis=1))
+            predictions = class_names.take(decisions.predict_classes(probabilities, threshold))
             columns = [batch.frame_ids, predictions, *probabilities.T]
             if has_groups:
                 columns.append(batch.group_ids or pa.nulls(len(batch), pa.string()))
@@ -158,10 +178,6 @@ def predict(
     }
     text = f"{output}: {result.accepted_count:,} predicted, {result.rejected_count:,} rejected"
     print_result(document, text, as_json)
-
-
-def _format_precision(value: float) -> str:
-    return "n/a" if np.isnan(value) else f"{value:.3f}"
 
 
 def _read_test_set(
@@ -194,29 +210,37 @@ def _read_test_set(
 @click.command()
 @click.argument("file", type=INPUT_FILE)
 @_model_option
+@_threshold_option
+@click.option(
+    "--recall",
+    type=FiniteFloatRange(0, 1, min_open=True),
+    metavar="R",
+    help="Find a threshold that raises an alarm for this share of the defects.",
+)
 @image_options(default_root="the directory of FILE")
 @json_option
-def evaluate(file: Path, model_file: Path, images: ImageOptions | None, as_json: bool) -> None:
-    """Print average precision (AP) on FILE, which has labels, and features or image paths."""
+def evaluate(
+    file: Path,
+    model_file: Path,
+    threshold: float | None,
+    recall: float | None,
+    images: ImageOptions | None,
+    as_json: bool,
+) -> None:
+    """Measure ranking and alarms on FILE, which has labels, and features or image paths."""
+    if recall and threshold is not None:
+        raise click.UsageError("give --threshold or --recall, not both")
     classifier = OnnxModel(model_file.read_bytes())
-    classes = classifier.classes
     features, labels = _read_test_set(file, classifier, images)
-    precisions = compute_class_average_precision(labels, classifier.predict_probabilities(features))
-    macro_precision, worst_precision = summarize_quality(precisions)
-    row_counts = np.bincount(labels, minlength=len(classes))
-    rows = list(zip(classes, row_counts.tolist(), precisions.tolist(), strict=True))
-    document = {
-        "macro_average_precision": macro_precision,
-        "worst_average_precision": worst_precision,
-        "classes": [
-            {"name": name, "row_count": row_count, "average_precision": precision}
-            for name, row_count, precision in rows
-        ],
-    }
-    lines = [
-        f"{'AP':>5}  {'rows':>9}  class",
-        *(f"{_format_precision(value):>5}  {count:>9,}  {name}" for name, count, value in rows),
-        f"Defect classes: macro AP {_format_precision(macro_precision)}, "
-        f"worst {_format_precision(worst_precision)}",
-    ]
-    print_result(document, "\n".join(lines), as_json)
+    probabilities = classifier.predict_probabilities(features)
+    if recall:
+        if not labels.any():
+            raise InvalidInputError(f"--recall needs defects, and {file} has none")
+        scores = decisions.compute_defect_probabilities(probabilities[labels > 0])
+        threshold = decisions.find_recall_threshold(scores, recall)
+    threshold = _choose_threshold(classifier, threshold)
+    predictions = decisions.predict_classes(probabilities, threshold)
+    ranking, table = describe_ranking(classifier.classes, labels, probabilities, predictions)
+    is_export = _has_column(file, "first_model_version")
+    alarms, summary = describe_alarms(labels, predictions, threshold, is_export)
+    print_result(ranking | alarms, f"{table}\n\n{summary}", as_json)

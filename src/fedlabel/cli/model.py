@@ -5,8 +5,8 @@ from pathlib import Path
 import click
 
 from fedlabel.cli.connection import client_options
-from fedlabel.cli.options import OUTPUT_FILE
-from fedlabel.cli.output import json_option, print_result, warn_about_first_version
+from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
+from fedlabel.cli.output import json_option, print_progress, print_result, warn_about_first_version
 from fedlabel.client import Client
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.files import write_file
@@ -21,31 +21,48 @@ def model() -> None:
 @click.argument("output", type=OUTPUT_FILE)
 @click.option("--version", type=click.IntRange(1), show_default="latest", help="The model version.")
 @click.option("--approved", is_flag=True, help="Export the version that this site has approved.")
+@click.option("--site-model", is_flag=True, help="Refit the version on this site's own labels.")
 @json_option
 @client_options()
 def export_model(
-    client: Client, output: Path, version: int | None, approved: bool, as_json: bool
+    client: Client,
+    output: Path,
+    version: int | None,
+    approved: bool,
+    site_model: bool,
+    as_json: bool,
 ) -> None:
     """Write a model version to OUTPUT as ONNX: raw features in, class probabilities out."""
     if approved and version:
         raise click.UsageError("give --version or --approved, not both")
     lineage = client.get_approved_model() if approved else client.get_model(version)
-    warn_about_first_version(lineage["version"])
-    content = client.download_model(lineage["version"])
-    classes = OnnxModel(content).classes
+    warn_about_first_version(version := lineage["version"])
+    if site_model:
+        content = client.download_site_model(version)
+        print_progress("The site model reveals this site's labeled frames. Keep it at the site.")
+    else:
+        content = client.download_model(version, with_threshold=True)
+    exported = OnnxModel(content)
     write_file(output, content)
     text = (
-        f"Wrote version {lineage['version']} to {output}. "
+        f"Wrote {'the site model of ' * site_model}version {version} to {output}. "
+        f"Alarm threshold: {exported.threshold}. "
         f"Rounds included: {len(lineage['rounds'])}. Sites: {', '.join(lineage['sites'])}."
     )
-    print_result({"output": output, "classes": classes, **lineage}, text, as_json)
+    document = {"output": output, "classes": exported.classes, "threshold": exported.threshold}
+    print_result(document | lineage, text, as_json)
 
 
 @model.command("approve")
 @click.argument("version", type=click.IntRange(1))
+@create_threshold_option("estimated from this site's labels")
 @json_option
 @client_options()
-def approve_model(client: Client, version: int, as_json: bool) -> None:
+def approve_model(client: Client, version: int, threshold: float | None, as_json: bool) -> None:
     """Make VERSION this site's production version. Other sites are not affected."""
-    text = f"Approved version {version}. `fedlabel model export --approved` writes it."
-    print_result(client.approve_model(version), text, as_json)
+    approval = client.approve_model(version, threshold)
+    text = (
+        f"Approved version {version} with the alarm threshold {approval['threshold']}. "
+        "`fedlabel model export --approved` writes both."
+    )
+    print_result(approval, text, as_json)

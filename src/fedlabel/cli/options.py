@@ -1,14 +1,17 @@
 """Parameter types that several commands share."""
 
 import math
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import click
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
+
+Command = TypeVar("Command", bound=Callable[..., Any])
 
 
 class FiniteFloatRange(click.FloatRange):
@@ -21,6 +24,16 @@ class FiniteFloatRange(click.FloatRange):
         if not math.isfinite(number):
             self.fail(f"{number} is not a finite number.", param, ctx)
         return number
+
+
+def create_threshold_option(default: str) -> Callable[[Command], Command]:
+    return click.option(
+        "--threshold",
+        type=FiniteFloatRange(0, 1),
+        metavar="P",
+        show_default=default,
+        help="The probability of any defect from which a frame counts as defective.",
+    )
 
 
 def parse_names(text: str) -> tuple[str, ...]:

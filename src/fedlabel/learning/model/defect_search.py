@@ -2,23 +2,17 @@
 
 import numpy as np
 
-from fedlabel.learning.model.classifier import Classifier, predict_probabilities
-from fedlabel.learning.model.embedding import embed_features
+from fedlabel.learning.model.classifier import Classifier, compute_logits, predict_probabilities
+from fedlabel.learning.model.decisions import compute_defect_log_odds
 from fedlabel.learning.model.encoder import Encoder, encode_features
 from fedlabel.learning.model.scorer import MAX_STRATUM_COUNT, Scorer
 
-_CHUNK_ROW_COUNT = 2048
 _RIDGE = 1e-3
 _NEIGHBOURHOOD_COUNT = 32
 
 
 def compute_defect_scores(classifier: Classifier, features: np.ndarray) -> np.ndarray:
-    """Return the log odds of any defect. Unlike its float32 probability, they do not saturate."""
-    scores = []
-    for chunk in np.array_split(features, 1 + len(features) // _CHUNK_ROW_COUNT):
-        probabilities = predict_probabilities(classifier, chunk).astype(np.float64) + 1e-300
-        scores.append(np.log(probabilities[:, 1:].sum(axis=1) / probabilities[:, 0]))
-    return np.concatenate(scores)
+    return compute_defect_log_odds(predict_probabilities(classifier, features))
 
 
 def _create_scorer(encoder: Encoder, weights: np.ndarray, biases: np.ndarray) -> Scorer:
@@ -28,7 +22,7 @@ def _create_scorer(encoder: Encoder, weights: np.ndarray, biases: np.ndarray) ->
 
 def fit_component_scorer(encoder: Encoder, classifier: Classifier, sample: np.ndarray) -> Scorer:
     """Return one stratum for each component: its logit, fitted by least squares on `sample`."""
-    logits = embed_features(classifier.embedding, sample) @ classifier.weights + classifier.biases
+    logits = compute_logits(classifier, sample)
     logits = logits[:, np.argsort(-logits.max(axis=0))[:MAX_STRATUM_COUNT]]
     points = encode_features(encoder, sample).astype(np.float64)
     center = points.mean(axis=0)

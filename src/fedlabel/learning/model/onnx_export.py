@@ -3,7 +3,7 @@
 import numpy as np
 from onnx import NodeProto, TensorProto, helper, numpy_helper
 
-from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.classifier import Classifier, KernelTerm
 from fedlabel.learning.model.embedding import (
     DIRECTION_GAIN,
     MAX_STANDARDIZED,
@@ -11,6 +11,7 @@ from fedlabel.learning.model.embedding import (
     OUTLIER_GAIN,
     SQUARED_RADIUS,
     Embedding,
+    compute_squared_norms,
     create_product_terms,
 )
 
@@ -64,9 +65,21 @@ def _add_embedding(graph: _GraphBuilder, embedding: Embedding) -> str:
     return add_node("Concat", *columns, axis=1)
 
 
+def _add_kernel_term(graph: _GraphBuilder, term: KernelTerm) -> str:
+    add_node, points = graph.add_node, _add_embedding(graph, term.embedding)
+    squared_norms = add_node("ReduceSumSquare", points, axes=[1])
+    squared_norms = add_node("Add", squared_norms, compute_squared_norms(term.landmarks).T)
+    exponents = add_node("Sub", add_node("MatMul", points, 2 * term.landmarks.T), squared_norms)
+    similarities = add_node("Exp", add_node("Mul", exponents, term.gamma))
+    columns = add_node("Concat", points, similarities, axis=1)
+    return add_node("MatMul", columns, np.pad(term.weights, ((0, 0), (1, 0))))
+
+
 def _add_probabilities(graph: _GraphBuilder, classifier: Classifier, embedded: str) -> str:
     add_node = graph.add_node
     products = add_node("MatMul", embedded, np.pad(classifier.weights, ((0, 0), (1, 0))))
+    if classifier.kernel_term:
+        products = add_node("Add", products, _add_kernel_term(graph, classifier.kernel_term))
     softmax = add_node("Softmax", add_node("Add", products, np.append(0, classifier.biases)))
     return add_node("Min", add_node("MatMul", softmax, classifier.create_class_indicators()), 1.0)
 

@@ -14,12 +14,13 @@ CLASSES_KEY = "classes"
 EXTRACTOR_KEY = "extractor"
 FEATURE_NAMES_KEY = "feature_names"
 FORMER_CLASSES_KEY = "former_class_names"
+THRESHOLD_KEY = "threshold"
 VERSION_KEY = "version"
 
 
 def add_metadata(content: bytes, key: str, value: object) -> bytes:
     """Return the ONNX file `content` with `value`, unless it is empty, as JSON under `key`."""
-    if not value:
+    if not value and value != 0:
         return content
     model = onnx.load_model_from_string(content)
     model.metadata_props.add(key=key, value=json.dumps(msgspec.to_builtins(value)))
@@ -47,6 +48,7 @@ class OnnxModel:
             metadata.get(EXTRACTOR_KEY, "null"), type=ExtractorSettings | None
         )
         self.former_names: dict[str, str] = json.loads(metadata.get(FORMER_CLASSES_KEY, "{}"))
+        self.threshold: float | None = json.loads(metadata.get(THRESHOLD_KEY, "null"))
         names = json.loads(metadata.get(CLASSES_KEY, "[]"))
         self.classes = [str(name) for name in names or range(class_count)]
 

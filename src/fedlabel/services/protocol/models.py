@@ -32,6 +32,7 @@ class Approval(msgspec.Struct, frozen=True):
     version: int
     approved_by: str
     approved_at: float
+    threshold: float | None = None
 
 
 class _StoredClassifier(msgspec.Struct, frozen=True, array_like=True):

@@ -17,7 +17,6 @@ _MAX_LABEL_DROP = 0.08
 _MAX_TEST_DROP = 0.05
 _MIN_WARNING_PRECISION = 0.2
 """A site whose only defect labels are errors gets random figures below this."""
-_CHUNK_ROW_COUNT = 1000
 
 Predictor = Callable[[np.ndarray], np.ndarray]
 
@@ -44,8 +43,7 @@ def _measure_model(
 ) -> float | None:
     if predict is None or len(labels) < _MIN_LABEL_COUNT:
         return None
-    chunks = np.array_split(features, 1 + len(features) // _CHUNK_ROW_COUNT)
-    return compute_macro_precision(labels, np.concatenate(list(map(predict, chunks))))
+    return compute_macro_precision(labels, predict(features))
 
 
 class VersionScorer:

@@ -30,7 +30,7 @@ _NODE_LOSS_EFFECTS = {
     Role.ALLIANCE_STORE: _MEMBER_LOSS_EFFECT,
     Role.SITE_SERVER: "Clients and rounds fail over to another site server.",
     Role.COORDINATOR: "Clients and rounds fail over to another coordinator.",
-    Role.WORKER: "Labeling continues, and rounds and uploads use the other replica of each shard.",
+    Role.WORKER: "Labeling continues, and rounds use the shards that running workers hold.",
 }
 
 

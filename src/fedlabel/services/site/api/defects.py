@@ -1,4 +1,4 @@
-"""The groups in the site's pool that the latest model suspects. The list never leaves the site."""
+"""The groups in the site's pool that a model suspects. The list never leaves the site."""
 
 import asyncio
 from typing import Annotated
@@ -6,62 +6,110 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from fedlabel.errors import NotFoundError
+from fedlabel.errors import UnavailableError
 from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.model.decisions import compute_defect_probabilities
 from fedlabel.learning.settings import get_learner
+from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.web.endpoints import OPERATOR, endpoint
+from fedlabel.services.site.assignments import (
+    AssignmentState,
+    format_assignment_id,
+    read_assignments,
+)
+from fedlabel.services.site.local_fits import get_version_threshold
+from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
+from fedlabel.storage.pool.interface import Frame
 
 MAX_DEFECT_COUNT = 10_000
+_MIN_SEARCHED_COUNT = 1000
 
 
 class Defect(msgspec.Struct, frozen=True):
-    """A group's most suspect frame.
+    """A group's most suspect frame, with its `probability` of any defect.
 
-    `probability` is that of any defect, and `prediction` is the frame's likeliest class.
+    `prediction` is `likeliest_defect` from the threshold up, and the normal class below it. `label`
+    and `state` are those of the group's assignment, which may be for another of its frames.
     """
 
     group_id: str | None
     frame_id: str
     prediction: str
     probability: float
+    likeliest_defect: str
+    label: str | None
+    state: AssignmentState | None
 
 
 class DefectList(msgspec.Struct, frozen=True):
-    """`coverage` is the share of the pool's shards that were searched."""
+    """`coverage` is the share of the pool's shards that were searched.
+
+    `suspect_count` groups reach `threshold`, or at least as many if `has_more_suspects` is set.
+    """
 
     items: list[Defect]
     next_cursor: None
     model_version: int
     coverage: float
+    threshold: float
+    suspect_count: int
+    has_more_suspects: bool
 
 
 class DefectApi:
     def __init__(self, services: SiteServices) -> None:
         self._services = services
-        self._search_lock = asyncio.Lock()
 
     @endpoint("GET", "/v1/defects", OPERATOR)
     async def list_defects(
-        self, top: Annotated[int, msgspec.Meta(ge=1, le=MAX_DEFECT_COUNT)] = 100
+        self,
+        top: Annotated[int, msgspec.Meta(ge=1, le=MAX_DEFECT_COUNT)] = 100,
+        threshold: Threshold | None = None,
+        version: Index = 0,
+        site_model: bool = False,
     ) -> DefectList:
-        """List the `top` groups that the latest model finds most likely defective, best first."""
+        """List the `top` groups that `version`, by default the latest, suspects most."""
         services = self._services
+        version = version or await get_local_version(services)
+        if site_model:
+            classifier, default_threshold = await fit_current_site_model(services, version)
+        else:
+            classifier = await services.models.get_classifier(version)
+            default_threshold = await get_version_threshold(services.store, version)
+        threshold = default_threshold if threshold is None else threshold
         public = (await services.participant.log.refresh()).public
-        if not (version := public.lineage.version):
-            raise NotFoundError("no round has published a model version yet")
-        classifier = await services.models.get_classifier(version)
         encoder = get_learner(public.get_federation()).create_scorer(public.learner).encoder
-        async with self._search_lock:
-            frames, coverage = await services.pool.find_defects(encoder, classifier, top)
+        limit = max(top, _MIN_SEARCHED_COUNT)
+        async with services.model_lock:
+            frames, coverage = await services.pool.find_defects(encoder, classifier, limit)
+        if not coverage:
+            raise UnavailableError("no worker of this site answers; start the workers")
         features = np.reshape([frame.features for frame in frames], (-1, classifier.feature_count))
         probabilities = await asyncio.to_thread(predict_probabilities, classifier, features)
-        odds = probabilities[:, 1:].sum(axis=1, dtype=np.float64)
+        items = await self._describe_frames(frames[:top], probabilities[:top], threshold)
+        count = int(np.sum(compute_defect_probabilities(probabilities) >= threshold))
+        return DefectList(items, None, version, coverage, threshold, count, count == limit)
+
+    async def _describe_frames(
+        self, frames: list[Frame], probabilities: np.ndarray, threshold: float
+    ) -> list[Defect]:
+        ids = [format_assignment_id(frame.unit) for frame in frames]
+        found = await read_assignments(self._services.store, ids)
+        classes = await self._services.list_model_classes()
+        states = {item.frame.unit: item.state for item in found}
+        labels = {item.frame.unit: classes[item.label] for item in found if item.label is not None}
         # The order comes from another batch size, whose rounding can differ in the last digit.
-        shares = np.minimum.accumulate(odds / (odds + probabilities[:, 0]))
-        classes = services.get_federation().classes
-        items = [
-            Defect(frame.group_id, frame.frame_id, classes[row.argmax()], share)
-            for frame, row, share in zip(frames, probabilities, shares.tolist(), strict=True)
+        scores = np.minimum.accumulate(compute_defect_probabilities(probabilities)).tolist()
+        names = [classes[1 + index] for index in probabilities[:, 1:].argmax(axis=1)]
+        return [
+            Defect(
+                frame.group_id,
+                frame.frame_id,
+                prediction=name if score >= threshold else classes[0],
+                probability=score,
+                likeliest_defect=name,
+                label=labels.get(frame.unit),
+                state=states.get(frame.unit),
+            )
+            for frame, name, score in zip(frames, names, scores, strict=True)
         ]
-        return DefectList(items, None, version, coverage)

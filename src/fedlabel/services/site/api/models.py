@@ -3,67 +3,87 @@
 import asyncio
 import contextlib
 from datetime import datetime
+from typing import Annotated
 
 import msgspec
 
-from fedlabel.core.federation import Federation
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import Approval
+from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.latest_version import confirm_latest_version
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import ModelVersion, convert_time, describe_model
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, endpoint
-from fedlabel.storage.tables.feature_order import FeatureOrder
 
 _ONNX_TYPE = "application/octet-stream"
 _DELIVERY_POLL_COUNT = 40
 _DELIVERY_POLL_SECONDS = 0.05
 
+Threshold = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
 
 class ApprovalRequest(msgspec.Struct, frozen=True):
+    """Without `threshold`, the site estimates one from its labels."""
+
     version: Index
+    threshold: Threshold | None = None
 
 
 class ApprovedVersion(ModelVersion, frozen=True):
+    """A frame is an alarm if its probability of any defect reaches `threshold`."""
+
     approved_by: str
     approved_at: datetime | None
+    threshold: float
+
+
+async def get_local_version(services: SiteServices) -> int:
+    if version := await services.models.get_latest_version():
+        return version
+    raise NotFoundError("no round has published a model version yet")
+
+
+async def fit_current_site_model(services: SiteServices, version: int) -> tuple[Classifier, float]:
+    pool = await services.pool.get_status()
+    if pool.frame_count and pool.unavailable_shard_count == pool.shard_count:
+        raise UnavailableError("the site model needs a sample of the pool; start the workers")
+    async with services.model_lock:
+        return await local_fits.create_site_model(services.store, services.pool, version)
 
 
 def _export_classifier(
-    classifier: Classifier,
+    services: SiteServices,
+    classes: tuple[str, ...],
     version: int,
-    federation: Federation,
-    feature_order: FeatureOrder,
-    pin: ExtractorPin,
-) -> bytes:
+    classifier: Classifier,
+    threshold: float | None,
+) -> Download:
     # Imported on first use, because most site servers never need the onnx library.
     from fedlabel.learning.model import onnx_inference
     from fedlabel.learning.model.onnx_export import export_onnx
 
-    content, classes = export_onnx(classifier), federation.classes[: classifier.class_count]
-    aliases = {old: new for old, new in federation.former_class_names.items() if new in classes}
+    content, classes = export_onnx(classifier), classes[: classifier.class_count]
+    former_names = services.get_federation().former_class_names
+    aliases = {old: new for old, new in former_names.items() if new in classes}
     for key, value in (
         (onnx_inference.VERSION_KEY, version),
         (onnx_inference.CLASSES_KEY, classes),
         (onnx_inference.FORMER_CLASSES_KEY, aliases),
-        (onnx_inference.FEATURE_NAMES_KEY, feature_order.get_names()),
-        (onnx_inference.EXTRACTOR_KEY, pin.get_settings()),
+        (onnx_inference.FEATURE_NAMES_KEY, services.get_feature_order().get_names()),
+        (onnx_inference.EXTRACTOR_KEY, services.get_extractor_pin().get_settings()),
+        (onnx_inference.THRESHOLD_KEY, threshold),
     ):
         content = onnx_inference.add_metadata(content, key, value)
-    return content
+    return Download(content, _ONNX_TYPE)
 
 
 class ModelApi:
     def __init__(self, services: SiteServices) -> None:
-        self._get_extractor_pin = services.get_extractor_pin
-        self._models = services.models
-        self._clock = services.clock
-        self._get_federation = services.get_federation
         self._services = services
-        self._get_feature_order = services.get_feature_order
+        self._models = services.models
+        self._store = services.store
 
     @endpoint("GET", "/v1/models/latest", OPERATOR + EXPERT)
     async def get_latest_model(self) -> ModelVersion:
@@ -90,10 +110,24 @@ class ModelApi:
 
     @endpoint("PUT", "/v1/models/approved", OPERATOR)
     async def approve_model(self, account: Account, body: ApprovalRequest) -> ApprovedVersion:
-        """Choose this site's production version. Its weights are never deleted."""
-        approval = Approval(body.version, account.name, self._clock())
+        """Choose this site's production version and threshold. Its weights are never deleted."""
+        threshold = body.threshold
+        if threshold is None:
+            threshold = await local_fits.estimate_version_threshold(self._store, body.version)
+        approval = Approval(body.version, account.name, self._services.clock(), threshold)
         await self._models.save_approval(approval)
         return await self._describe_approval(approval)
+
+    @endpoint("GET", "/v1/site-model/onnx", OPERATOR, download_type=_ONNX_TYPE)
+    async def download_site_model(self, version: Index = 0) -> Download:
+        """Return `version`, by default the latest, refitted on this site's current labels.
+
+        It is not private, and must stay at the site.
+        """
+        services, classes = self._services, await self._services.list_model_classes()
+        version = version or await get_local_version(services)
+        model = await fit_current_site_model(services, version)
+        return await asyncio.to_thread(_export_classifier, services, classes, version, *model)
 
     @endpoint("GET", "/v1/models/{version}", OPERATOR + EXPERT)
     async def get_model(self, version: Index) -> ModelVersion:
@@ -101,18 +135,23 @@ class ModelApi:
         return describe_model(await self._models.get_lineage(version))
 
     @endpoint("GET", "/v1/models/{version}/onnx", OPERATOR + EXPERT, download_type=_ONNX_TYPE)
-    async def download_model(self, version: Index) -> Download:
-        """Return a version as ONNX: raw float32 features in, class probabilities out."""
-        classifier = await self._models.get_classifier(version)
-        federation, order = self._get_federation(), self._get_feature_order()
-        content = await asyncio.to_thread(
-            _export_classifier, classifier, version, federation, order, self._get_extractor_pin()
+    async def download_model(self, version: Index, with_threshold: bool = False) -> Download:
+        """Return a version as ONNX: raw float32 features in, class probabilities out.
+
+        The file is the same at all sites, unless `with_threshold` adds this site's alarm threshold.
+        """
+        services, classes = self._services, await self._services.list_model_classes()
+        classifier, threshold = await self._models.get_classifier(version), None
+        if with_threshold:
+            threshold = await local_fits.get_version_threshold(self._store, version)
+        return await asyncio.to_thread(
+            _export_classifier, services, classes, version, classifier, threshold
         )
-        return Download(content, _ONNX_TYPE)
 
     async def _describe_approval(self, approval: Approval) -> ApprovedVersion:
         return ApprovedVersion(
             **msgspec.structs.asdict(await self.get_model(approval.version)),
             approved_by=approval.approved_by,
             approved_at=convert_time(approval.approved_at),
+            threshold=await local_fits.get_version_threshold(self._store, approval.version),
         )

@@ -1,7 +1,8 @@
 """The components of a site server that its endpoints use."""
 
+import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedlabel.core.federation import Federation
 from fedlabel.services.protocol.models import ModelRegistry
@@ -30,6 +31,14 @@ class SiteServices:
     models: ModelRegistry
     uplink: Uplink
     uploads: UploadProcess
+    model_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Limits operators' fits and searches to one core of this replica."""
+
+    async def list_model_classes(self) -> tuple[str, ...]:
+        """A site that has left may lack the federation file with its last version's classes."""
+        logged = (await self.participant.log.refresh()).public.federation
+        classes = self.get_federation().classes
+        return classes + (logged.classes[len(classes) :] if logged else ())
 
     def get_schedule(self) -> Schedule:
         timing = self.get_federation().timing

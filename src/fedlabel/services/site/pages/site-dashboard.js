@@ -18,6 +18,7 @@ import {
   startDashboardSession,
 } from "./dashboard.js";
 import {
+  createBadge,
   createButton,
   createElement,
   createNote,
@@ -128,16 +129,30 @@ function renderClaims(claims) {
 }
 
 async function loadDefects() {
-  const result = await callApi("GET", "/v1/defects?top=100", { timeoutMs: SCAN_TIMEOUT_MS });
-  const rows = result.items.map((item) => [
+  const options = { timeoutMs: SCAN_TIMEOUT_MS, reportsOutage: true };
+  const result = await callApi("GET", "/v1/defects?top=100", options);
+  const { items, coverage, threshold, suspect_count: suspectCount } = result;
+  const rows = items.map(({ probability, ...item }) => [
     item.group_id,
     item.frame_id,
-    item.prediction,
-    formatPercent(item.probability),
+    item.likeliest_defect,
+    createBadge(probability >= threshold ? "bad" : "neutral", probability.toPrecision(2)),
+    item.label ?? item.state?.replace("_", " "),
   ]);
-  const source = `Version ${result.model_version} at ${formatTime(new Date())}, over ${formatPercent(result.coverage)} of the shards.`;
-  const table = createTable(rows, ["Pack", "Frame", "Prediction", "Any defect"]);
-  return createElement("div", {}, createNote(source), table);
+  const total = `${result.has_more_suspects ? "at least " : ""}${formatCount(suspectCount)}`;
+  const summary =
+    `Showing ${Math.min(items.length, suspectCount)} of ${total} suspected packs` +
+    `${items.length > suspectCount ? ", and then the next likeliest in grey" : ""}. ` +
+    `Version ${result.model_version} scored them at ${formatTime(new Date())}, ` +
+    `and its alarm threshold is ${threshold}.`;
+  const warning = `Only ${formatPercent(coverage)} of the pool was searched. Start all workers.`;
+  return createElement(
+    "div",
+    {},
+    coverage < 1 ? createNotice("warning", warning) : "",
+    createNote(summary),
+    createTable(rows, ["Pack", "Frame", "Likeliest defect", "Any defect", "Label"]),
+  );
 }
 
 function createDefectPanel() {

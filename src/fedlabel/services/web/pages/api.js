@@ -27,7 +27,7 @@ const listOrigins = () => [...new Set([preferredOrigin, location.origin, ...REPL
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
 /** `timeoutMs` limits each gap in the response, so a large body completes on a slow network. */
-async function sendRequest(url, { method, body, signal, timeoutMs }) {
+async function sendRequest(url, { method, body, signal, timeoutMs, reportsOutage }) {
   const controller = new AbortController();
   let timer;
   const restartTimer = () => {
@@ -44,7 +44,8 @@ async function sendRequest(url, { method, body, signal, timeoutMs }) {
     body: body && JSON.stringify(body),
     signal: AbortSignal.any([controller.signal, signal].filter(Boolean)),
   });
-  if (response.status >= 500 || response.status === 429) throw new Error(response.statusText);
+  const isTemporary = response.status >= 500 || response.status === 429;
+  if (isTemporary && !reportsOutage) throw new Error(response.statusText);
   if (response.status === 204) return null;
   if (!response.ok) throw new ApiError(response.status, (await response.json()).detail);
   if (response.headers.get("Content-Type").startsWith("application/json")) return response.json();
@@ -60,17 +61,20 @@ function reportConnection(isConnected) {
   dispatchEvent(new CustomEvent("connection", { detail: isConnected }));
 }
 
-/** Return the JSON value, FormData or null of a response. Retries until a replica answers. */
-export async function callApi(method, path, { body, signal, timeoutMs = TIMEOUT_MS } = {}) {
+/**
+ * Return the JSON value, FormData or null of a response. Retries until a replica answers. With
+ * `reportsOutage`, a replica's temporary error is an answer too.
+ */
+export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, ...options } = {}) {
   for (;;) {
     for (const origin of listOrigins()) {
       try {
-        const result = await sendRequest(origin + path, { method, body, signal, timeoutMs });
+        const result = await sendRequest(origin + path, { method, timeoutMs, ...options });
         preferredOrigin = origin;
         reportConnection(true);
         return result;
       } catch (error) {
-        signal?.throwIfAborted();
+        options.signal?.throwIfAborted();
         if (!(error instanceof ApiError)) continue;
         reportConnection(true);
         if (error.status === 401) dispatchEvent(new Event("unauthorized"));

@@ -80,7 +80,8 @@ async def search_defects(
     scorer = await asyncio.to_thread(fit_component_scorer, encoder, classifier, sample)
     units = await list_shortlist(pool, view, scorer, count)
     best = await asyncio.to_thread(rank_frames, await rank_units(units), classifier, limit)
-    if not best or not (embedding.has_products or embedding.outlier_thresholds):
+    is_curved = embedding.has_products or embedding.outlier_thresholds or classifier.kernel_term
+    if not best or not is_curved:
         return best
     scorer = create_neighbour_scorer(encoder, np.stack([frame.features for frame in best]))
     neighbours = np.setdiff1d(await list_shortlist(pool, view, scorer, count), units)

@@ -1,0 +1,78 @@
+"""Turns class probabilities into alarms, by a threshold on the probability of any defect.
+
+Labels are picked, not sampled, so a model's probabilities are not calibrated, and the likeliest
+class of most defects is "normal". See journal/alarm-threshold.md for the rules that were compared.
+"""
+
+import math
+
+import numpy as np
+import scipy
+
+FALLBACK_THRESHOLD = 0.2
+"""Applies without labels, and is the median of the prior in `estimate_threshold`."""
+_BREAK_EVEN_SHARE = 0.3
+"""An alarm raises F1 if it is right with a probability above half of the best F1."""
+_TYPICAL_ERROR_RATE = 0.03
+_PRIOR_DEVIATIONS = np.array([3.0, 1.0, 1.0])
+"""Of the threshold's log odds, the logarithm of the slope, and the error rate's log odds."""
+_RECALL_CONFIDENCE = 0.8
+
+
+def compute_defect_log_odds(probabilities: np.ndarray) -> np.ndarray:
+    """Unlike the float32 probability of any defect, its log odds do not saturate."""
+    values = probabilities.astype(np.float64) + 1e-300
+    return np.asarray(np.log(values[:, 1:].sum(axis=1) / values[:, 0]))
+
+
+def compute_defect_probabilities(probabilities: np.ndarray) -> np.ndarray:
+    return np.asarray(1 / (1 + np.exp(-compute_defect_log_odds(probabilities))))
+
+
+def predict_classes(probabilities: np.ndarray, threshold: float) -> np.ndarray:
+    """Return the likeliest defect of each row that reaches `threshold`, and else 0 for normal."""
+    is_alarm = compute_defect_probabilities(probabilities) >= threshold
+    return np.where(is_alarm, 1 + probabilities[:, 1:].argmax(axis=1), 0)
+
+
+def _round_threshold(threshold: float) -> float:
+    """Return a slightly lower value, with three significant digits in its distance from 0 or 1."""
+    distance = min(max(threshold, 1e-290), max(1 - threshold, 1e-12))
+    scale: int = 10 ** (2 - math.floor(math.log10(distance)))
+    return max(0, math.floor(threshold * scale - 0.05)) / scale
+
+
+def estimate_threshold(probabilities: np.ndarray, labels: np.ndarray) -> float:
+    """Return the threshold with about the best F1 in the pool from which `labels` were picked.
+
+    Picking by score changes how many labels each score has, but not their share of defects. So a
+    logistic curve with a rate of label errors is fitted to that share.
+    """
+    scores, is_defect = compute_defect_log_odds(probabilities), labels > 0
+    expit, logit = scipy.special.expit, scipy.special.logit
+    prior = np.array([logit(FALLBACK_THRESHOLD), 0, logit(2 * _TYPICAL_ERROR_RATE)])
+
+    def compute_loss(parameters: np.ndarray) -> float:
+        center, slope, error_rate = parameters[0], np.exp(parameters[1]), expit(parameters[2]) / 2
+        shares = expit(slope * (scores - center) + logit(_BREAK_EVEN_SHARE))
+        likelihoods = error_rate + (1 - 2 * error_rate) * np.where(is_defect, shares, 1 - shares)
+        penalty = (((parameters - prior) / _PRIOR_DEVIATIONS) ** 2).sum() / 2
+        return float(penalty - np.log(likelihoods).sum())
+
+    if not len(labels):
+        return FALLBACK_THRESHOLD
+    centers = prior[0], *np.quantile(scores, np.linspace(0, 1, 21))
+    start = min((np.append(center, prior[1:]) for center in centers), key=compute_loss)
+    result = scipy.optimize.minimize(compute_loss, start, bounds=[(-80, 30), (-5, 5), (-10, 0)])
+    return _round_threshold(expit(result.x[0]))
+
+
+def find_recall_threshold(defect_scores: np.ndarray, recall: float) -> float:
+    """Return the highest threshold that probably finds the share `recall` of other defects.
+
+    The threshold that finds exactly this share of `defect_scores` would miss it half of the time.
+    """
+    count = len(defect_scores)
+    confidences = scipy.special.bdtrc(np.arange(count), count, 1 - recall)
+    index = max(0, int(np.sum(confidences >= _RECALL_CONFIDENCE)) - 1)
+    return _round_threshold(np.sort(defect_scores)[index])

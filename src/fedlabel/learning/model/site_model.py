@@ -1,0 +1,131 @@
+"""A site's own model: the shared one, refitted without noise on the site's labels.
+
+It is a Gaussian process classifier whose prior mean is the shared model. It holds features of
+labeled frames, so it must stay at its site. See journal/site-model.md for the constants.
+"""
+
+import numpy as np
+import scipy
+from msgspec.structs import replace
+
+from fedlabel.learning.model.classifier import (
+    Classifier,
+    KernelTerm,
+    compute_softmax,
+    predict_probabilities,
+)
+from fedlabel.learning.model.decisions import estimate_threshold, predict_classes
+from fedlabel.learning.model.embedding import Embedding, compress_features, embed_features
+
+POOL_SAMPLE_COUNT = 3000
+_LANDMARK_COUNT = 256
+_MAX_DIRECTION_COUNT = 512
+_WHITENING_RIDGE = 0.1
+_TYPICAL_SQUARED_NORM = 0.25
+_KERNEL_GAMMA = 3.0
+"""The inverse of the squared norm that the embedding gives a row of `_TYPICAL_SQUARED_NORM`."""
+_LINEAR_DEVIATION = 2.0
+_KERNEL_DEVIATION = 12.0
+_BIAS_DEVIATION = 5.0
+_MIN_PRIOR_LOGIT = -8.0
+"""Labels can outweigh the shared model even where it rules out their class."""
+_LABEL_ERROR_RATE = 0.1
+_MAX_ITERATION_COUNT = 100
+_PASS_COUNT = 2
+"""The first pass takes the unlabeled frames of a missed class for normal."""
+
+
+def _fit_embedding(sample: np.ndarray) -> Embedding:
+    """Whiten `sample`. The shared embedding may have dropped the directions of a missed class."""
+    centers, deviations = sample.mean(axis=0, dtype=float), sample.std(axis=0, dtype=float)
+    scales = np.where(deviations > 0, 2 * deviations, 1)
+    scaling = Embedding(centers.astype(np.float32), scales.astype(np.float32), scales, scales)
+    compressed = compress_features(scaling, sample)
+    means = compressed.mean(axis=0)
+    _, singular_values, vectors = np.linalg.svd(compressed - means, full_matrices=False)
+    variances = singular_values[:_MAX_DIRECTION_COUNT] ** 2 / len(sample) + 1e-6
+    squared_gains = 1 / (variances + _WHITENING_RIDGE * variances.mean())
+    squared_gains *= _TYPICAL_SQUARED_NORM / (variances @ squared_gains)
+    projection = np.ascontiguousarray(vectors[:_MAX_DIRECTION_COUNT].T * np.sqrt(squared_gains))
+    return replace(scaling, projection=projection, offsets=-means @ projection)
+
+
+def _select_landmark_rows(labels: np.ndarray) -> np.ndarray:
+    """Take rows from the classes in turn, because a uniform sample would miss the rare ones."""
+    ranks, generator = np.zeros(len(labels)), np.random.default_rng(0)
+    for label, count in enumerate(np.bincount(labels)):
+        ranks[labels == label] = generator.permutation(count)
+    return np.argsort(ranks, kind="stable")[:_LANDMARK_COUNT]
+
+
+def _list_allowed_classes(probabilities: np.ndarray, labels: np.ndarray) -> np.ndarray:
+    """Each row after the labeled ones is normal, or else has the defect of its alarm."""
+    labeled, unlabeled = np.vsplit(probabilities, [len(labels)])
+    predictions = predict_classes(unlabeled, estimate_threshold(labeled, labels))
+    is_allowed = np.append(labels, predictions)[:, None] == np.arange(probabilities.shape[1])
+    is_allowed[len(labels) :, 0] = True
+    return np.asarray(is_allowed)
+
+
+def _fit_weights(columns: np.ndarray, offsets: np.ndarray, is_allowed: np.ndarray) -> np.ndarray:
+    """Return the likeliest standard normal weights of `columns`, which add to the log odds."""
+    class_count = is_allowed.shape[1]
+    label_likelihoods = is_allowed + np.float32(_LABEL_ERROR_RATE / class_count)
+
+    def compute_loss_and_gradient(vector: np.ndarray) -> tuple[float, np.ndarray]:
+        weights = vector.reshape(-1, class_count - 1).astype(np.float32)
+        # The lower limit avoids subnormal floats, which are slow.
+        probabilities = compute_softmax(offsets + columns @ weights).clip(1e-15)
+        joint = probabilities * label_likelihoods
+        likelihoods = joint.sum(axis=1, keepdims=True)
+        gradient = columns.T @ (probabilities - joint / likelihoods)[:, 1:]
+        return vector @ vector / 2 - np.log(likelihoods).sum(dtype=float), vector + gradient.ravel()
+
+    result = scipy.optimize.minimize(
+        compute_loss_and_gradient,
+        np.zeros(columns.shape[1] * (class_count - 1)),
+        jac=True,
+        method="L-BFGS-B",
+        options={"maxiter": _MAX_ITERATION_COUNT, "ftol": 1e-6},
+    )
+    return np.asarray(result.x.reshape(-1, class_count - 1), np.float32)
+
+
+def fit_site_model(
+    shared: Classifier, features: np.ndarray, labels: np.ndarray, pool_sample: np.ndarray
+) -> Classifier:
+    """Return `shared` adjusted to the raw `features` and their `labels`, also of newer classes.
+
+    Picks are not typical frames, so the rows of `pool_sample` without an alarm count as normal.
+    """
+    if not len(labels):
+        return shared
+    defect_classes = np.arange(1, max(shared.class_count, labels.max() + 1))
+    prior = replace(
+        shared,
+        weights=np.pad(shared.weights, ((0, 0), (0, len(defect_classes)))),
+        biases=np.pad(shared.biases, (0, len(defect_classes)), constant_values=_MIN_PRIOR_LOGIT),
+        component_classes=np.append(shared.component_classes, defect_classes),
+    )
+    embedding = _fit_embedding(np.concatenate([pool_sample, features])[:POOL_SAMPLE_COUNT])
+    landmark_rows = _select_landmark_rows(labels)
+    term = KernelTerm(embedding, embed_features(embedding, features[landmark_rows]), _KERNEL_GAMMA)
+
+    rows = np.concatenate([features, pool_sample])
+    linear, similarities = np.hsplit(term.compute_columns(rows), [embedding.output_count])
+    values, vectors = np.linalg.eigh(similarities[landmark_rows].astype(np.float64))
+    nystrom_basis = (_KERNEL_DEVIATION * vectors / np.sqrt(values.clip(1e-4))).astype(np.float32)
+    constants = np.full((len(rows), 1), _BIAS_DEVIATION, np.float32)
+    columns = np.hstack([_LINEAR_DEVIATION * linear, similarities @ nystrom_basis, constants])
+    probabilities = predict_probabilities(prior, rows)
+    log_prior = np.log(probabilities + np.float32(1e-30))
+    offsets = log_prior[:, 1:] - log_prior[:, :1]
+    for _ in range(_PASS_COUNT):
+        weights = _fit_weights(columns, offsets, _list_allowed_classes(probabilities, labels))
+        probabilities = compute_softmax(offsets + columns @ weights)
+    linear_weights, kernel_weights, (biases,) = np.vsplit(
+        weights[:, prior.component_classes - 1], [embedding.output_count, -1]
+    )
+    weights = np.vstack([_LINEAR_DEVIATION * linear_weights, nystrom_basis @ kernel_weights])
+    biases = prior.biases + _BIAS_DEVIATION * biases
+    return replace(prior, biases=biases, kernel_term=replace(term, weights=weights))

@@ -1,0 +1,104 @@
+"""Alarm thresholds and the site model, on models whose probabilities are not calibrated."""
+
+import numpy as np
+import onnxruntime
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from scipy.special import expit
+from sklearn.metrics import f1_score, precision_recall_curve
+
+from fedlabel.learning.model import decisions
+from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.model.metrics import compute_class_average_precision
+from fedlabel.learning.model.onnx_export import export_onnx
+from fedlabel.learning.model.site_model import fit_site_model
+
+FEATURE_COUNT = 8
+
+
+def create_probabilities(log_odds):
+    return np.float32(np.stack([expit(-log_odds), expit(log_odds)], axis=1))
+
+
+@pytest.mark.parametrize("defect_rate", [0.003, 0.3])
+@pytest.mark.parametrize(("slope", "offset"), [(3, -10), (1, -12), (0.3, -5), (2, 1)])
+def test_the_default_threshold_from_picked_labels_has_nearly_the_best_f1(
+    defect_rate, slope, offset
+):
+    generator = np.random.default_rng(0)
+    truth = generator.random(100_000) < defect_rate
+    scores = generator.normal(3 * truth)
+    probabilities = create_probabilities(slope * scores + offset)
+    picks = np.append(generator.choice(np.argsort(-scores)[:1000], 200), range(200))
+    labels = truth[picks] ^ (generator.random(len(picks)) < 0.03)
+    threshold = decisions.estimate_threshold(probabilities[picks], labels)
+    precision, recall, _ = precision_recall_curve(truth, scores)
+    best = np.max(2 * precision * recall / (precision + recall))
+    assert f1_score(truth, decisions.predict_classes(probabilities, threshold)) > 0.9 * best
+
+
+def test_a_threshold_for_a_recall_holds_on_other_defects():
+    samples = np.random.default_rng(0).random((500, 100))
+    recalls = 1 - np.array([decisions.find_recall_threshold(sample, 0.9) for sample in samples])
+    assert np.mean(recalls >= 0.9) > 0.8
+    assert np.mean(recalls >= 0.85) > 0.98
+    assert recalls.mean() < 0.94
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.floats(-200, 200), min_size=1), st.floats(0.01, 1))
+def test_a_printed_threshold_reaches_its_recall_on_the_same_defects(log_odds, recall):
+    probabilities = create_probabilities(np.array(log_odds))
+    scores = decisions.compute_defect_probabilities(probabilities)
+    threshold = float(str(decisions.find_recall_threshold(scores, recall)))
+    assert decisions.predict_classes(probabilities, threshold).mean() >= recall
+    assert 0 <= decisions.estimate_threshold(probabilities, np.arange(len(scores)) % 2) < 1
+
+
+def draw_frames(row_count, seed):
+    """Class 1 shifts feature 0. Class 2 shifts feature 5 either way, and class 3 feature 6."""
+    generator = np.random.default_rng(seed)
+    labels = generator.choice(4, row_count, p=[0.985, 0.005, 0.005, 0.005])
+    features = generator.standard_normal((row_count, FEATURE_COUNT), np.float32)
+    features[:, 0] += 5 * (labels == 1)
+    features[:, 5] += 6 * (labels == 2) * generator.choice([-1, 1], row_count)
+    features[:, 6] += 6 * (labels == 3)
+    return features, labels
+
+
+def create_shared_model():
+    """It sees two features, knows class 1, rules out class 2, and has no output for class 3."""
+    zeros, identity = np.zeros(FEATURE_COUNT, np.float32), np.eye(FEATURE_COUNT, dtype=np.float32)
+    embedding = Embedding(zeros, zeros + 2, identity[:, :2] / 4, zeros[:2])
+    weights = np.float32([[30, 0], [0, 5], [0, 0]])
+    return Classifier(embedding, weights, np.float32([-14, -30]), np.array([1, 2]))
+
+
+def test_the_site_model_learns_missed_classes_and_keeps_one_without_labels():
+    shared, (features, labels) = create_shared_model(), draw_frames(20_000, 0)
+    rows = np.concatenate([np.flatnonzero(labels == label)[:30] for label in (0, 2, 3)])
+    model = fit_site_model(shared, features[rows], labels[rows], features[-3000:])
+    features, labels = draw_frames(30_000, 1)
+    before, after = (
+        compute_class_average_precision(labels, predict_probabilities(classifier, features))
+        for classifier in (shared, model)
+    )
+    assert before[2] < 0.05
+    assert after[1] > before[1] - 0.02
+    assert after[1:].min() > 0.85
+    session = onnxruntime.InferenceSession(export_onnx(model))
+    (exported,) = session.run(None, {"features": features})
+    np.testing.assert_allclose(exported, predict_probabilities(model, features), atol=2e-3)
+
+
+@pytest.mark.parametrize(("label_count", "pool_count"), [(0, 0), (1, 0), (1, 100), (300, 0)])
+@pytest.mark.parametrize("scale", [0, 1e-20, 1e30])
+def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_count, scale):
+    features, labels = draw_frames(300, 0)
+    scaled = features * np.float32(scale)
+    model = fit_site_model(
+        create_shared_model(), scaled[:label_count], labels[:label_count], scaled[:pool_count]
+    )
+    assert np.isfinite(predict_probabilities(model, features)).all()
