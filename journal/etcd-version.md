@@ -46,3 +46,21 @@ Of our flags, only `--experimental-peer-skip-client-san-verification` differs be
 3.5.30, 3.6.9 and 3.7.4. `etcd FLAGS --version` parses all flags and exits, so a member runs that
 before it asks for admission. A bad executable now ends the node with one message, and never counts
 as a failing disk.
+
+## One build, and no release with known bugs
+
+A machine that could not install Debian's package fell back to 3.4.16, which is still the newest build
+that we can get from conda-forge. There, a crash during a compaction whose last revision is a deletion
+lowers the revision (etcd issue 17780, fixed in 3.4.32), and our compare-and-swap rests on revisions.
+
+| Option | Outcome |
+|---|---|
+| Keep the fallback, and compact only at the revision of a fresh put | By the source of 3.4.16 this avoids that bug. Not built: the defragmentation bug and the lost write of a single-member cluster (14370) remain. |
+| Debian's current package, by signature instead of by hash | It survives Debian's updates, but needs Debian's keyring and installs a version that no test has run. |
+| **One pinned package, and refuse every release with known bugs** | Chosen. It also removed the warning, the special case in defragmentation, and a runtime dependency. |
+
+The hash authenticates the package, so the installer no longer asks for Debian, its keyring or the
+machine's mirror. It has only been run on Debian 12. The cost: a machine without `apt-get` must bring its
+own etcd, and so must every new machine once Debian replaces the package, until the pin is updated.
+
+etcd's upgrade guides require 3.5.32 before 3.6, and 3.6.11 before 3.7. We had checked only the series.

@@ -67,8 +67,11 @@ that are not named like ids.
 
 Numbers in `captured_at` were classified by magnitude alone, so 20200301083000 was milliseconds in the
 year 2610. Between 1990 and 2099, Unix time in each unit and compact dates of 8, 12, 14, 17 or 20 digits
-have disjoint ranges, so one function now serves CSV and Parquet. Two forms are still misread:
+have disjoint ranges, so one function now serves CSV and Parquet. Two forms were still misread:
 `YYYYMMDDHH` is a valid Unix time in 2034, and `YYMMDD` looks like the seconds of an unset clock.
+The column now decides, not the value. Only 0.9% of those Unix times are valid dates, so a majority of
+valid dates means YYYYMMDDHH. Six digits could also be DDMMYY, so a majority of valid YYMMDD dates is
+refused. Rejecting times in the future would have been simpler, but makes the result depend on the day.
 
 Of 74 rewritten forms of one sample, none changed an accepted value in `ingest`, `labels import`,
 `predict` or `evaluate`. `from-table` made two classes of a composed and a decomposed accent. Names are
@@ -86,3 +89,17 @@ now compared in NFC, and it prints each class with its row count, which also sho
 
 The tests bound the growth of the servers' peak memory to 600 MiB. List lengths are estimated by their
 mean in a row group, so one huge list among many short ones is still decoded whole.
+
+## Several rows for one group
+
+An import kept each group's first row. A pack that warms up is normal in its first frame, so it was
+stored as normal, with exit status 0.
+
+| Case | Chosen | Rejected, and why |
+|---|---|---|
+| Normal and defect rows | The first defective frame | The majority: a defect may show in one frame. A refusal: every clip of a warming pack has this form. |
+| A row for a frame that ingestion dropped as a duplicate | It joins the group that its `group_id` or directory names, if another row identifies that group | Skipping all unknown ids: a wrong path prefix would lose labels. Storing the ids of dropped frames: it does not help frames that are already ingested, and repeated uploads would write. Frames without a group are therefore still refused. |
+| One directory for each class | `ingest` refuses it until `--group-by` is set | Ungrouping by itself: in `pack-1/hot_spot/1.tif` that splits a privacy unit. A message at the import alone: by then the groups cannot be changed. |
+
+Four samples were rewritten in 256 ways again. One changed a result silently: a NUL after a `group_id`
+made a second group. It is now trimmed.

@@ -72,3 +72,26 @@ records from zeroed sectors would not do: our values contain runs of zeros.
 - **Wrong guess:** that the JSON gateway has no response limit. The contract test found that 3.4.16
   refuses responses above 4 MiB, which a page of log records can exceed. Such reads are now split
   at a pinned revision.
+
+## Keeping a disk until its replacement is proven
+
+**`--force-new-cluster`.** etcd can commit its database before the matching log entry is on disk. The flag
+then sets the commit index past the log and appends after the gap (etcd PR 22688). We reproduced it on
+3.5.30 by zeroing the last log entry of a killed member: `state.commit 12 is out of range [0, 11]`, and
+on the next start `failed to read WAL, cannot be repaired`. Wrong guess: that 3.5.36 repairs this. It only
+fails cleanly. `etcdutl snapshot restore` on the saved copy brought the key back at its revision.
+
+| Option | Outcome |
+|---|---|
+| Rebuild in a second directory, and swap when it works | Clients and peers reach it at once, so it would need its own ports. |
+| Put the copy back after a failure | The rebuilt member may already have acknowledged writes. |
+| **Copy, rebuild in place, and delete the copy when three members vote** | Chosen. A member with such a copy never counts as unused, or three unreadable disks would form a new, empty store. |
+
+**Two quick exits.** A port in use, or two kills, deleted a healthy disk. Exit statuses do not separate
+the causes: a port in use and a corrupt log both give 1. So exits by signal do not count, and after two
+others etcd is started with the same flags on an empty directory, as the only running member of another
+cluster. Only if that writes a log is the data blamed. Even then it is renamed, not deleted.
+
+**Stopping.** etcd gets SIGTERM, and SIGKILL after 1 s. In two stops of a whole store on a busy machine,
+three members ended within 0.1 to 0.35 s, and three used the full second. No safety argument rests on a
+clean stop.

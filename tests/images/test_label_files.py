@@ -3,6 +3,7 @@
 import pytest
 import tifffile
 
+from fedlabel.errors import ConflictError
 from tests.support.commands import run_command, run_json_command
 from tests.support.extractors import write_extractor
 from tests.support.thermal_files import encode_flir_jpeg, render_celsius
@@ -101,3 +102,14 @@ def test_test_file_may_name_images(site, tmp_path):
     (path := tmp_path / "test.csv").write_bytes(encode_labels(""))
     report = run_json_command("quality", "set-test-file", path, *site.image_options)
     assert report["test_row_count"] == len(IMAGES)
+
+
+def test_pack_that_was_imported_as_normal_can_be_corrected(site):
+    images = {"later/pack/1.tif": ("normal", 300), "later/pack/2.tif": ("hot_spot", 301)}
+    site.write_images(images)
+    run_command("ingest", site.root / "later", *site.image_options)
+    site.client.import_labels(encode_labels("later/pack/1", images))
+    with pytest.raises(ConflictError, match="later/pack"):
+        site.client.import_labels(encode_labels("later", images))
+    site.client.import_labels(encode_labels("later", images), replace=True)
+    assert list(site.get_labels("later").values()) == ["hot_spot"]

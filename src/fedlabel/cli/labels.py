@@ -44,10 +44,11 @@ def import_labels(client: Client, file: Path, replace: bool, confirm: bool, as_j
     text = f"Imported {result['imported_count']:,} labels."
     if replace:
         text += f" Replaced {result['replaced_count']:,}."
-    text += (
-        f" Skipped {result['duplicate_count']:,} whose frame or group is already assigned or "
-        "labeled."
-    )
+    if skipped_count := result["duplicate_count"]:
+        text += (
+            f" Skipped {skipped_count:,} rows, because their frame or group already has its one "
+            "label. A directory of images is a group, unless `ingest` had --group-by none."
+        )
     if untrainable_count := result.get("untrainable_count"):
         text += (
             f"\nNo model will learn from {untrainable_count:,} of the replaced labels, because "

@@ -27,8 +27,9 @@ def find_extremes(samples: np.ndarray) -> tuple[float, float]:
 def mask_dead_samples(samples: np.ndarray) -> np.ndarray:
     """Return a float32 copy with NaN for telemetry rows, and for an extreme far from the scene."""
     samples = samples.astype(np.float32)
-    edge_rows = [*samples[:_MAX_TELEMETRY_ROW_COUNT], *samples[-_MAX_TELEMETRY_ROW_COUNT:]]
     minimum, maximum = find_extremes(samples)
+    if maximum - minimum <= max(minimum / 4, _MIN_OUTLIER_DISTANCE):
+        return samples
     # An area of 3×3 pixels at the maximum is a saturated hot spot.
     is_saturated = _reduce_blocks(np.minimum, samples == maximum, 3, 3).any()
     is_extreme = (samples == minimum) | ((samples == maximum) & ~is_saturated)
@@ -40,7 +41,7 @@ def mask_dead_samples(samples: np.ndarray) -> np.ndarray:
     def is_outlier(values: np.ndarray) -> np.ndarray:
         return (values < low - distance) | (values > high + distance)
 
-    for row in edge_rows:
+    for row in (*samples[:_MAX_TELEMETRY_ROW_COUNT], *samples[-_MAX_TELEMETRY_ROW_COUNT:]):
         if is_outlier(row).mean() > 0.5:
             row[:] = np.nan
     samples[is_extreme & is_outlier(samples)] = np.nan
@@ -56,6 +57,8 @@ def compute_display_range(samples: np.ndarray) -> tuple[float, float]:
         return (low, high) if low <= high else (0, 0)
     tolerance = _MIN_SPOT_CONTRAST * (high - low)
     is_outside = (samples < low - tolerance) | (samples > high + tolerance)
+    if not is_outside.any():
+        return low, high
     # A defective sensor line is no spot.
     is_outside &= (is_outside.mean(axis=0) <= 0.5) & (is_outside.mean(axis=1) <= 0.5)[:, None]
     spots = np.where(is_outside, samples, np.nan)
