@@ -4,20 +4,20 @@ They get the same arrivals and rate of wrong labels as fedlabel. They ignore shi
 at once, and know the mean and covariance of the whole pool.
 """
 
-from collections.abc import Iterable, Iterator
+import math
+from collections.abc import Sequence
 
 import numpy as np
 
 from benchmarks.quality.dataset import Dataset, split_rows
-from benchmarks.quality.measurement import (
-    LABEL_COUNTS,
-    RANDOM_LABEL_COUNTS,
-    Measurement,
-    Point,
-    SiteQuality,
+from benchmarks.quality.measurement import Measurement, Point, SiteQuality
+from benchmarks.quality.reference_models import (
+    Candidate,
+    ReferenceModel,
+    compute_whitening,
+    fit_large_set,
 )
-from benchmarks.quality.reference_models import Candidate, ReferenceModel, compute_whitening
-from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, list_working_days
 
 _MARGIN_CANDIDATES = (
     Candidate(1),
@@ -42,12 +42,12 @@ _FULL_CANDIDATES = (
     Candidate(3, 2, 1024),
     Candidate(0.1, 0.5, 1024, is_whitened=True),
 )
-_MARGIN_LABEL_COUNTS = (*range(50, 1000, 50), *range(1000, 3000, 100), *range(3000, 6001, 200))
-_SITE_BATCHES_PER_DAY = 2
-_FULL_NORMAL_SAMPLE_SIZE = 10_000
-_FULL_DEFECT_SAMPLE_SIZE = 1000
-_FULL_HARD_SAMPLE_SIZE = 20_000
-_FULL_FIT_COUNT = 3
+_RANDOM_DAYS = 1, 2, 3, 5, 7, 10, 14, 20, 30, 45, 70, 100, 150, 225
+"""The last has 16 times the labels that fedlabel can use in `DAY_COUNT` days."""
+_MAX_EXACT_FIT_SIZE = 60_000
+_LARGE_FIT_CANDIDATE_COUNT = 3
+_SITE_BATCH_ROUNDS = 14, 22
+"""The start and the middle of the common shift."""
 
 
 class Baselines:
@@ -56,114 +56,90 @@ class Baselines:
         self._pool = dataset.load_standardized_features("pool")
         self._test_features = dataset.load_standardized_features("test")
         self._whitening = compute_whitening(self._pool[:: len(self._pool) // 50_000 + 1])
-        self._labels_per_round = dataset.scenario["daily_label_budget"] / ROUNDS_PER_DAY
+        self._daily_budget = dataset.scenario["daily_label_budget"]
         rng, unit_count = np.random.default_rng([seed, 1]), len(dataset.labels)
         is_wrong = rng.random(unit_count) < dataset.scenario["label_error_rate"]
         errors = is_wrong * rng.integers(1, dataset.class_count, unit_count)
         self._expert_labels = (dataset.labels + errors) % dataset.class_count
 
     def measure_random(self) -> Measurement:
-        """Label random units of all sites. A pool that is too small is labeled completely."""
-        rng, rows = np.random.default_rng(self._seed), np.zeros(0, int)
-        curves = {str(candidate): [] for candidate in _RANDOM_CANDIDATES}
-        for label_count in range(200, RANDOM_LABEL_COUNTS[-1] + 1, 200):
-            round_index = (label_count - 200) / self._labels_per_round
-            free_rows = np.delete(np.arange(self._dataset.count_arrived_units(round_index)), rows)
-            batch_size = min(label_count - len(rows), len(free_rows))
+        """Label a day's budget of random units of all sites each day, until the pool is labeled."""
+        rng = np.random.default_rng(self._seed)
+        rows, curve, candidates = np.zeros(0, int), [], _RANDOM_CANDIDATES
+        for day in sorted({*range(1, DAY_COUNT), *_RANDOM_DAYS}):
+            arrived_count = self._dataset.count_arrived_units((day - 0.5) * ROUNDS_PER_DAY)
+            free_rows = np.delete(np.arange(arrived_count), rows)
+            batch_size = min(day * self._daily_budget - len(rows), len(free_rows))
             rows = np.append(rows, rng.choice(free_rows, batch_size, replace=False))
-            for candidate in _RANDOM_CANDIDATES if label_count in RANDOM_LABEL_COUNTS else ():
-                model = self._fit_labeled_rows(candidate, rows)
-                curves[str(candidate)].append(self._evaluate_model(model, label_count))
-        return Measurement(self._dataset.compute_digest(), curves)
-
-    def measure_margin(self) -> Measurement:
-        """Label the units of all sites with the smallest margin. Each candidate picks its own."""
-        rows, curves = np.arange(len(self._pool)), {}
-        for candidate in _MARGIN_CANDIDATES:
-            models = self._sample_margins(
-                candidate, rows, _MARGIN_LABEL_COUNTS, self._labels_per_round
-            )
-            curves[str(candidate)] = [
-                self._evaluate_model(model, label_count)
-                for label_count, model in zip(_MARGIN_LABEL_COUNTS, models, strict=True)
-                if label_count in LABEL_COUNTS
-            ]
-        return Measurement(self._dataset.compute_digest(), curves)
+            if day not in _RANDOM_DAYS or (curve and curve[-1].label_count == len(rows)):
+                continue
+            points = {
+                candidate: self._evaluate_model(self._fit_labeled_rows(candidate, rows), len(rows))
+                for candidate in candidates
+            }
+            candidates = sorted(points, key=lambda candidate: -points[candidate].macro_precision)
+            curve.append(points[candidates[0]])
+            if len(rows) >= _MAX_EXACT_FIT_SIZE:
+                del candidates[_LARGE_FIT_CANDIDATE_COUNT:]
+        return Measurement(self._dataset.compute_digest(), curve)
 
     def measure_sites_alone(self) -> Measurement:
-        """Run margin sampling at each site for 14 days, with its experts' share of the budget."""
-        dataset, sites = self._dataset, {str(candidate): [] for candidate in _MARGIN_CANDIDATES}
+        """Run margin sampling at each site, with its experts' share of the daily budget."""
+        dataset, sites = self._dataset, []
+        days = np.array(list_working_days("on-call", 2 * DAY_COUNT)[:DAY_COUNT])
+        round_indices = np.add.outer(days * ROUNDS_PER_DAY, _SITE_BATCH_ROUNDS).ravel()
         team_sizes = np.array([site["expert_count"] for site in dataset.scenario["sites"]])
-        rounds = np.linspace(0, DAY_COUNT * ROUNDS_PER_DAY, DAY_COUNT * _SITE_BATCHES_PER_DAY + 1)
-        for site, rate in enumerate(self._labels_per_round * team_sizes / team_sizes.sum()):
-            rows, label_counts = np.flatnonzero(dataset.sites == site), np.int64(rate * rounds[1:])
+        for site, share in enumerate(team_sizes / team_sizes.sum()):
+            rows, qualities = np.flatnonzero(dataset.sites == site), []
+            batch_size = round(share * self._daily_budget / len(_SITE_BATCH_ROUNDS))
             for candidate in _MARGIN_CANDIDATES:
-                *_, model = self._sample_margins(candidate, rows, label_counts, rate)
-                probabilities = model.predict_probabilities(
-                    self._test_features, dataset.class_count
-                )
-                precision = float(np.mean(dataset.compute_precisions(probabilities)))
-                local_precision = dataset.compute_local_precision(probabilities, site)
-                sites[str(candidate)].append(SiteQuality(precision, local_precision))
+                model = self._sample_margins(candidate, rows, round_indices, batch_size)
+                scores = model.predict_probabilities(self._test_features, dataset.class_count)
+                qualities.append(dataset.evaluate_site(scores, site))
+            best = max(qualities, key=lambda quality: quality.local_precision or 0)
+            precision = max(quality.alliance_precision for quality in qualities)
+            sites.append(SiteQuality(precision, best.local_precision))
         return Measurement(dataset.compute_digest(), sites=sites)
 
     def measure_full_supervision(self) -> Measurement:
         """Fit the true labels of the whole pool."""
-        curves = {
-            str(candidate): [self._evaluate_model(self._fit_pool(candidate), len(self._pool))]
+        models = (
+            fit_large_set(candidate, self._pool, self._dataset.labels, self._whitening)
             for candidate in _FULL_CANDIDATES
-        }
-        return Measurement(self._dataset.compute_digest(), curves)
+        )
+        points = [self._evaluate_model(model, len(self._pool)) for model in models]
+        best = max(points, key=lambda point: point.macro_precision)
+        return Measurement(self._dataset.compute_digest(), [best])
 
     def _sample_margins(
         self,
         candidate: Candidate,
         pool_rows: np.ndarray,
-        label_counts: Iterable[int],
-        labels_per_round: float,
-    ) -> Iterator[ReferenceModel]:
-        """Yield the model at each of `label_counts`. Picks are random until it has two classes."""
+        round_indices: Sequence[int],
+        batch_size: int,
+    ) -> ReferenceModel:
+        """Label a batch in each round. Picks are random until the model has two classes."""
         rng, is_labeled = np.random.default_rng(self._seed), np.zeros(len(pool_rows), bool)
-        model, round_index = None, 0.0
-        for label_count in label_counts:
+        model = None
+        for round_index in round_indices:
             end = np.searchsorted(pool_rows, self._dataset.count_arrived_units(round_index))
             indices = np.flatnonzero(~is_labeled[:end])
-            if batch_size := min(label_count - np.count_nonzero(is_labeled), len(indices)):
+            if count := min(batch_size, len(indices)):
                 if model is None or len(model.classes) < 2:
                     keys = rng.random(len(indices))
                 else:
                     chunks = (self._pool.take(rows, 0) for rows in split_rows(pool_rows[indices]))
                     keys = np.concatenate([*map(model.compute_margins, chunks)])
-                is_labeled[indices[np.argpartition(keys, batch_size - 1)[:batch_size]]] = True
-                rows = pool_rows[is_labeled]
-                model = self._fit_labeled_rows(candidate, rows)
-            round_index = label_count / labels_per_round
-            yield model
+                is_labeled[indices[np.argpartition(keys, count - 1)[:count]]] = True
+                model = self._fit_labeled_rows(candidate, pool_rows[is_labeled])
+        return model
 
     def _fit_labeled_rows(self, candidate: Candidate, rows: np.ndarray) -> ReferenceModel:
-        labels = self._expert_labels[rows]
-        return ReferenceModel(candidate, self._pool[rows], labels, self._whitening)
-
-    def _fit_pool(self, candidate: Candidate) -> ReferenceModel:
-        """Minimize an importance-sampled estimate of the pool's loss.
-
-        Each fit samples every class, and also the units on which an earlier fit was in error.
-        """
-        labels, rng = self._dataset.labels, np.random.default_rng(self._seed)
-        sizes = np.where(labels == 0, _FULL_NORMAL_SAMPLE_SIZE, _FULL_DEFECT_SAMPLE_SIZE)
-        rates, model = np.minimum(sizes / np.bincount(labels)[labels], 1), None
-        for _ in range(_FULL_FIT_COUNT):
-            if model:
-                probabilities = model.predict_probabilities(self._pool, self._dataset.class_count)
-                errors = np.sqrt(1 - probabilities[np.arange(len(labels)), labels])
-                rates = np.clip(errors * _FULL_HARD_SAMPLE_SIZE / max(errors.sum(), 1), rates, 1)
-            rows = np.flatnonzero(rng.random(len(labels)) < rates)
-            model = ReferenceModel(
-                candidate, self._pool[rows], labels[rows], self._whitening, 1 / rates[rows]
-            )
-        return model
+        arguments = candidate, self._pool[rows], self._expert_labels[rows], self._whitening
+        if len(rows) > _MAX_EXACT_FIT_SIZE:
+            return fit_large_set(*arguments, defect_sample_size=math.inf)
+        return ReferenceModel(*arguments)
 
     def _evaluate_model(self, model: ReferenceModel, label_count: int) -> Point:
         probabilities = model.predict_probabilities(self._test_features, self._dataset.class_count)
-        round_index = round(label_count / self._labels_per_round)
-        return Point(label_count, round_index, self._dataset.compute_precisions(probabilities))
+        return Point(label_count, 0, self._dataset.compute_precisions(probabilities))

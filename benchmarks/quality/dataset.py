@@ -1,7 +1,8 @@
-"""Reads a scenario directory, and scores predictions on its test set. It uses no product code."""
+"""Reads a scenario directory, and scores predictions on its test set."""
 
 import hashlib
 import json
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from sklearn.preprocessing import StandardScaler
+
+from benchmarks.quality.measurement import SiteQuality
+from benchmarks.quality.scenarios.staffing import apply_staffing
 
 CHUNK_ROW_COUNT = 4096
 _MIN_LOCAL_POOL_COUNT = 10
@@ -41,9 +45,10 @@ class Dataset:
     A unit is represented by the first frame of its group.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, staffing: str = "uneven") -> None:
         self.directory = directory
-        self.scenario = json.loads((directory / "scenario.json").read_bytes())
+        self._document = json.loads((directory / "scenario.json").read_bytes())
+        self.scenario = apply_staffing(self._document, staffing)
         self.class_count = len(self.scenario["classes"])
         self._truth = pq.read_table(directory / "truth.parquet")
         arrivals = sorted(self.scenario["arrival_schedule"], key=lambda item: item["round_index"])
@@ -61,13 +66,33 @@ class Dataset:
         rows = pc.index_in(frame_ids, self._truth["frame_id"])
         return self._truth["label"].take(rows).to_numpy()
 
+    def read_pool_features(
+        self, units: np.ndarray, transform: Callable[[np.ndarray], np.ndarray] = np.asarray
+    ) -> np.ndarray:
+        """Return `transform` of the raw features of `units`, which must be ascending."""
+        parts, start = [], 0
+        for path, rows in zip(self._paths, self._unit_rows, strict=True):
+            selected = units[slice(*np.searchsorted(units, [start, start + len(rows)]))] - start
+            if len(selected):
+                parts.append(transform(read_features(path)[rows[selected]]))
+            start += len(rows)
+        return np.concatenate(parts)
+
+    def read_frames(self, frame_ids: pa.ChunkedArray) -> np.ndarray:
+        """Return the raw features of any frames, in the order of `frame_ids`."""
+        features = np.zeros((len(frame_ids), self.scenario["feature_count"]), np.float32)
+        for path in self._paths:
+            indices = pc.index_in(pq.ParquetFile(path).read(["frame_id"])[0], frame_ids)
+            features[indices.drop_null()] = read_features(path)[indices.is_valid()]
+        return features
+
     def count_arrived_units(self, round_index: float) -> int:
         return int(np.searchsorted(self.round_indices, int(round_index), "right"))
 
     def compute_digest(self) -> str:
         """Identify the scenario. Features are omitted, since their rounding depends on the CPU."""
         keys = ("classes", "feature_count", "sites", "round_count", "label_error_rate")
-        digest = hashlib.sha256(json.dumps([self.scenario[key] for key in keys]).encode())
+        digest = hashlib.sha256(json.dumps([self._document[key] for key in keys]).encode())
         for values in (self.labels, self.sites, self.round_indices, self.test_labels):
             digest.update(values)
         return digest.hexdigest()[:16]
@@ -100,6 +125,10 @@ class Dataset:
             compute_average_precision(self.test_labels == label, probabilities[:, label])
             for label in range(1, self.class_count)
         ]
+
+    def evaluate_site(self, probabilities: np.ndarray, site: int) -> SiteQuality:
+        precision = float(np.mean(self.compute_precisions(probabilities)))
+        return SiteQuality(precision, self.compute_local_precision(probabilities, site))
 
     def compute_local_precision(self, probabilities: np.ndarray, site: int) -> float | None:
         """Return the macro AP on the test rows of `site`, over the classes that it holds.

@@ -1,21 +1,20 @@
-"""The stored result of one method on one scenario with one seed."""
+"""The stored result of one method on one scenario, with one staffing and one seed."""
 
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 
-LABEL_COUNTS = (200, 400, 600, 1200, 2000, 3000, 4000, 6000)
-RANDOM_LABEL_COUNTS = (*LABEL_COUNTS, 60_000)
-
 
 class Job(NamedTuple):
     scenario: str
     method: str
+    staffing: str
+    """A name in `STAFFINGS`, or `any` for a baseline that has no teams."""
     seed: int
 
     def get_path(self, result_directory: Path) -> Path:
-        return result_directory / f"{self.scenario}.{self.method}.{self.seed}.json"
+        return result_directory / f"{'.'.join(map(str, self))}.json"
 
 
 class Point(msgspec.Struct, frozen=True):
@@ -26,9 +25,13 @@ class Point(msgspec.Struct, frozen=True):
     precisions: list[float]
     """The average precision (AP) of each defect class."""
 
+    @property
+    def macro_precision(self) -> float:
+        return sum(self.precisions) / len(self.precisions)
+
 
 class SiteQuality(msgspec.Struct, frozen=True):
-    """The macro AP of the model that a site has at the end of a run."""
+    """The macro AP of the model that a site has for itself at the end of a run."""
 
     alliance_precision: float
     """On the whole test set."""
@@ -37,22 +40,23 @@ class SiteQuality(msgspec.Struct, frozen=True):
 
 
 class Operations(msgspec.Struct, frozen=True):
-    """How a run of fedlabel used its budgets."""
+    """The totals of a run of fedlabel."""
 
-    assignment_counts: list[list[int]]
-    """By day and site."""
-    defect_counts: list[list[int]]
-    """The assignments that are truly defective, by day and site."""
+    label_count: int
+    defect_counts: list[int]
+    """The labeled units that truly have each defect."""
+    version_count: int
     epsilon_spent: float
-    late_defect_round: int | None
-    """The round in which the 300th unit of the scenario's late defect arrived."""
 
 
 class Measurement(msgspec.Struct, frozen=True):
-    """`curves` and `sites` have an entry for each candidate model. fedlabel has only one."""
-
     scenario_digest: str
-    curves: dict[str, list[Point]] = {}
-    sites: dict[str, list[SiteQuality]] = {}
+    curve: list[Point] = []
+    sites: list[SiteQuality] = []
     operations: Operations | None = None
-    format_version: Literal[2] = 2
+    pool_defect_counts: list[int] = []
+    late_precision: float | None = None
+    """The late defect's AP one working day after the arrival of its 300th unit."""
+    stages: dict[str, float] = {}
+    """The macro AP of stages of `breakdown.py`."""
+    format_version: Literal[3] = 3

@@ -10,6 +10,10 @@ from sklearn.linear_model import LogisticRegression
 
 from benchmarks.quality.dataset import split_rows
 
+_NORMAL_SAMPLE_SIZE = 10_000
+_HARD_SAMPLE_SIZE = 20_000
+_FIT_COUNT = 3
+
 
 class Candidate(NamedTuple):
     inverse_regularization: float
@@ -103,6 +107,31 @@ class ReferenceModel:
         exponents -= self._gamma * np.vecdot(features, features)[:, None]
         # The lower limit avoids subnormal floats, which are slow.
         return np.exp(exponents.clip(-40, 0, out=exponents), out=exponents)
+
+
+def fit_large_set(
+    candidate: Candidate,
+    features: np.ndarray,
+    labels: np.ndarray,
+    whitening: np.ndarray | None = None,
+    weights: np.ndarray | float = 1,
+    defect_sample_size: float = 1000,
+) -> ReferenceModel:
+    """Minimize an importance-sampled estimate of the loss.
+
+    Each fit samples every class, and also the units on which an earlier fit was in error.
+    """
+    rng, sizes = np.random.default_rng(0), np.where(labels, defect_sample_size, _NORMAL_SAMPLE_SIZE)
+    rates, model = np.minimum(sizes / np.bincount(labels)[labels], 1), None
+    for _ in range(_FIT_COUNT):
+        if model:
+            probabilities = model.predict_probabilities(features, labels.max() + 1)
+            errors = np.sqrt(1 - probabilities[np.arange(len(labels)), labels])
+            rates = np.clip(errors * _HARD_SAMPLE_SIZE / max(errors.sum(), 1), rates, 1)
+        rows = np.flatnonzero(rng.random(len(labels)) < rates)
+        sample_weights = (weights / rates)[rows]
+        model = ReferenceModel(candidate, features[rows], labels[rows], whitening, sample_weights)
+    return model
 
 
 def _select_landmarks(labels: np.ndarray, count: int) -> np.ndarray:

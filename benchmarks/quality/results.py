@@ -2,155 +2,154 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from benchmarks.quality.measurement import Measurement, Point
+from benchmarks.quality.measurement import Measurement
 from benchmarks.quality.scenarios.catalog import SCENARIOS
-from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, list_working_days
+
+USEFUL_SHARE = 0.8
+MIN_CLASS_UNIT_COUNT = 300
+CLUSTER_DAY_COUNT = 3
 
 
 def compute_median(values: Iterable[float]) -> float:
     return float(np.median(list(values) or [math.nan]))
 
 
-class ScenarioResults:
-    """`runs` has the measurement of each seed, by method."""
+def compute_mean(values: Iterable) -> np.ndarray:
+    return np.mean(list(values) or [math.nan], axis=0)
 
-    def __init__(self, name: str, runs: dict[str, list[Measurement]]) -> None:
-        self.name, self.scenario, self.runs = name, SCENARIOS[name], defaultdict(list, runs)
+
+class Runs:
+    """The measurement of each seed, for one method and staffing. `day` counts working days."""
+
+    def __init__(self, measurements: list[Measurement], staffing: str) -> None:
+        self.measurements, self._working_days = measurements, list_working_days(staffing, 100)
+
+    def compute_class_precisions(
+        self, day: int | None = None, label_count: float = math.inf
+    ) -> np.ndarray:
+        """Return the mean over seeds, for the last model within both limits."""
+        end_round = (self._working_days[day - 1] + 1) * ROUNDS_PER_DAY if day else math.inf
+        return compute_mean(
+            next(
+                point.precisions
+                for point in reversed(run.curve)
+                if point.label_count <= label_count and point.round_index < end_round
+            )
+            for run in self.measurements
+        )
+
+    def compute_precision(self, day: int | None = None, label_count: float = math.inf) -> float:
+        return float(self.compute_class_precisions(day, label_count).mean())
+
+    def count_labels_to_reach(self, precision: float) -> float:
+        if math.isnan(precision):
+            return math.nan
+        return compute_median(
+            next(
+                (item.label_count for item in run.curve if item.macro_precision >= precision),
+                math.inf,
+            )
+            for run in self.measurements
+        )
+
+    def compute_peak_fall(self) -> float:
+        """Return the largest fall of the daily mean over seeds below its earlier peak."""
+        days = range(1, len(self._working_days) + 1)
+        precisions = np.array([self.compute_precision(day) for day in days])
+        return float(np.max(np.maximum.accumulate(precisions) - precisions))
+
+    def list_operations(self, field: str) -> list[float]:
+        return [getattr(run.operations, field) for run in self.measurements] or [math.nan]
+
+    def list_site_precisions(self, field: str) -> np.ndarray:
+        """Return a `field` of `SiteQuality` by seed and site."""
+        rows = [[getattr(site, field) for site in run.sites] or [None] for run in self.measurements]
+        return np.array(rows or [[None]], float)
+
+    def get_stage(self, name: str) -> float:
+        return float(compute_mean(run.stages[name] for run in self.measurements if run.stages))
+
+
+class ScenarioResults:
+    """`runs` has the measurements by method and staffing."""
+
+    def __init__(self, name: str, runs: dict[tuple[str, str], list[Measurement]]) -> None:
+        self.name, self.scenario, self.runs = name, SCENARIOS[name], runs
         if len({run.scenario_digest for items in runs.values() for run in items}) > 1:
             raise ValueError(
                 f"the results of {name!r} differ in scenario_digest; measure them again"
             )
 
-    def compute_class_precisions(
-        self, method: str, label_count: float = math.inf, day: float = math.inf
-    ) -> np.ndarray:
-        """Return the best candidate's mean over seeds, for the last model within both limits."""
+    def get_runs(self, staffing: str = "on-call", method: str = "default") -> Runs:
+        return Runs(self.runs.get((method, staffing), []), staffing)
 
-        def find_precisions(curve: list[Point]) -> list[float]:
-            return next(
-                point.precisions
-                for point in reversed(curve)
-                if point.label_count <= label_count and point.round_index <= day * ROUNDS_PER_DAY
-            )
+    def get_baseline(self, method: str) -> Runs:
+        return self.get_runs("on-call" if method == "alone" else "any", method)
 
-        if not (runs := self.runs[method]):
-            return np.array([math.nan])
-        candidates = [[find_precisions(run.curves[key]) for run in runs] for key in runs[0].curves]
-        return max(np.mean(candidates, axis=1), key=np.mean)
+    def compute_full_ratio(self, day: int = DAY_COUNT, staffing: str = "on-call") -> float:
+        full_precision = self.get_baseline("full").compute_precision()
+        return self.get_runs(staffing).compute_precision(day) / full_precision
 
-    def compute_precision(
-        self, method: str, label_count: float = math.inf, day: float = math.inf
-    ) -> float:
-        return float(self.compute_class_precisions(method, label_count, day).mean())
-
-    def count_labels_to_reach(self, method: str, precision: float) -> float:
-        return self._measure_first_version(method, precision, lambda point: point.label_count)
-
-    def count_labels_to_match_random(self, method: str, label_count: int) -> float:
-        return self.count_labels_to_reach(method, self.compute_precision("random", label_count))
-
-    def count_days_to_match_random(self, method: str) -> float:
-        precision = self.compute_precision("random", 6000)
-        round_index = self._measure_first_version(
-            method, precision, lambda point: point.round_index
-        )
-        return round_index / ROUNDS_PER_DAY
-
-    def compute_quota_ratio(self, method: str) -> float:
-        """Return the labels of `method` divided by those of site quotas, for equal quality."""
-        precision = 0.9 * self.compute_precision("quota", 6000)
-        label_count = self.count_labels_to_reach(method, precision)
-        return label_count / max(self.count_labels_to_reach("quota", precision), 1)
-
-    def compute_site_gains(self, method: str, field: str) -> np.ndarray:
-        """Return each site's `field` of `SiteQuality` minus its value alone, largest site first."""
-
-        def compute_values(runs: list[Measurement]) -> np.ndarray:
-            values = [
-                [[getattr(site, field) for site in sites] for sites in run.sites.values()]
-                for run in runs
-            ]
-            return np.array(values or [[[None]]], float).mean(axis=0).max(axis=0)
-
-        return compute_values(self.runs[method]) - compute_values(self.runs["alone"])
-
-    def compute_late_precision(self, method: str) -> float:
-        """Return the late defect's best AP within two batches of the arrival of its 300th unit."""
-
-        def compute_value(run: Measurement) -> float:
-            curve, round_index = run.curves[""], run.operations.late_defect_round
-            known_count = max(
-                point.label_count for point in curve if point.round_index <= round_index
-            )
-            counts = sorted(
-                {point.label_count for point in curve if point.label_count >= known_count}
-            )
-            points = [point for point in curve if point.label_count <= counts[:3][-1]]
-            return max(point.precisions[self.scenario.late_defect.label - 1] for point in points)
-
-        return compute_median(map(compute_value, self.runs[method]))
-
-    def compute_changed_site_shares(self, method: str) -> tuple[float, float]:
-        """Return the site's share of assignments before its gain change, and its highest after."""
-        change, before, after = self.scenario.gain_change, [], []
-        day = change.round_index // ROUNDS_PER_DAY
-        for run in self.runs[method]:
-            counts = np.array(run.operations.assignment_counts)[day - 2 : day + 3]
-            before.append(counts[:2, change.site].sum() / counts[:2].sum())
-            after.append(np.max(counts[2:, change.site] / np.maximum(counts[2:].sum(axis=1), 1)))
-        return compute_median(before), compute_median(after)
-
-    def compute_period_precisions(self, method: str) -> np.ndarray:
-        """Return the mean of the daily AP for each period of 10 days."""
-        days = range(1, self.scenario.day_count + 1)
-        precisions = [self.compute_precision(method, day=day) for day in days]
-        return np.reshape(precisions, (-1, 10)).mean(axis=1)
-
-    def compute_decay(self, method: str) -> float:
-        precisions = self.compute_period_precisions(method)
-        return float(np.max(np.maximum.accumulate(precisions) - precisions))
-
-    def compute_cluster_distance(self, method: str) -> float:
-        """Return how far the cluster engine's AP after day 3 is outside the range of the seeds."""
-        seeds = [ScenarioResults(self.name, {method: [run]}) for run in self.runs[method]]
-        precisions = [seed.compute_precision(method, day=3) for seed in seeds] or [math.nan]
-        precision = self.compute_precision("cluster", day=3)
-        return float(abs(precision - np.clip(precision, min(precisions), max(precisions))))
-
-    def compute_max_epsilon(self, method: str) -> float:
-        return max((run.operations.epsilon_spent for run in self.runs[method]), default=math.nan)
-
-    def count_daily_assignments(self, method: str) -> float:
-        totals = (np.sum(run.operations.assignment_counts) for run in self.runs[method])
-        return compute_median(totals) / self.scenario.day_count
-
-    def _measure_first_version(
-        self, method: str, precision: float, get_value: Callable[[Point], int]
-    ) -> float:
-        if math.isnan(precision):
+    def compute_worst_class_ratio(self) -> float:
+        """Return the lowest share of full supervision's AP among the classes with 300 units."""
+        runs, full = self.get_runs(), self.get_baseline("full")
+        if not (runs.measurements and full.measurements):
             return math.nan
-        return compute_median(
-            next(
-                (
-                    get_value(point)
-                    for point in run.curves[""]
-                    if np.mean(point.precisions) >= precision
-                ),
-                math.inf,
-            )
-            for run in self.runs[method]
+        is_large = np.array(runs.measurements[0].pool_defect_counts) >= MIN_CLASS_UNIT_COUNT
+        ratios = runs.compute_class_precisions(DAY_COUNT) / full.compute_class_precisions()
+        return float(ratios[is_large].min(initial=math.inf))
+
+    def count_useful_labels(self, runs: Runs) -> float:
+        """Return the labels that `runs` need for 80% of full supervision's AP."""
+        full_precision = self.get_baseline("full").compute_precision()
+        return runs.count_labels_to_reach(USEFUL_SHARE * full_precision)
+
+    def compute_random_label_ratio(self) -> float:
+        """If random sampling never gets there, its last label count gives an upper bound."""
+        random = self.get_baseline("random")
+        limit = compute_median(run.curve[-1].label_count for run in random.measurements)
+        random_count = np.minimum(self.count_useful_labels(random), limit)
+        return float(self.count_useful_labels(self.get_runs()) / random_count)
+
+    def compute_quota_ratio(self) -> float:
+        """Return the labels for 90% of site quotas' final AP, divided by those of site quotas."""
+        quota = self.get_runs(method="quota")
+        precision = 0.9 * quota.compute_precision(DAY_COUNT)
+        label_count = self.get_runs().count_labels_to_reach(precision)
+        return label_count / max(quota.count_labels_to_reach(precision), 1)
+
+    def compute_median_alone(self) -> float:
+        values = self.get_baseline("alone").list_site_precisions("alliance_precision")
+        return compute_median(values.mean(axis=0))
+
+    def compute_site_model_gain(self, standard_error_count: float = 0) -> float:
+        """Return the lowest of the sites' gains over working alone, on their own rows."""
+        ours, alone = (
+            runs.list_site_precisions("local_precision")
+            for runs in (self.get_runs(), self.get_baseline("alone"))
         )
+        variance = sum(values.var(axis=0) / max(len(values) - 1, 1) for values in (ours, alone))
+        gains = ours.mean(axis=0) - alone.mean(axis=0) + standard_error_count * np.sqrt(variance)
+        return float(np.fmin.reduce(gains))
+
+    def compute_cluster_distance(self) -> float:
+        """Return how far the cluster engine's AP is outside the range of the in-process seeds."""
+        seeds = [Runs([run], "on-call") for run in self.get_runs().measurements]
+        precisions = [seed.compute_precision(CLUSTER_DAY_COUNT) for seed in seeds] or [math.nan]
+        precision = self.get_runs(method="cluster").compute_precision(CLUSTER_DAY_COUNT)
+        return float(abs(precision - np.clip(precision, min(precisions), max(precisions))))
 
 
 def load_results(directory: Path) -> list[ScenarioResults]:
     runs = {name: defaultdict(list) for name in SCENARIOS}
     for path in sorted(directory.glob("*.json")):
-        name, method, _ = path.stem.split(".")
-        runs[name][method].append(msgspec.json.decode(path.read_bytes(), type=Measurement))
-    return [ScenarioResults(name, methods) for name, methods in runs.items()]
+        name, *key, _ = path.stem.split(".")
+        runs[name][tuple(key)].append(msgspec.json.decode(path.read_bytes(), type=Measurement))
+    return [ScenarioResults(name, items) for name, items in runs.items()]

@@ -1,9 +1,8 @@
-"""Measure every missing combination of scenario, method and seed. Existing results are kept.
+"""Measure every missing combination of scenario, method, staffing and seed.
 
 DATA_DIRECTORY holds the input files in `sources/`, and gets the scenarios in `scenarios/`.
 """
 
-import itertools
 import multiprocessing
 import os
 import resource
@@ -17,16 +16,18 @@ import click
 import msgspec
 import psutil
 
+from benchmarks.quality.breakdown import measure_exact_stages
 from benchmarks.quality.central import Baselines
 from benchmarks.quality.dataset import Dataset
-from benchmarks.quality.measurement import Job
+from benchmarks.quality.jobs import METHOD_STAFFINGS, has_breakdown, list_jobs
+from benchmarks.quality.measurement import Job, Measurement
+from benchmarks.quality.results import CLUSTER_DAY_COUNT
 from benchmarks.quality.scenarios.catalog import SCENARIOS, prepare_scenario
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, STAFFINGS
 from benchmarks.quality.simulated import measure_simulation
 
-CLUSTER_ROUND_COUNT = 145
 BASELINES = {
     "random": Baselines.measure_random,
-    "margin": Baselines.measure_margin,
     "full": Baselines.measure_full_supervision,
     "alone": Baselines.measure_sites_alone,
 }
@@ -34,35 +35,54 @@ SIMULATION_OPTIONS = {
     "default": "--engine in-process",
     "quota": "--engine in-process --allocation site-quota",
     "release": "--engine in-process",
-    "cluster": f"--engine cluster --rounds {CLUSTER_ROUND_COUNT}",
+    "cluster": f"--engine cluster --rounds {CLUSTER_DAY_COUNT * ROUNDS_PER_DAY}",
 }
+_RELATIVE_DURATIONS = {"all-day": 8, "on-call": 3, "on-call-17": 3, "any": 3}
 
 
 def prepare_inputs(name: str, data_directory: Path, has_baselines: bool) -> float:
-    """Write what the scenario's jobs read, and return a simulation's estimated memory in GB."""
+    """Write what the scenario's jobs read, and return the GB that its pool takes in memory."""
     dataset = Dataset(prepare_scenario(name, data_directory))
     if has_baselines:
         dataset.write_standardized_features()
-    return 1.4 + len(dataset.labels) * (150 + 10 * dataset.scenario["feature_count"]) / 1e9
+    return len(dataset.labels) * (150 + 6 * dataset.scenario["feature_count"]) / 1e9
+
+
+def estimate_gigabytes(job: Job, pool_gigabytes: float) -> float:
+    """Baselines share one mapped copy of the pool."""
+    if job.method not in SIMULATION_OPTIONS:
+        return 0.7 + 0.4 * pool_gigabytes
+    return (12 if job.method == "cluster" else 0.8) + 1.3 * pool_gigabytes
+
+
+def estimate_duration(job: Job, pool_gigabytes: float) -> float:
+    """Return a relative duration, by which the longest jobs start first."""
+    factor = _RELATIVE_DURATIONS.get(job.staffing, 1) + has_breakdown(job)
+    return (1 + pool_gigabytes) * factor * SCENARIOS[job.scenario].day_count / DAY_COUNT
 
 
 def run_job(job: Job, data_directory: Path, result_directory: Path, executable: Path) -> str:
     """Store the job's measurement, and return its duration and peak memory as text."""
     start_time = time.perf_counter()
-    dataset = Dataset(prepare_scenario(job.scenario, data_directory))
+    dataset = Dataset(prepare_scenario(job.scenario, data_directory), job.staffing)
     if job.method in BASELINES:
         measurement = BASELINES[job.method](Baselines(dataset, job.seed))
+    elif job.method == "features":
+        measurement = Measurement(dataset.compute_digest(), stages=measure_exact_stages(dataset))
     else:
         options = [*SIMULATION_OPTIONS[job.method].split(), "--seed", str(job.seed)]
         late_defect = SCENARIOS[job.scenario].late_defect
         late_label = late_defect.label if late_defect else None
-        measurement = measure_simulation(dataset, executable, options, late_label)
+        measurement = measure_simulation(
+            dataset, executable, options, late_label, has_breakdown(job)
+        )
     partial_path = job.get_path(result_directory).with_suffix(".partial")
     partial_path.write_bytes(msgspec.json.encode(measurement))
     partial_path.rename(job.get_path(result_directory))
-    usages = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    usages = [*map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))]
+    seconds = " + ".join(f"{usage.ru_utime + usage.ru_stime:.0f}" for usage in usages)
     memory = " + ".join(f"{usage.ru_maxrss / 1e6:.1f}" for usage in usages)
-    return f"{time.perf_counter() - start_time:.0f} s, {memory} GB"
+    return f"{time.perf_counter() - start_time:.0f} s, CPU {seconds} s, {memory} GB"
 
 
 def schedule_jobs(
@@ -83,16 +103,6 @@ def schedule_jobs(
             yield running.pop(future), future
 
 
-def is_required(job: Job) -> bool:
-    """Return whether the summary uses the job's result."""
-    scenario = SCENARIOS[job.scenario]
-    if job.method == "quota":
-        return scenario.is_concentrated
-    if job.method in ("full", "cluster") and job.seed > 0:
-        return False
-    return scenario.tier != "long" or job.method not in BASELINES
-
-
 @click.command(help=__doc__)
 @click.argument("data_directory", type=click.Path(exists=True, path_type=Path))
 @click.argument("result_directory", type=click.Path(path_type=Path))
@@ -101,14 +111,17 @@ def is_required(job: Job) -> bool:
     "--method",
     "methods",
     multiple=True,
-    type=click.Choice([*SIMULATION_OPTIONS, *BASELINES]),
-    default=["default", "quota", *BASELINES],
-    help="`release` is `default` under another name, for the `--executable` of an earlier release.",
+    type=click.Choice(list(METHOD_STAFFINGS)),
+    default=["default", "quota", "features", *BASELINES],
 )
 @click.option(
-    "--executable",
+    "--staffing", "staffings", multiple=True, type=click.Choice(STAFFINGS), default=STAFFINGS
+)
+@click.option(
+    "--release",
+    "release_executable",
     type=click.Path(exists=True, path_type=Path),
-    help="The `fedlabel` command to measure, if not this environment's.",
+    help="The `fedlabel` command of version 0.2.0, for --method release.",
 )
 @click.option("--unseen", "includes_unseen", is_flag=True, help="Include the unseen scenarios.")
 @click.option("--seeds", "seed_count", default=3)
@@ -124,7 +137,8 @@ def main(
     result_directory: Path,
     names: tuple[str, ...],
     methods: tuple[str, ...],
-    executable: Path | None,
+    staffings: tuple[str, ...],
+    release_executable: Path | None,
     includes_unseen: bool,
     seed_count: int,
     process_count: int,
@@ -133,13 +147,20 @@ def main(
     allowed_names = [name for name in SCENARIOS if includes_unseen or not SCENARIOS[name].is_unseen]
     if unseen_names := sorted(set(names) - set(allowed_names)):
         raise click.UsageError(f"the scenarios {unseen_names} need --unseen")
-    if "release" in methods and not executable:
-        raise click.UsageError("--method release needs --executable")
-    executable = executable or Path(sys.executable).with_name("fedlabel")
+    if "release" in methods and not release_executable:
+        raise click.UsageError("--method release needs --release")
     result_directory.mkdir(parents=True, exist_ok=True)
-    combinations = itertools.product(names or allowed_names, methods, range(seed_count))
-    jobs = filter(is_required, itertools.starmap(Job, combinations))
-    jobs = [job for job in jobs if not job.get_path(result_directory).exists()]
+    jobs = [
+        job
+        for job in list_jobs(names or allowed_names, methods, seed_count)
+        if job.staffing in (*staffings, "any") and not job.get_path(result_directory).exists()
+    ]
+
+    def submit_job(job: Job) -> Future:
+        is_release, own = job.method == "release", Path(sys.executable).with_name("fedlabel")
+        executable = release_executable if is_release else own
+        return executor.submit(run_job, job, data_directory, result_directory, executable)
+
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
     context, failure_count = multiprocessing.get_context("spawn"), 0
     with ProcessPoolExecutor(process_count, context, max_tasks_per_child=1) as executor:
@@ -148,17 +169,10 @@ def main(
             name: executor.submit(prepare_inputs, name, data_directory, has_baselines)
             for name in dict.fromkeys(job.scenario for job in jobs)
         }
-        # Baselines share one mapped copy of the pool.
-        job_gigabytes = {
-            job: preparations[job.scenario].result() / (2.5 if job.method in BASELINES else 1)
-            for job in jobs
-        }
-        finished_jobs = schedule_jobs(
-            job_gigabytes,
-            lambda job: executor.submit(run_job, job, data_directory, result_directory, executable),
-            process_count,
-            max_gigabytes,
-        )
+        sizes = {name: future.result() for name, future in preparations.items()}
+        jobs.sort(key=lambda job: (job.seed > 0, -estimate_duration(job, sizes[job.scenario])))
+        job_gigabytes = {job: estimate_gigabytes(job, sizes[job.scenario]) for job in jobs}
+        finished_jobs = schedule_jobs(job_gigabytes, submit_job, process_count, max_gigabytes)
         for number, (job, future) in enumerate(finished_jobs, 1):
             failure_count += future.exception() is not None
             outcome = repr(future.exception()) if future.exception() else future.result()

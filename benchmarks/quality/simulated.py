@@ -7,102 +7,99 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
-import onnxruntime
 import pyarrow.parquet as pq
 
-from benchmarks.quality.dataset import Dataset, read_features, split_rows
+from benchmarks.quality.breakdown import measure_private_stages
+from benchmarks.quality.dataset import Dataset, read_features
+from benchmarks.quality.exported_models import load_model
 from benchmarks.quality.measurement import Measurement, Operations, Point, SiteQuality
-from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
+from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, add_working_day
 
 LATE_DEFECT_UNIT_COUNT = 300
+_LABEL_GROWTH_FACTOR = 1.15
+_MIN_LABEL_GROWTH = 200
 
 
 def measure_simulation(
-    dataset: Dataset, executable: Path, options: Sequence[str], late_label: int | None = None
+    dataset: Dataset,
+    executable: Path,
+    options: Sequence[str],
+    late_label: int | None = None,
+    has_breakdown: bool = False,
 ) -> Measurement:
     """Run `executable simulate` on links to the scenario's files, without its test set."""
     with tempfile.TemporaryDirectory(prefix="fedlabel-quality-") as name:
         directory, output_directory = Path(name), Path(name, "output")
         for path in dataset.directory.iterdir():
-            if not path.name.startswith("test"):
+            if not path.name.startswith(("test", "scenario")):
                 (directory / path.name).symlink_to(path.resolve())
+        (directory / "scenario.json").write_text(json.dumps(dataset.scenario), "utf-8")
+        output_directory.mkdir()
+        (output_directory / "transcript.jsonl").symlink_to("/dev/null")
         command = [executable, "simulate", name, "--output", output_directory, "--json", *options]
         process = subprocess.run(command, capture_output=True, text=True)
         if process.returncode:
             raise RuntimeError(
                 f"simulate exited with {process.returncode}: {process.stderr[-1500:]}"
             )
-        points, sites = _evaluate_versions(dataset, output_directory)
-        late_defect_round = None
+        summary, deadline, late_precision = json.loads(process.stdout), 0, None
         if late_label is not None:
             late_rounds = dataset.round_indices[dataset.labels == late_label]
-            late_defect_round = int(late_rounds[LATE_DEFECT_UNIT_COUNT - 1])
-        operations = Operations(
-            *_count_assignments(dataset, output_directory),
-            json.loads(process.stdout)["epsilon_spent"],
-            late_defect_round,
+            deadline = add_working_day(dataset.scenario, late_rounds[LATE_DEFECT_UNIT_COUNT - 1])
+        curve = _evaluate_versions(dataset, output_directory, deadline)
+        if late_label is not None:
+            *_, point = (point for point in curve if point.round_index <= deadline)
+            late_precision = point.precisions[late_label - 1]
+        labels = dataset.get_labels(pq.read_table(output_directory / "labels.parquet")["frame_id"])
+        defect_counts = np.bincount(labels, minlength=dataset.class_count)[1:].tolist()
+        return Measurement(
+            dataset.compute_digest(),
+            curve,
+            _evaluate_site_models(dataset, output_directory / "site_models"),
+            Operations(
+                len(labels), defect_counts, summary["model_version"], summary["epsilon_spent"]
+            ),
+            np.bincount(dataset.labels, minlength=dataset.class_count)[1:].tolist(),
+            late_precision,
+            measure_private_stages(dataset, output_directory) if has_breakdown else {},
         )
-    return Measurement(dataset.compute_digest(), {"": points}, {"": sites}, operations)
 
 
-def _evaluate_versions(
-    dataset: Dataset, output_directory: Path
-) -> tuple[list[Point], list[SiteQuality]]:
-    """Return a constant model's point and each version's, and the last version's site quality."""
+def select_versions(
+    round_indices: np.ndarray, label_counts: np.ndarray, deadline: int
+) -> list[int]:
+    """Return each day's last version, the last by `deadline`, and label milestones."""
+    days = round_indices // ROUNDS_PER_DAY
+    is_last = (np.diff(days, append=-1) != 0) | np.diff(round_indices <= deadline, append=False)
+    rows, milestone = [], _MIN_LABEL_GROWTH
+    for row, label_count in enumerate(label_counts):
+        if is_last[row] or label_count >= milestone:
+            rows.append(row)
+            milestone = max(_LABEL_GROWTH_FACTOR * label_count, label_count + _MIN_LABEL_GROWTH)
+    return rows
+
+
+def _evaluate_versions(dataset: Dataset, output_directory: Path, deadline: int) -> list[Point]:
+    """Return a constant model's point, and those of `select_versions`."""
     labels = pq.read_table(output_directory / "labels.parquet")
-    first_versions = labels["first_model_version"].drop_null().to_numpy()
+    table = pq.read_table(output_directory / "versions.parquet")
+    versions, round_indices = table["version"].to_numpy(), table["round_index"].to_numpy()
+    first_versions = np.sort(labels["first_model_version"].drop_null())
+    label_counts = np.searchsorted(first_versions, versions, "right")
     features = read_features(dataset.directory / "test.parquet")
-    probabilities = np.zeros((len(features), dataset.class_count))
-    points = [Point(0, 0, dataset.compute_precisions(probabilities))]
-    for version, round_index in sorted(_read_publication_rounds(output_directory).items()):
-        probabilities = _run_model(output_directory / "models" / f"{version}.onnx", features)
-        label_count = int(np.sum(first_versions <= version))
-        points.append(Point(label_count, round_index, dataset.compute_precisions(probabilities)))
-    precision = float(np.mean(points[-1].precisions))
-    return points, [
-        SiteQuality(precision, dataset.compute_local_precision(probabilities, site["site"]))
-        for site in dataset.scenario["sites"]
-    ]
+    constant = np.zeros((len(features), dataset.class_count))
+    points = [Point(0, 0, dataset.compute_precisions(constant))]
+    for row in select_versions(round_indices, label_counts, deadline):
+        probabilities = load_model(output_directory / "models" / f"{versions[row]}.onnx")(features)
+        precisions = dataset.compute_precisions(probabilities)
+        points.append(Point(int(label_counts[row]), int(round_indices[row]), precisions))
+    return points
 
 
-def _read_publication_rounds(output_directory: Path) -> dict[int, int]:
-    """Return the index of the round that published each version."""
-    if (path := output_directory / "versions.parquet").exists():
-        rounds = {row["version"]: row["round_index"] for row in pq.read_table(path).to_pylist()}
-    else:
-        rounds = dict(enumerate(_read_training_rounds(output_directory / "transcript.jsonl"), 1))
-    model_count = len(list(output_directory.glob("models/*.onnx")))
-    if len(rounds) != model_count:
-        raise ValueError(f"found {len(rounds)} publishing rounds for {model_count} model files")
-    return rounds
-
-
-def _read_training_rounds(transcript_path: Path) -> list[int]:
-    """Release 0.1.0 has no `versions.parquet`. It publishes in round 0 and whenever it trains."""
-    rounds, round_index = {0}, 0
-    with transcript_path.open(encoding="utf-8") as lines:
-        for entry in (json.loads(line) for line in lines if '"kind":"entry"' in line[:50]):
-            if entry["opening"]:
-                round_index = entry["opening"]["round_index"]
-            if entry["action"].get("query", {}).get("type") == "labels":
-                rounds.add(round_index)
-    return sorted(rounds)
-
-
-def _run_model(path: Path, features: np.ndarray) -> np.ndarray:
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads = 1
-    session = onnxruntime.InferenceSession(path, options)
-    name = session.get_inputs()[0].name
-    return np.concatenate([session.run(None, {name: chunk})[0] for chunk in split_rows(features)])
-
-
-def _count_assignments(dataset: Dataset, output_directory: Path) -> list[list[list[int]]]:
-    """Return the counts of all assignments and of defective ones, by day and site."""
-    table = pq.read_table(output_directory / "assignments.parquet")
-    day_count = -(-dataset.scenario["round_count"] // ROUNDS_PER_DAY)
-    counts = np.zeros((2, day_count, len(dataset.scenario["sites"])), int)
-    indices = table["round_index"].to_numpy() // ROUNDS_PER_DAY, table["site"].to_numpy()
-    np.add.at(counts[0], indices, 1)
-    np.add.at(counts[1], indices, dataset.get_labels(table["frame_id"]) > 0)
-    return counts.tolist()
+def _evaluate_site_models(dataset: Dataset, directory: Path) -> list[SiteQuality]:
+    """Return no sites for 0.2.0, which has no site models."""
+    features, sites = read_features(dataset.directory / "test.parquet"), []
+    for site in dataset.scenario["sites"] if directory.exists() else ():
+        probabilities = load_model(directory / f"{site['name']}.onnx")(features)
+        sites.append(dataset.evaluate_site(probabilities, site["site"]))
+    return sites

@@ -1,70 +1,60 @@
-"""Print the targets and the result tables of one method as Markdown."""
+"""Print the targets and the result tables as Markdown."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import click
 
-from benchmarks.quality import targets
-from benchmarks.quality.measurement import LABEL_COUNTS
 from benchmarks.quality.results import ScenarioResults, compute_median, load_results
-from benchmarks.quality.targets import GROUPS, TARGETS, Measure
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, STAFFINGS
+from benchmarks.quality.targets import GROUPS, TARGETS, Measure, create_precision_measure
 from fedlabel.tools.simulation.charts import Series, render_chart
 
-_MEDIAN_GROUPS = ("large", "small", "embedding", "unseen", "both tiers")
+_MEDIAN_GROUPS = ("large", "small", "embedding", "unseen")
+_DAILY_LABEL_BUDGET = 2000
 
 
-def create_precision_measure(
-    baseline: str = "", label_count: float = math.inf, day: float = math.inf
-) -> Measure:
-    return lambda results, method: results.compute_precision(baseline or method, label_count, day)
+def create_baseline_measure(method: str, label_count: float = math.inf) -> Measure:
+    return lambda results: results.get_baseline(method).compute_precision(label_count=label_count)
 
 
-def create_worst_class_measure(baseline: str = "", label_count: float = math.inf) -> Measure:
-    return lambda results, method: min(
-        results.compute_class_precisions(baseline or method, label_count)
-    )
+def create_stage_measure(stage: str, method: str, staffing: str) -> Measure:
+    return lambda results: results.get_runs(staffing, method).get_stage(stage)
 
 
-def create_largest_site_measure(field: str) -> Measure:
-    return lambda results, method: results.compute_site_gains(method, field)[0]
+def create_daily_measure(field: str, staffing: str) -> Measure:
+    return lambda item: compute_median(item.get_runs(staffing).list_operations(field)) / DAY_COUNT
 
 
-BASELINE_COLUMNS = {
-    "Random, 6,000": create_precision_measure("random", 6000),
-    "Random, 60,000": create_precision_measure("random", 60_000),
-    "Margin, 2,000": create_precision_measure("margin", 2000),
-    "Margin, 6,000": create_precision_measure("margin", 6000),
-    "Full": create_precision_measure("full"),
-    "Worst class: random, 6,000": create_worst_class_measure("random", 6000),
-    "Worst class: margin, 6,000": create_worst_class_measure("margin", 6000),
-    "Worst class: full": create_worst_class_measure("full"),
-}
 TABLES: dict[str, dict[str, Measure]] = {
-    "AP by labels": {
-        "Labels for random's 6,000": targets.create_label_measure(6000),
-        "Labels for random's 60,000": targets.create_label_measure(60_000),
-        **{f"AP at {count:,}": create_precision_measure("", count) for count in (600, 2000, 6000)},
-        "Worst class at 6,000": create_worst_class_measure("", 6000),
-        "÷ margin at 2,000": targets.create_ratio_measure("margin", 2000),
-        "÷ margin at 6,000": targets.create_ratio_measure("margin", 6000),
+    "On call, against the baselines": {
+        **{f"Day {day}": create_precision_measure("on-call", day=day) for day in (3, 7, 14)},
+        "Worst class": lambda item: item.get_runs().compute_class_precisions(DAY_COUNT).min(),
+        "Random": create_baseline_measure("random", DAY_COUNT * _DAILY_LABEL_BUDGET),
+        "Median site alone": ScenarioResults.compute_median_alone,
+        "Full": create_baseline_measure("full"),
+        "Labels for 80% of full": lambda item: item.count_useful_labels(item.get_runs()),
+        "Random's labels": lambda item: item.count_useful_labels(item.get_baseline("random")),
+        "Site model − alone, lowest": ScenarioResults.compute_site_model_gain,
     },
-    "AP by day": {
-        "Days for random's 6,000": ScenarioResults.count_days_to_match_random,
-        **{f"Day {day}": create_precision_measure(day=day) for day in (1, 2, 3, 7, 14)},
-        "Worst class, day 14": create_worst_class_measure(),
-        "÷ full, day 14": targets.create_ratio_measure("full"),
-        "Assigned a day": ScenarioResults.count_daily_assignments,
+    "AP after 14 working days, by staffing": {
+        **{staffing: create_precision_measure(staffing) for staffing in STAFFINGS},
+        **{f"0.2.0, {name}": create_precision_measure(name, "release") for name in STAFFINGS[-2:]},
     },
-    "AP minus the release's": {
-        f"Day {day}": targets.create_release_measure(day) for day in (1, 2, 3, 7, 14)
-    },
-    "AP minus a site's alone, after day 14": {
-        "Largest site": create_largest_site_measure("alliance_precision"),
-        "Lowest of all sites": targets.create_site_measure("alliance_precision"),
-        "Largest site, own rows": create_largest_site_measure("local_precision"),
-        "Lowest of all sites, own rows": targets.create_site_measure("local_precision"),
+    "Where AP is lost": {
+        "Raw": create_stage_measure("raw", "features", "any"),
+        "Principal": create_stage_measure("principal", "features", "any"),
+        **{
+            title + suffix: create_stage_measure(stage, *run)
+            for suffix, *run in (("", "default", "on-call"), (", 0.2.0", "release", "uneven"))
+            for title, stage in (
+                ("Embedding", "embedding"),
+                ("Labels", "labels"),
+                ("Model", "fedlabel"),
+            )
+        },
     },
 }
 
@@ -82,15 +72,15 @@ def print_table(title: str, header: Sequence[str], rows: Iterable[Sequence[str]]
     click.echo()
 
 
-def print_targets(scenarios: Sequence[ScenarioResults], method: str) -> None:
+def print_targets(scenarios: Sequence[ScenarioResults]) -> None:
     subsets = [list(filter(GROUPS[group], scenarios)) for group in ("all", "unseen", "embedding")]
     rows = [
         [
             target.title,
             f"{target.group}, {target.statistic}",
             f"{target.comparison} {target.limit:,}",
-            *(format_value(target.compute_value(subset, method)) for subset in subsets),
-            target.compute_verdict(scenarios, method),
+            *(format_value(target.compute_value(subset)) for subset in subsets),
+            target.compute_verdict(scenarios),
         ]
         for target in TARGETS
     ]
@@ -98,14 +88,27 @@ def print_targets(scenarios: Sequence[ScenarioResults], method: str) -> None:
     print_table("Targets", header, rows)
 
 
+def print_staffings(scenarios: Sequence[ScenarioResults]) -> None:
+    rows = []
+    for staffing in STAFFINGS:
+        members = [results for results in scenarios if results.get_runs(staffing).measurements]
+        measures = [
+            *(create_daily_measure(field, staffing) for field in ("label_count", "version_count")),
+            *(create_precision_measure(staffing, day=day) for day in (3, 7, 14)),
+        ]
+        values = [compute_median(map(measure, members)) for measure in measures]
+        values.append(
+            compute_median(item.compute_full_ratio(staffing=staffing) for item in members)
+        )
+        rows.append([staffing, str(len(members)), *map(format_value, values)])
+    header = ["Staffing", "Scenarios", "Labels a day", "Versions a day", "Day 3", "Day 7", "Day 14"]
+    print_table("Medians by staffing", [*header, "÷ full"], rows)
+
+
 def print_scenarios(
-    title: str, columns: dict[str, Measure], scenarios: Sequence[ScenarioResults], method: str
+    title: str, columns: dict[str, Measure], scenarios: Sequence[ScenarioResults]
 ) -> None:
-    values = {
-        results: [measure(results, method) for measure in columns.values()]
-        for results in filter(GROUPS["both tiers"], scenarios)
-        if results.runs[method]
-    }
+    values = {results: [measure(results) for measure in columns.values()] for results in scenarios}
     rows = {
         results.name + " (unseen)" * results.scenario.is_unseen: row
         for results, row in values.items()
@@ -117,52 +120,52 @@ def print_scenarios(
     print_table(title, ["Scenario", *columns], cells)
 
 
-def print_details(scenarios: Sequence[ScenarioResults], method: str) -> None:
-    for results in filter(GROUPS["gain change"], scenarios):
-        before, after = map(format_value, results.compute_changed_site_shares(method))
-        click.echo(f"- `{results.name}`: the changed site's share goes from {before} to {after}.")
-    for results in filter(GROUPS["60 days"], scenarios):
-        precisions = map(format_value, results.compute_period_precisions(method))
-        click.echo(f"- `{results.name}`: the 10-day means of the AP are {', '.join(precisions)}.")
-    seed_counts = {}
+def print_seed_counts(scenarios: Sequence[ScenarioResults]) -> None:
+    seed_counts = defaultdict(set)
     for results in scenarios:
-        for name in filter(results.runs.get, results.runs):
-            seed_counts.setdefault(name, set()).add(len(results.runs[name]))
-    counts = [f"{name} {' or '.join(map(str, sorted(seed_counts[name])))}" for name in seed_counts]
-    click.echo(f"- Seeds for each scenario: {', '.join(counts)}.")
+        for (method, staffing), runs in results.runs.items():
+            seed_counts[staffing if method == "default" else method].add(str(len(runs)))
+    counts = [f"{name} {' or '.join(sorted(seed_counts[name]))}" for name in sorted(seed_counts)]
+    click.echo(f"Seeds for each scenario: {', '.join(counts)}.")
 
 
-def render_median_curves(scenarios: Sequence[ScenarioResults], method: str) -> str:
-    members = [
-        results for results in filter(GROUPS["both tiers"], scenarios) if results.runs[method]
+def render_median_curves(scenarios: Sequence[ScenarioResults]) -> str:
+    creators = {
+        "On call": lambda day: create_precision_measure("on-call", day=day),
+        "Sittings": lambda day: create_precision_measure("sittings", day=day),
+        "Rationed": lambda day: create_precision_measure("rationed", day=day),
+        "Random, no privacy": lambda day: create_baseline_measure(
+            "random", day * _DAILY_LABEL_BUDGET
+        ),
+        "Full supervision": lambda day: create_baseline_measure("full"),
+    }
+    series = [
+        Series(
+            title,
+            [(day, compute_median(map(create(day), scenarios))) for day in (1, 2, 3, 5, 7, 10, 14)],
+            is_dashed=index > 2,
+        )
+        for index, (title, create) in enumerate(creators.items())
     ]
-    titles = {method: "fedlabel", "margin": "Non-private margin", "random": "Non-private random"}
-    series = []
-    for name, title in titles.items():
-        points = [
-            (count, compute_median(results.compute_precision(name, count) for results in members))
-            for count in LABEL_COUNTS
-        ]
-        series.append(Series(title, points, is_dashed=name != method))
-    return render_chart(series, "Labels", f"Macro AP, median of {len(members)} scenarios", 1)
+    return render_chart(series, "Working day", f"Macro AP, median of {len(scenarios)} scenarios", 1)
 
 
 @click.command(help=__doc__)
 @click.argument("result_directory", type=click.Path(exists=True, path_type=Path))
-@click.option("--method", type=click.Choice(["default", "quota", "release"]), default="default")
 @click.option("--chart", type=click.Path(path_type=Path), help="SVG file to write.")
-def main(result_directory: Path, method: str, chart: Path | None) -> None:
+def main(result_directory: Path, chart: Path | None) -> None:
     try:
         scenarios = load_results(result_directory)
     except ValueError as error:
         raise click.ClickException(str(error)) from error
-    print_targets(scenarios, method)
-    print_scenarios("AP of the baselines", BASELINE_COLUMNS, scenarios, "random")
+    print_targets(scenarios)
+    scenarios = [results for results in filter(GROUPS["both tiers"], scenarios) if results.runs]
+    print_staffings(scenarios)
     for title, columns in TABLES.items():
-        print_scenarios(title, columns, scenarios, method)
-    print_details(scenarios, method)
+        print_scenarios(title, columns, scenarios)
+    print_seed_counts(scenarios)
     if chart:
-        chart.write_text(render_median_curves(scenarios, method), "utf-8")
+        chart.write_text(render_median_curves(scenarios), "utf-8")
 
 
 if __name__ == "__main__":

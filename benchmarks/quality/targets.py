@@ -1,4 +1,7 @@
-"""The quality targets, and the groups of scenarios that they apply to."""
+"""The quality targets, and the groups of scenarios that they apply to.
+
+Unless a target names a staffing, the simulated experts are on call. Days are working days.
+"""
 
 import math
 import operator
@@ -7,23 +10,26 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.quality.results import ScenarioResults
+from benchmarks.quality.jobs import is_required
+from benchmarks.quality.measurement import Job
+from benchmarks.quality.results import ScenarioResults, compute_mean
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, STAFFINGS
 
-Measure = Callable[[ScenarioResults, str], float]
-"""Computes a value from a scenario's results and the name of a method."""
+Measure = Callable[[ScenarioResults], float]
 
 GROUPS: dict[str, Callable[[ScenarioResults], bool]] = {
+    "all": lambda results: True,
+    "both tiers": lambda results: results.scenario.tier != "long",
     "large": lambda results: results.scenario.tier == "large",
     "small": lambda results: results.scenario.tier == "small",
+    "60 days": lambda results: results.scenario.tier == "long",
     "embedding": lambda results: results.scenario.is_embedding,
+    "large or embedding": lambda results: GROUPS["large"](results) or GROUPS["embedding"](results),
     "unseen": lambda results: results.scenario.is_unseen,
-    "both tiers": lambda results: results.scenario.tier != "long",
-    "all": lambda results: True,
     "concentrated": lambda results: results.scenario.is_concentrated,
     "late defect": lambda results: results.scenario.late_defect is not None,
-    "gain change": lambda results: results.scenario.gain_change is not None,
-    "60 days": lambda results: results.scenario.tier == "long",
-    "cluster": lambda results: results.scenario.tier == "large" and bool(results.runs["cluster"]),
+    "all-day": lambda results: is_required(Job(results.name, "default", "all-day", 0)),
+    "cluster": lambda results: is_required(Job(results.name, "cluster", "on-call", 0)),
 }
 _STATISTICS = {"median": np.median, "lowest": np.min, "highest": np.max}
 _COMPARISONS = {"≤": operator.le, "≥": operator.ge, ">": operator.gt}
@@ -36,97 +42,98 @@ class Target(NamedTuple):
     statistic: str
     comparison: str
     limit: float
+    reference: Measure = lambda results: 0
+    """Its statistic is subtracted from that of `measure`."""
 
-    def compute_value(self, scenarios: Sequence[ScenarioResults], method: str) -> float:
-        """Return the statistic over the group's scenarios that `method` ran on."""
+    def list_values(self, scenarios: Sequence[ScenarioResults]) -> np.ndarray:
+        """Return `measure` and `reference` for each of the group's scenarios that has both."""
         members = filter(GROUPS[self.group], scenarios)
-        values = [self.measure(results, method) for results in members if results.runs[method]]
-        return float(_STATISTICS[self.statistic](values or [math.nan]))
+        values = np.reshape(
+            [(self.measure(item), self.reference(item)) for item in members], (-1, 2)
+        )
+        return values[~np.isnan(values).any(axis=1)]
 
-    def compute_verdict(self, scenarios: Sequence[ScenarioResults], method: str) -> str:
-        value = self.compute_value(scenarios, method)
-        if math.isnan(value):
+    def compute_value(self, scenarios: Sequence[ScenarioResults]) -> float:
+        if not len(values := self.list_values(scenarios)):
+            return math.nan
+        return float(operator.sub(*_STATISTICS[self.statistic](values, axis=0)))
+
+    def compute_verdict(self, scenarios: Sequence[ScenarioResults]) -> str:
+        if math.isnan(value := self.compute_value(scenarios)):
             return "not measured"
         verdict = "met" if _COMPARISONS[self.comparison](value, self.limit) else "missed"
-        has_runs = [bool(results.runs[method]) for results in filter(GROUPS[self.group], scenarios)]
-        if all(has_runs):
-            return verdict
-        return f"incomplete ({verdict} on {sum(has_runs)} of {len(has_runs)} scenarios)"
+        count, total = len(self.list_values(scenarios)), sum(map(GROUPS[self.group], scenarios))
+        return verdict if count == total else f"incomplete ({verdict} on {count} of {total})"
 
 
-def create_label_measure(random_label_count: int) -> Measure:
-    return lambda results, method: results.count_labels_to_match_random(method, random_label_count)
+def create_precision_measure(
+    staffing: str, method: str = "default", day: int = DAY_COUNT
+) -> Measure:
+    return lambda results: results.get_runs(staffing, method).compute_precision(day)
 
 
-def create_ratio_measure(baseline: str, label_count: float = math.inf) -> Measure:
-    return lambda results, method: (
-        results.compute_precision(method, label_count)
-        / results.compute_precision(baseline, label_count)
+def _create_release_targets(staffing: str) -> list[Target]:
+    ours, release = (
+        create_precision_measure(staffing, method) for method in ("default", "release")
+    )
+    title = f"3. AP − that of 0.2.0 after 14 days, {staffing}"
+    return [
+        Target(title, ours, "large", "median", "≥", 0.1, release),
+        Target(title, lambda item: ours(item) - release(item), "both tiers", "lowest", "≥", -0.03),
+    ]
+
+
+def _create_fall_target(staffing: str, group: str) -> Target:
+    def compute_fall(results: ScenarioResults) -> float:
+        return results.get_runs(staffing).compute_peak_fall()
+
+    return Target(
+        "4. Fall of the daily AP below its peak", compute_fall, group, "highest", "≤", 0.03
     )
 
 
-def create_release_measure(day: int) -> Measure:
-    return lambda results, method: (
-        results.compute_precision(method, day=day) - results.compute_precision("release", day=day)
-    )
+def _compute_shared_model_gain(results: ScenarioResults) -> float:
+    return results.get_runs().compute_precision(DAY_COUNT) - results.compute_median_alone()
 
 
-def create_site_measure(field: str) -> Measure:
-    return lambda results, method: np.fmin.reduce(results.compute_site_gains(method, field))
+def _compute_late_precision(results: ScenarioResults) -> float:
+    return float(compute_mean(run.late_precision for run in results.get_runs().measurements))
 
 
-def compute_worst_class_ratio(results: ScenarioResults, method: str) -> float:
-    return (
-        results.compute_class_precisions(method).min()
-        / results.compute_class_precisions("full").min()
-    )
+def _compute_max_epsilon(results: ScenarioResults) -> float:
+    values = [results.get_runs(name).list_operations("epsilon_spent") for name in STAFFINGS]
+    return float(np.fmax.reduce(np.concatenate(values)))
 
 
-def compute_capture_ratio(results: ScenarioResults, method: str) -> float:
-    before, after = results.compute_changed_site_shares(method)
-    return np.divide(after, before)
-
-
-_MATCH_6000 = "1. Labels for random's AP at 6,000", create_label_measure(6000)
-_MATCH_60000 = "1. Labels for random's AP at 60,000", create_label_measure(60_000)
-_MATCH_DAYS = "1. Days for random's AP at 6,000", ScenarioResults.count_days_to_match_random
-_MARGIN_2000 = "2. AP ÷ margin's at 2,000 labels", create_ratio_measure("margin", 2000)
-_MARGIN_6000 = "2. AP ÷ margin's at 6,000 labels", create_ratio_measure("margin", 6000)
-_RANDOM_6000 = "2. AP ÷ random's at 6,000 labels", create_ratio_measure("random", 6000)
-_RELEASE_DAY_3 = "3. AP − the release's after day 3", create_release_measure(3)
-_RELEASE_DAY_14 = "3. AP − the release's after day 14", create_release_measure(14)
-_FULL = "3. AP ÷ full supervision's after day 14", create_ratio_measure("full")
-_FULL_WORST = "3. The same for the worst class", compute_worst_class_ratio
-_ALONE = "4. AP − a site's alone, whole test set", create_site_measure("alliance_precision")
-_ALONE_LOCAL = "4. The same on its own rows and classes", create_site_measure("local_precision")
-_QUOTA = "4. Labels ÷ those of site quotas", ScenarioResults.compute_quota_ratio
-_LATE = "5. AP two batches after 300 units", ScenarioResults.compute_late_precision
-_DECAY = "6. Largest fall of the 10-day mean AP", ScenarioResults.compute_decay
-_EPSILON = "6. A unit's ε", ScenarioResults.compute_max_epsilon
-_CLUSTER = "6. AP outside the in-process range", ScenarioResults.compute_cluster_distance
-_CAPTURE = "7. The site's share of assignments, after ÷ before", compute_capture_ratio
+_FULL_7 = "1. AP ÷ full supervision's after 7 days", lambda item: item.compute_full_ratio(7)
+_FULL_14 = "1. AP ÷ full supervision's after 14 days", ScenarioResults.compute_full_ratio
+_CLASS = "1. The same for each class with 300 units", ScenarioResults.compute_worst_class_ratio
+_RANDOM = "2. Labels for 80% of full ÷ random's", ScenarioResults.compute_random_label_ratio
+_SITE = (
+    "5. Site model − site alone + 2 standard errors",
+    lambda item: item.compute_site_model_gain(2),
+)
+_SHARED = "5. Shared model − the median site alone", _compute_shared_model_gain
+_LATE = "6. AP a working day after 300 units", _compute_late_precision
+_QUOTA = "6. Labels ÷ those of site quotas", ScenarioResults.compute_quota_ratio
+_CLUSTER = "7. AP outside the in-process range", ScenarioResults.compute_cluster_distance
 
 TARGETS = (
-    Target(*_MATCH_6000, "large", "median", "≤", 600),
-    Target(*_MATCH_60000, "large", "median", "≤", 3000),
-    Target(*_MATCH_6000, "small", "median", "≤", 1200),
-    Target(*_MATCH_6000, "embedding", "median", "≤", 1500),
-    Target(*_MATCH_DAYS, "large", "median", "≤", 3),
-    Target(*_MATCH_DAYS, "small", "median", "≤", 3),
-    Target(*_MARGIN_2000, "large", "median", "≥", 1),
-    Target(*_MARGIN_6000, "large", "median", "≥", 1),
-    Target(*_MARGIN_6000, "small", "median", "≥", 0.95),
-    Target(*_RANDOM_6000, "both tiers", "lowest", "≥", 1),
-    Target(*_RELEASE_DAY_3, "both tiers", "median", ">", 0),
-    Target(*_RELEASE_DAY_14, "both tiers", "lowest", "≥", -0.03),
-    Target(*_FULL, "large", "median", "≥", 0.95),
-    Target(*_FULL_WORST, "large", "median", "≥", 0.8),
-    Target(*_ALONE, "both tiers", "lowest", ">", 0),
-    Target(*_ALONE_LOCAL, "both tiers", "lowest", ">", 0),
+    Target(*_FULL_7, "large", "median", "≥", 0.55),
+    Target(*_FULL_7, "embedding", "median", "≥", 0.55),
+    Target(*_FULL_14, "large", "median", "≥", 0.8),
+    Target(*_FULL_14, "embedding", "median", "≥", 0.8),
+    Target(*_CLASS, "large or embedding", "lowest", "≥", 0.5),
+    Target(*_RANDOM, "large", "median", "≤", 0.1),
+    *_create_release_targets("uneven"),
+    *_create_release_targets("rationed"),
+    _create_fall_target("on-call", "both tiers"),
+    _create_fall_target("all-day", "all-day"),
+    _create_fall_target("on-call", "60 days"),
+    Target(*_SITE, "both tiers", "lowest", "≥", 0),
+    Target(*_SHARED, "both tiers", "lowest", ">", 0),
+    Target(*_LATE, "late defect", "lowest", "≥", 0.5),
     Target(*_QUOTA, "concentrated", "median", "≤", 0.5),
-    Target(*_LATE, "late defect", "median", "≥", 0.5),
-    Target(*_DECAY, "60 days", "highest", "≤", 0.02),
-    Target(*_EPSILON, "all", "highest", "≤", 8),
     Target(*_CLUSTER, "cluster", "highest", "≤", 0.05),
-    Target(*_CAPTURE, "gain change", "highest", "≤", 2),
+    Target("A unit's ε, in any staffing", _compute_max_epsilon, "all", "highest", "≤", 8),
 )

@@ -10,17 +10,20 @@ from hypothesis import given, settings, strategies
 from sklearn.metrics import average_precision_score
 
 from benchmarks.quality.dataset import compute_average_precision
-from benchmarks.quality.measurement import Job, Measurement, Operations, Point, SiteQuality
-from benchmarks.quality.results import ScenarioResults
+from benchmarks.quality.measurement import Job, Measurement, Point, SiteQuality
+from benchmarks.quality.results import Runs, ScenarioResults
 from benchmarks.quality.run import schedule_jobs
+from benchmarks.quality.scenarios.staffing import add_working_day
+from benchmarks.quality.simulated import select_versions
 from benchmarks.quality.targets import TARGETS
 
+ON_CALL, FULL = ("default", "on-call"), ("full", "any")
 
-def create_run(*points, class_count=1, operations=None):
+
+def create_run(*points):
     """Each of `points` is (label_count, round_index, precision)."""
     points = [(0, 0, 0.0), *points]
-    curve = [Point(count, index, [value] * class_count) for count, index, value in points]
-    return Measurement("digest", {"": curve}, operations=operations)
+    return Measurement("digest", [Point(count, index, [value]) for count, index, value in points])
 
 
 @settings(derandomize=True, deadline=None, max_examples=50)
@@ -32,67 +35,84 @@ def test_average_precision_equals_that_of_scikit_learn_with_ties(rows):
 
 
 def test_only_published_versions_are_credited():
-    results = ScenarioResults("rare", {"default": [create_run((500, 48, 0.3), (2001, 145, 0.9))]})
-    assert results.compute_precision("default", 499) == 0
-    assert results.compute_precision("default", 2000) == 0.3
-    assert results.compute_precision("default", day=3) == 0.3
-    assert results.count_labels_to_reach("default", 0.31) == 2001
-    assert results.count_labels_to_reach("default", 0.91) == math.inf
+    runs = Runs([create_run((500, 48, 0.3), (2001, 144, 0.9))], "uneven")
+    assert runs.compute_precision(label_count=499) == 0
+    assert runs.compute_precision(label_count=2000) == 0.3
+    assert runs.compute_precision(day=3) == 0.3
+    assert runs.count_labels_to_reach(0.31) == 2001
+    assert runs.count_labels_to_reach(0.91) == math.inf
 
 
-def test_a_baseline_uses_the_candidate_with_the_best_mean_over_seeds():
-    runs = [
-        Measurement("digest", {"linear": [Point(1, 0, [linear])], "kernel": [Point(1, 0, [0.6])]})
-        for linear in (0.9, 0.1)
-    ]
-    assert ScenarioResults("rare", {"random": runs}).compute_precision("random") == 0.6
+def test_closed_weekends_are_not_counted():
+    run = create_run((1, 8 * 48 + 20, 0.5), (2, 9 * 48, 0.9))
+    assert [Runs([run], name).compute_precision(7) for name in ("on-call", "uneven")] == [0.5, 0]
+    friday, document = 4 * 48 + 20, {"sites": [{"closed_weekdays": ["sat", "sun"]}]}
+    assert add_working_day(document, friday) == friday + 3 * 48
+    assert add_working_day({"sites": [{}]}, friday) == friday + 48
+
+
+def test_the_last_version_of_each_day_and_before_a_deadline_is_evaluated():
+    round_indices = np.array([0, 20, 47, 48, 60, 70, 200, 201])
+    assert select_versions(round_indices, np.zeros(8), deadline=65) == [2, 4, 5, 7]
 
 
 def test_a_target_is_not_met_while_a_scenario_or_a_baseline_is_missing():
-    def create_results(label_count):
-        runs = {"default": create_run((label_count, 9, 0.5)), "random": create_run((6000, 9, 0.5))}
-        return ScenarioResults("thermal", {method: [run] for method, run in runs.items()})
+    def create_results(precision):
+        runs = {ON_CALL: [create_run((1, 9, precision))], FULL: [create_run((9, 0, 1))]}
+        return ScenarioResults("thermal", runs)
 
-    def compute_verdict(*scenarios):
-        return TARGETS[0].compute_verdict(scenarios, "default")
+    compute_verdict = TARGETS[0].compute_verdict
+    assert compute_verdict([create_results(0.55)]) == "met"
+    assert compute_verdict([create_results(0.54)]) == "missed"
+    for runs in {}, {ON_CALL: [create_run()]}:
+        missing = ScenarioResults("garments", runs)
+        assert compute_verdict([create_results(0.55), missing]).startswith("incomplete")
+        assert compute_verdict([missing]) == "not measured"
 
-    assert compute_verdict(create_results(600)) == "met"
-    assert compute_verdict(create_results(601)) == "missed"
-    without_runs = ScenarioResults("garments", {})
-    assert compute_verdict(create_results(600), without_runs).startswith("incomplete")
-    without_baseline = ScenarioResults("garments", {"default": [create_run()]})
-    assert compute_verdict(create_results(600), without_baseline) == "not measured"
+
+def test_no_target_is_met_without_results():
+    scenarios = [ScenarioResults(name, {}) for name in ("thermal", "manifold", "wardrobe")]
+    assert {target.compute_verdict(scenarios) for target in TARGETS} == {"not measured"}
+
+
+@pytest.mark.parametrize(
+    ("ours", "random", "expected"), [(0.8, 0.8, 0.2), (0.8, 0.7, 0.1), (0.7, 0.7, math.inf)]
+)
+def test_random_sampling_that_never_gets_there_counts_with_its_last_labels(ours, random, expected):
+    runs = {
+        ON_CALL: [create_run((100, 9, ours))],
+        ("random", "any"): [create_run((500, 0, random), (1000, 0, random))],
+        FULL: [create_run((9, 0, 1))],
+    }
+    assert ScenarioResults("thermal", runs).compute_random_label_ratio() == expected
 
 
 def test_results_of_different_data_are_refused():
     other_run = msgspec.structs.replace(create_run(), scenario_digest="other")
     with pytest.raises(ValueError, match="scenario_digest"):
-        ScenarioResults("rare", {"default": [create_run()], "random": [other_run]})
+        ScenarioResults("rare", {ON_CALL: [create_run()], FULL: [other_run]})
 
 
-def test_a_late_defect_gets_two_versions_with_new_labels():
-    points = (10, 100, 0.1), (20, 101, 0.2), (20, 102, 0.2), (30, 103, 0.4), (40, 104, 0.9)
-    run = create_run(*points, class_count=6, operations=Operations([], [], 8, 100))
-    assert ScenarioResults("manifold", {"default": [run]}).compute_late_precision("default") == 0.4
+def test_the_fall_is_that_of_the_mean_over_seeds_from_its_earlier_peak():
+    falling, flat = (
+        create_run((2, 480, 0.8), (3, 2400, 0.6), (4, 2448, 0.9)),
+        create_run((1, 0, 0.2)),
+    )
+    assert Runs([falling, flat], "on-call").compute_peak_fall() == pytest.approx(0.1)
 
 
-def test_decay_is_the_fall_from_the_best_earlier_period():
-    run = create_run((1, 0, 0.2), (2, 10 * 48 + 1, 0.8), (3, 50 * 48 + 1, 0.7))
-    results = ScenarioResults("sixty_days", {"default": [run]})
-    assert results.compute_decay("default") == pytest.approx(0.1)
-
-
-def test_each_site_alone_gets_its_own_best_candidate():
+def test_the_site_model_gain_is_that_of_the_worst_site_with_defects():
     def create_sites(*precisions):
-        return [SiteQuality(precision, None) for precision in precisions]
+        return Measurement("digest", sites=[SiteQuality(0, precision) for precision in precisions])
 
-    candidates = {"linear": create_sites(0.7, 0.1), "kernel": create_sites(0.2, 0.4)}
     runs = {
-        "default": [Measurement("digest", sites={"": create_sites(0.5, 0.5)})],
-        "alone": [Measurement("digest", sites=candidates)],
+        ON_CALL: [create_sites(0.45, 0.9, None), create_sites(0.55, 0.9, None)],
+        ("alone", "on-call"): [create_sites(0.7, 0.4, None)],
     }
-    gains = ScenarioResults("rare", runs).compute_site_gains("default", "alliance_precision")
-    assert gains == pytest.approx([-0.2, 0.1])
+    results = ScenarioResults("rare", runs)
+    assert [results.compute_site_model_gain(count) for count in (0, 2)] == pytest.approx(
+        [-0.2, -0.1]
+    )
 
 
 def test_jobs_run_within_the_memory_limit_and_an_oversized_job_runs_alone():

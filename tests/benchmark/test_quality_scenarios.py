@@ -11,7 +11,11 @@ from scipy.stats import spearmanr
 from benchmarks.quality.dataset import Dataset, compute_average_precision, read_features
 from benchmarks.quality.reference_models import Candidate, ReferenceModel
 from benchmarks.quality.scenarios.catalog import SCENARIOS
-from benchmarks.quality.scenarios.embeddings import EmbeddingBase, EmbeddingGenerator
+from benchmarks.quality.scenarios.embeddings import (
+    EmbeddingBase,
+    EmbeddingGenerator,
+    EncodedUnitGenerator,
+)
 from benchmarks.quality.scenarios.units import Units
 from benchmarks.quality.simulated import measure_simulation
 
@@ -51,6 +55,35 @@ def test_augmentation_keeps_the_variance_and_uses_no_source_of_the_other_split(i
     assert features.std(axis=0) == pytest.approx(1, abs=0.04)
 
 
+def test_half_of_the_scenarios_of_both_tiers_are_unseen():
+    assert np.mean([item.is_unseen for item in SCENARIOS.values() if item.tier != "long"]) == 0.5
+
+
+def test_an_encoded_unit_is_used_once_and_only_in_its_own_split():
+    rng, indices = np.random.default_rng(0), np.arange(80)
+    base = EmbeddingBase(["a", "b"], indices[:, None, None], indices % 2, indices, indices >= 40)
+    generator, units = (
+        EncodedUnitGenerator(base, base.classes, rng),
+        Units(indices[:20] % 2, 0, False),
+    )
+    rows = np.concatenate([generator.draw_features(units, rng)[:, 0] for _ in range(2)])
+    assert sorted(rows) == list(range(40))
+    assert (rows % 2 == indices[:40] % 2).all()
+
+
+@pytest.mark.parametrize(("staffing", "day_count"), [("on-call", 18), ("all-day", 14)])
+def test_a_staffing_has_14_working_days_and_teams_that_follow_the_pools(
+    tmp_path, staffing, day_count
+):
+    digest, dataset = (
+        write_dataset(tmp_path, "clusters").compute_digest(),
+        Dataset(tmp_path, staffing),
+    )
+    sizes = [site["expert_count"] for site in dataset.scenario["sites"]]
+    assert spearmanr(sizes, np.bincount(dataset.sites)).statistic > 0.99
+    assert (dataset.scenario["round_count"], dataset.compute_digest()) == (48 * day_count, digest)
+
+
 def test_concentrated_and_late_defects_arrive_where_and_when_declared(tmp_path):
     rates = dict.fromkeys(SCENARIOS["manifold"].defect_rates, 0.004)
     dataset = write_dataset(
@@ -87,8 +120,12 @@ def test_only_the_kernel_reference_learns_a_curved_class():
 def test_a_simulation_is_measured_from_the_outputs_of_the_command(tmp_path):
     dataset = write_dataset(tmp_path, "manifold", day_count=1, late_defect=None)
     executable = Path(sys.executable).with_name("fedlabel")
-    measurement = measure_simulation(dataset, executable, ["--engine", "in-process"])
-    constant, *_, last = measurement.curves[""]
-    assert 0 < last.label_count <= np.sum(measurement.operations.assignment_counts) <= 2000
+    measurement = measure_simulation(
+        dataset, executable, ["--engine", "in-process"], has_breakdown=True
+    )
+    constant, *_, last = measurement.curve
+    assert 0 < last.label_count <= measurement.operations.label_count <= 2000
     assert 0 < last.round_index < 48
     assert last.precisions != constant.precisions
+    assert measurement.stages["fedlabel"] == pytest.approx(last.macro_precision)
+    assert measurement.stages["embedding"] > 2 * constant.macro_precision

@@ -91,6 +91,7 @@ SMALL_SCENARIOS = {
         staffing=Staffing("three_shifts", 5),
         data=SyntheticSettings(late_defect_round=48, min_defect_rate=0.001, drift=3),
         alliance=AllianceSettings(max_labels_per_expert_per_day=20, initial_fraction=0.4),
+        is_unseen=True,
     ),
     "time_zones": SmallScenario(
         seed=4000, staffing=Staffing("time_zones", 12), data=SyntheticSettings(), is_unseen=True
@@ -128,7 +129,6 @@ SMALL_SCENARIOS = {
             "fashion.npz", {"sandal": 0.01, "dress": 0.007, "bag": 0.004, "trouser": 0.002}
         ),
         is_embedding=True,
-        is_unseen=True,
     ),
     "wordnet": SmallScenario(
         seed=10_000,

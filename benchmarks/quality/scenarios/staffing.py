@@ -1,11 +1,17 @@
-"""Teams of unequal size that do not follow the sizes of the sites' pools."""
+"""The teams and calendars with which a scenario can run."""
 
 from typing import Any, Literal, NamedTuple
 
+import msgspec
 import numpy as np
+
+from fedlabel.tools.simulation.profiles import PROFILES, apply_profile, compute_team_sizes
+from fedlabel.tools.simulation.scenario import Scenario
 
 ROUNDS_PER_DAY = 48
 DAY_COUNT = 14
+STAFFINGS = "on-call", "on-call-17", "all-day", "sittings", "rationed", "uneven"
+"""`uneven` is a scenario's own `Staffing`. `all-day` is on call in three shifts, on every day."""
 EXPERT_COUNT = 120
 MAX_RANK_CORRELATION = 0.3
 _SHIFT_HOURS = 8
@@ -16,6 +22,8 @@ Schedule = Literal["three_shifts", "day_shift", "time_zones"]
 
 
 class Staffing(NamedTuple):
+    """Teams of unequal size that do not follow the sizes of the sites' pools."""
+
     schedule: Schedule
     team_ratio: float
     """The largest team's size divided by the smallest's. Of nine teams, 2.5 gives 8 to 20 experts,
@@ -24,8 +32,7 @@ class Staffing(NamedTuple):
     def create_sites(self, site_count: int, seed: int) -> list[dict[str, Any]]:
         """Return `sites` of `scenario.json`, for pools in descending order of size."""
         rng = np.random.default_rng([seed, site_count])
-        bounds = np.cumsum(np.geomspace(self.team_ratio, 1, site_count))
-        team_sizes = np.diff(np.rint(EXPERT_COUNT * bounds / bounds[-1]), prepend=0).astype(int)
+        team_sizes = np.array(compute_team_sizes(EXPERT_COUNT, site_count, self.team_ratio))
         ranks = indices = np.arange(site_count)
         while ranks[0] == 0 or abs(np.corrcoef(ranks, indices)[0, 1]) > MAX_RANK_CORRELATION:
             ranks = rng.permutation(site_count)
@@ -35,12 +42,12 @@ class Staffing(NamedTuple):
                 "site": site,
                 "name": f"site_{site}",
                 "expert_count": team_size,
-                "shifts": self._create_shifts(team_size, start_hours[site]),
+                "shifts": self.create_shifts(team_size, start_hours[site]),
             }
             for site, team_size in enumerate(team_sizes[ranks].tolist())
         ]
 
-    def _create_shifts(self, team_size: int, local_start_hour: int) -> list[dict[str, int]]:
+    def create_shifts(self, team_size: int, local_start_hour: int) -> list[dict[str, int]]:
         start_hours = {
             "three_shifts": [8, 16, 0],
             "day_shift": [7],
@@ -51,3 +58,32 @@ class Staffing(NamedTuple):
             {"start_hour_utc": hour, "duration_hours": _SHIFT_HOURS, "expert_count": len(crew)}
             for hour, crew in zip(start_hours, crews, strict=True)
         ]
+
+
+def list_working_days(staffing: str, day_count: int) -> list[int]:
+    """Return the indices of the working days among `day_count` days from a Monday."""
+    return [day for day in range(day_count) if staffing not in PROFILES or day % 7 < 5]
+
+
+def add_working_day(document: dict[str, Any], round_index: int) -> int:
+    """Return the round that follows `round_index` by 24 hours, not counting closed weekends."""
+    rounds = round_index + np.arange(1, 4 * ROUNDS_PER_DAY)
+    if document["sites"][0].get("closed_weekdays"):
+        rounds = rounds[rounds // ROUNDS_PER_DAY % 7 < 5]
+    return int(rounds[ROUNDS_PER_DAY - 1])
+
+
+def apply_staffing(document: dict[str, Any], staffing: str) -> dict[str, Any]:
+    """Return `scenario.json` with other teams, and with at least `DAY_COUNT` working days."""
+    if staffing == "all-day":
+        sites = apply_staffing(document, "on-call")["sites"]
+        for site in sites:
+            shifts = Staffing("three_shifts", 1).create_shifts(site["expert_count"], 0)
+            site.update(shifts=shifts, closed_weekdays=[])
+        return document | {"sites": sites}
+    if staffing not in PROFILES:
+        return document
+    day_count = list_working_days(staffing, 2 * DAY_COUNT)[DAY_COUNT - 1] + 1
+    round_count = max(document["round_count"], day_count * ROUNDS_PER_DAY)
+    scenario = msgspec.convert(document | {"round_count": round_count}, Scenario)
+    return msgspec.to_builtins(apply_profile(scenario, staffing))

@@ -1,0 +1,43 @@
+"""Which combinations of scenario, method, staffing and seed the summary uses."""
+
+import itertools
+from collections.abc import Iterable
+
+from benchmarks.quality.measurement import Job
+from benchmarks.quality.scenarios.catalog import SCENARIOS
+from benchmarks.quality.scenarios.staffing import STAFFINGS
+
+METHOD_STAFFINGS = {
+    "default": STAFFINGS,
+    "quota": ("on-call",),
+    "cluster": ("on-call",),
+    "release": ("uneven", "rationed"),
+    "alone": ("on-call",),
+    **dict.fromkeys(("random", "full", "features"), ("any",)),
+}
+_ALL_DAY_SCENARIOS = "wardrobe", "garments", "heating", "nonlinear", "fashion", "combined"
+
+
+def is_required(job: Job) -> bool:
+    scenario = SCENARIOS[job.scenario]
+    if job.method in ("full", "features", "cluster") and job.seed > 0:
+        return False
+    if scenario.tier == "long":
+        return (job.method, job.staffing) == ("default", "on-call")
+    if job.staffing == "all-day":
+        return job.scenario in _ALL_DAY_SCENARIOS
+    is_selected = {"quota": scenario.is_concentrated, "cluster": job.scenario == "wardrobe"}
+    return is_selected.get(job.method, True)
+
+
+def has_breakdown(job: Job) -> bool:
+    return job[1:] in (("default", "on-call", 0), ("release", "uneven", 0))
+
+
+def list_jobs(names: Iterable[str], methods: Iterable[str], seed_count: int) -> list[Job]:
+    jobs = (
+        Job(name, method, staffing, seed)
+        for name, method, seed in itertools.product(names, methods, range(seed_count))
+        for staffing in METHOD_STAFFINGS[method]
+    )
+    return list(filter(is_required, jobs))
