@@ -116,7 +116,7 @@ def test_the_site_model_gain_is_that_of_the_worst_site_with_defects():
 
 
 def test_jobs_run_within_the_memory_limit_and_an_oversized_job_runs_alone():
-    sizes = {Job("rare", "default", seed): size for seed, size in enumerate([3, 9, 3, 1, 1, 1])}
+    sizes = {Job("rare", "full", "any", seed): size for seed, size in enumerate([3, 9, 3, 1, 1, 1])}
     running, finished = set(), []
 
     def submit_job(job):
