@@ -277,6 +277,8 @@ def rotate_keys(trial):
     assert sum("ca_certificate" in text or "masking_key" in text for text in changes) == 5
     restarted = {item for item in pids.items() if not re.search("/(south|east)/", str(item[0]))}
     wait_until(lambda: restarted.isdisjoint(trial.read_pids().items()))
+    for name in ["north", "west"]:
+        trial.start_expert(name)
     wait_for_new_rounds(trial)
     trial.run_command("north", "audit", "--directory", "north")
 

@@ -120,6 +120,8 @@ def test_the_stored_operator_cannot_revoke_itself(site, line):
 
 def test_key_rotation_revokes_certificates_and_open_connections_and_keeps_the_data(site, tmp_path):
     configs = {config.role: config for config in Organization(site.directory).read_configs()}
+    client_settings = json.loads((site.directory / "client.json").read_text())
+    old_tokens = [site.token, client_settings["operator_token"]]
     old_identity = shutil.copy(configs["site-server"].tls.identity_file, tmp_path)
     urls = [f"{configs[role].listen_address.url}/health" for role in ("worker", "site-store")]
 
@@ -147,6 +149,10 @@ def test_key_rotation_revokes_certificates_and_open_connections_and_keeps_the_da
     wait_until(lambda: count_answers(new_connections) == len(urls))
     assert count_answers(create_connections(old_identity)) == 0
     site.wait_until_replicated()
+    for url, token in itertools.product(site.urls, old_tokens):
+        with pytest.raises(FedlabelError, match="revoked"):
+            Client(url, token, site.directory / "ca.pem").get_status()
+    assert site.run_command("operator add second")
     with pytest.raises(FedlabelError, match="pins other keys"):
         site.run_command(f"federation install {site.directory}/federation.toml")
 

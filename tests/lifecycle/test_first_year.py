@@ -28,6 +28,7 @@ from fedlabel.tools.faults.runner import finish_history
 from tests.support.cluster import wait_until
 from tests.support.commands import REPOSITORY, create_labeled_table, run_command
 from tests.support.manual import is_fedlabel_command, read_shell_lines
+from tests.support.sites import find_files
 
 NORTH, SOUTH = "site_0", "site_3"
 FINAL_CLASSES = ["normal", "hot_spot", "dead_cell", "swelling"]
@@ -58,10 +59,10 @@ class Operators:
         result = run_command(*words, "--json", cwd=self.directory, expected_status=expected_status)
         return result.stderr if expected_status else json.loads(result.stdout)
 
-    def run_next(self, prefix):
+    def run_next(self, prefix, *options):
         words = self.remaining_commands.pop(0)
         assert " ".join(words).startswith(prefix)
-        return self.run_command(*words)
+        return self.run_command(*words, *options)
 
     def install_federation(self):
         def install_file(site):
@@ -245,7 +246,7 @@ def suspend_site(operators):
 
 def rotate_keys(operators):
     nodes = operators.testbed.list_nodes(NORTH)
-    operators.run_next("keys rotate")
+    operators.run_next("keys rotate", "--keep-tokens")
     wait_until(lambda: not any(map(operators.cluster.get_pid, nodes)))
     operators.cluster.start(nodes)  # In a deployment, `serve` does this.
     operators.testbed.workload.sites[NORTH].clients.reconnect()
@@ -253,22 +254,10 @@ def rotate_keys(operators):
     operators.install_federation()
 
 
-def find_files(directory, patterns):
-    names = set()
-    for path in directory.rglob("*"):
-        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            if any(map(path.read_bytes().__contains__, patterns)):
-                names.add(path.parent.name)
-    return names
-
-
 def erase_group(operators):
     claim, backup = operators.claims[-1], operators.directory / "north-backup"
     patterns = [claim[key].encode() for key in ("group_id", "frame_id")]
     patterns.append(np.float32(claim["features"]).tobytes())
-    for sign in (1, -1):  # The workload must not add frames to the group any more.
-        batch_id = sign * int(claim["group_id"].split("-")[1])
-        operators.testbed.workload.sites[NORTH].upload_end_times.pop(batch_id, None)
     operators.run_command("backup", backup, "--directory", "north")
     assert find_files(backup, patterns) == {"north-backup", "segments"}
     assert find_files(operators.north_directory, patterns) >= {"segments", "wal", "snap", "archive"}

@@ -21,6 +21,7 @@ from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.migration.alliance import migrate_alliance_store
 from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.services.site.api.corrections import CorrectionApi
 from fedlabel.services.site.assignments import iterate_assignments
 from fedlabel.storage.store.interface import Item, iterate_items
 from fedlabel.storage.store.memory import MemoryStore
@@ -84,6 +85,16 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
             classifier = await site.models.get_classifier(version)
             actual = predict_probabilities(classifier, draw_features(5, 4))
             np.testing.assert_allclose(actual, expected, atol=1e-6)
+
+
+async def test_export_waits_until_the_features_are_copied():
+    site = create_alliance(frame_count=0).sites["a"]
+    site.store.__init__(list_items(IDLE_STOP["sites"]["a"]))
+    site.get_federation = lambda: create_alliance(frame_count=0).federation
+    with pytest.raises(UnavailableError, match="migrates"):
+        await CorrectionApi(site).list_labeled_frames()
+    await migrate_site_store(site.store)
+    assert any(item.features for item in (await CorrectionApi(site).list_labeled_frames()).items)
 
 
 async def test_opened_steps_of_an_interrupted_epoch_are_kept():

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.messages import Proposal, Reply, StepRequest
 from fedlabel.core.refusals import RefusalError
-from fedlabel.services.site import participant
+from fedlabel.services.site import outbound_log, participant
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.pool_sums import PoolQuery
 from fedlabel.services.site.reply_delay import wait_for_reply_time
+from fedlabel.tools.audit.site import read_outbound_records
 from tests.support.protocol import create_alliance, has_query
 
 REQUEST = StepRequest(None, Proposal(b"entry"))
@@ -32,6 +33,22 @@ def test_vector_is_not_sent_if_the_guard_cannot_be_written(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(OSError):
         OutboundLog(tmp_path / "file").append_reply(REQUEST, REPLY)
+
+
+def test_reply_is_not_sent_if_its_record_cannot_be_written(tmp_path):
+    (tmp_path / "outbound.jsonl").mkdir()
+    with pytest.raises(OSError):
+        OutboundLog(tmp_path).append_reply(REQUEST, REPLY)
+
+
+def test_record_after_an_incomplete_line_or_a_rotation_is_readable(tmp_path, monkeypatch):
+    monkeypatch.setattr(outbound_log, "_MAX_FILE_BYTES", 500)
+    for _ in range(10):
+        OutboundLog(tmp_path).append_reply(REQUEST, REPLY)
+        with (tmp_path / "outbound.jsonl").open("ab") as file:
+            file.write(b'{"time":')
+    assert len(list(read_outbound_records([tmp_path]))) == 10
+    assert (tmp_path / "outbound.jsonl.2").exists()
 
 
 @pytest.mark.parametrize(("elapsed", "expected"), [(0, 10), (9, 10), (11, 20), (25, 40)])

@@ -1,5 +1,6 @@
 """One site of a local cluster, as its operator and its simulated experts use it."""
 
+import contextlib
 import shutil
 
 import numpy as np
@@ -14,6 +15,15 @@ ROW_COUNT = 3000
 
 def get_group_id(frame_id):
     return frame_id.partition("/")[0]
+
+
+def find_files(directory, patterns):
+    names = set()
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            if any(map(path.read_bytes().__contains__, patterns)):
+                names.add(path.parent.name)
+    return names
 
 
 class OperatedSite:

@@ -13,7 +13,7 @@ from fedlabel.errors import UnavailableError
 _POLL_SECONDS = 0.5
 _STAGE_DESCRIPTIONS = {
     "workers": "Rewriting the segments on every worker",
-    "servers": "Waiting for every site server, and for the end of the open round",
+    "servers": "Waiting for every site server",
     "store": "Purging the log and the history of every store member",
 }
 
@@ -31,8 +31,8 @@ def _wait_for_erasure(client: Client, erasure: JsonObject, timeout_seconds: floa
             print_progress(previous_text := text)
         if time.monotonic() >= deadline:
             raise UnavailableError(
-                f"the erasure is incomplete after {timeout_seconds:g} s. The site continues it "
-                "once all of its nodes run; repeat this command to wait for the end"
+                f"the erasure is recorded, but incomplete after {timeout_seconds:g} s. The site "
+                "finishes it once all of its nodes run; repeat this command to wait for the end"
             )
         time.sleep(_POLL_SECONDS)
         erasure = client.get_erasure(erasure["erasure_id"])
@@ -60,7 +60,8 @@ def erase_frames(
         f"Erased {erasure['frame_count']:,} frames. The site keeps only their hashes.",
         "Published models keep their differentially private share of pool statistics"
         + (f", and from version {version} on that of their label." if version else "."),
-        "Delete their source files, images and exports yourself. Earlier backups still hold them: "
-        "run `fedlabel backup` into each backup directory again, or delete it.",
+        "Delete their source files, images and exports yourself. A restore does not bring them "
+        "back, but earlier backups still hold them: run `fedlabel backup` into each backup "
+        "directory again, or delete it.",
     ]
     print_result(erasure, "\n".join(lines), as_json)

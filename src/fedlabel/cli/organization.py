@@ -224,14 +224,15 @@ def keys() -> None:
 
 @keys.command("rotate")
 @organization_option
+@click.option("--keep-tokens", is_flag=True, help="Confirm that no token can have been stolen.")
 @json_option
-def replace_keys(directory: Path, as_json: bool) -> None:
+def replace_keys(directory: Path, keep_tokens: bool, as_json: bool) -> None:
     """Replace the certificate authority, every node's key and a site's masking key.
 
-    The nodes restart and refuse all earlier certificates. The name and the data are kept. Rounds
-    wait until every organization has installed a federation file with the new keys.
+    The nodes restart and refuse all earlier certificates and tokens. The name and the data are
+    kept. Rounds wait until every organization has installed a federation file with the new keys.
     """
-    public_file, entry = rotate_keys(Organization(directory))
+    public_file, entry = rotate_keys(Organization(directory), keep_tokens)
     fingerprint = compute_fingerprint(entry)
     lines = [
         f"Public file:   {public_file}",
@@ -239,5 +240,7 @@ def replace_keys(directory: Path, as_json: bool) -> None:
         "Next: give the new ca.pem to your own clients, have the public file pinned with "
         "`fedlabel federation update-keys`, and install the result everywhere.",
     ]
+    if not keep_tokens:
+        lines.append("All tokens were revoked. client.json has a new one; add the accounts again.")
     document = {"public_file": public_file, "fingerprint": fingerprint}
     print_result(document, "\n".join(lines), as_json)

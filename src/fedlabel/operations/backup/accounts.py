@@ -18,14 +18,15 @@ async def recover_accounts(
     config: NodeConfig, store: Store, copies: Iterable[AccountTable], are_copies_current: bool
 ) -> str | None:
     """Merge `copies` into `store`. If they may be old, revoke all tokens and return a new one."""
-    table = await read_account_table(store)
-    for copy in [*copies, AccountFile(config).table]:
+    table = AccountTable(key_id=config.key_id)
+    for copy in [await read_account_table(store), *copies, AccountFile(config).table]:
         table = table.merge_table(copy)
     token = None
     if not (are_copies_current or config.is_local_cluster):
         token = generate_token()
         operator = InitialToken("operator", "operator", hash_token(token))
         # The system time also supersedes the generation of a copy that was not read.
-        table = AccountTable((operator,), generation=max(table.generation + 1, time.time_ns()))
+        generation = max(table.generation + 1, time.time_ns())
+        table = AccountTable((operator,), generation=generation, key_id=config.key_id)
     await store.commit({}, {ACCOUNTS_KEY: codec.encode(table)})
     return token

@@ -19,9 +19,12 @@ from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
 from fedlabel.operations.migration.site import migrate_site_store
 from fedlabel.services.site.assignments import GENERATION_KEY
+from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.upload_totals import read_upload_totals
+from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
+from fedlabel.services.worker.erased_units import list_erased_units, merge_erased_units
 from fedlabel.services.worker.ledger_replica import LEDGER_READ_PATH, LedgerReplica
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
@@ -71,6 +74,7 @@ async def restore_site(
             await migrate_site_store(store)
         restore = StagedRestore(snapshot.items, await store.read_snapshot())
         base = await restore.select_newer_copy(snapshot.manifest)
+        merge_erased_units(config, await list_erased_units(restore.other))
         replica, sources = await _read_ledger_replica(links), SegmentSources(links, storage)
         pool_id = base.pool_id
         if replica and replica.pool_id not in base.obsolete_pool_ids:
@@ -80,14 +84,17 @@ async def restore_site(
             _check_workers_intact(links.list_worker_names(), sources.holders, base)
         if pool_id != base.pool_id:  # An earlier restore has replaced the backup's pool.
             base = replace(base, obsolete_pool_ids=(*base.obsolete_pool_ids, base.pool_id))
-        rebuilder = PoolRebuilder(restore.staging, links, SegmentStorage(config.data_directory))
+        hints, now = SegmentStorage(config.data_directory), create_clock(config.clock_file)()
+        rebuilder = PoolRebuilder(restore.staging, links, hints)
         omitted_hash_counts = {} if restore.keeps_current else dict(snapshot.omitted_hash_counts)
         used_sequence = replica.ledger.pins.get_last_sequence() if replica else 0
         is_complete = await _rebuild_pool(
             rebuilder, base, sources, omitted_hash_counts, used_sequence
         )
+        pool_eraser = PoolEraser(config, links, rebuilder.manifests, hints)
+        await Eraser(config, restore.staging, pool_eraser).repeat_erasures(now)
         is_suspended = not (are_workers_intact and is_complete)
-        suspended_at = create_clock(config.clock_file)() if is_suspended else None
+        suspended_at = now if is_suspended else None
         totals = await read_upload_totals(restore.staging)
         last_upload_at = totals.last_upload_at if is_complete else None
         manifest = await rebuilder.manifests.update(
@@ -181,6 +188,7 @@ async def _rebuild_pool(
         sequence=max(base.sequence, OLDEST_SEQUENCE),
         obsolete_pool_ids=tuple(sorted(pool_ids.union(base.obsolete_pool_ids))),
         suspended_at=None,
+        erasure_count=0,
     )
     copier = await rebuilder.upload_backup(restored, sources)
     is_consistent = await rebuilder.recover_files(base, sources, copier, used_sequence)

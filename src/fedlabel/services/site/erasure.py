@@ -5,6 +5,8 @@ of any node. It needs each of them to finish, and so the first site server alone
 """
 
 import asyncio
+import functools
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import Any, Literal, NoReturn
 
@@ -13,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import FedlabelError, NotFoundError
+from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.site.assignments import (
     LAST_ERASURE_KEY,
     Assignment,
@@ -22,17 +24,20 @@ from fedlabel.services.site.assignments import (
     update_assignments,
 )
 from fedlabel.services.site.held_out import remove_held_out_rows
-from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.client.erasure import PoolEraser
+from fedlabel.services.worker.erased_units import (
+    DONE_ERASURE_PREFIX,
+    OPEN_ERASURE_PREFIX,
+    list_erased_units,
+)
+from fedlabel.services.worker.manifest import REPLICA_COUNT
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
+from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 from fedlabel.storage.store.log_redaction import redact_log
 from fedlabel.storage.store.purge import purge_history
 
-_OPEN_PREFIX = "erasures/open/"
-_DONE_PREFIX = "erasures/done/"
 _POLL_SECONDS = 2.0
 
 ErasureStage = Literal["workers", "servers", "store", "done"]
@@ -45,8 +50,6 @@ class Erasure(msgspec.Struct, frozen=True):
     frame_count: int
     stage: ErasureStage = "workers"
     last_error: str | None = None
-    round_index: int | None = None
-    """The last round that may have read the frames from the workers."""
     clean_servers: tuple[str, ...] = ()
 
 
@@ -74,6 +77,11 @@ def _create_tombstone(assignment_id: str, old: Assignment | None) -> Assignment 
     )
 
 
+def _check_workers(errors: Sequence[str]) -> None:
+    if errors:
+        raise UnavailableError("; ".join(errors))
+
+
 async def redact_frames(store: Store, units: Collection[int]) -> None:
     """Empty every `Frame` of `units` in the site log."""
 
@@ -94,49 +102,59 @@ async def redact_frames(store: Store, units: Collection[int]) -> None:
 
 
 class Eraser:
-    def __init__(
-        self,
-        config: NodeConfig,
-        store: Store,
-        pool: PoolEraser,
-        get_status: Callable[[], Awaitable[ParticipantStatus]],
-    ) -> None:
-        self.server_names = sorted({config.name, *(server.name for server in config.servers)})
+    def __init__(self, config: NodeConfig, store: Store, pool: PoolEraser) -> None:
+        self._server_names = {config.name, *(server.name for server in config.servers)}
         self._config = config
         self._store = store
         self._pool = pool
-        self._get_status = get_status
+        self._exchanged_marker: Item | None = None
 
     async def start_erasure(self, unit: int, operator: str, now: float) -> Erasure:
         """Durably start erasing `unit`, unless that is under way."""
-        key = _format_key(_OPEN_PREFIX, unit)
-        while (item := await self._store.get(key)) is None:
-            frames = await self._list_frames([unit], await self._pool.locate_frames([unit]))
-            if not frames:
+        if not await self._store.get(_format_key(OPEN_ERASURE_PREFIX, unit)):
+            files, errors = await self._pool.locate_frames([unit])
+            frames = await self._list_frames([unit], files)
+            if not frames and len(errors) < REPLICA_COUNT:
                 raise NotFoundError("this site holds no frame and no label with that id")
-            erasure = Erasure(unit, operator, now, len({frame.frame_id for frame in frames} - {""}))
-            if await self._store.commit({key: ABSENT}, {key: codec.encode(erasure)}):
-                await self._erase_records([unit], frames)
-                return erasure
-        return codec.decode(item.value, Erasure)
+            await self._open_erasures([unit], frames, operator, now)
+        return await self.get_erasure(unit)
+
+    async def repeat_erasures(self, now: float) -> None:
+        """Remove from a restored store and pool every unit that a node knows as erased."""
+        known_units, _ = await self._pool.exchange_units()
+        if len(known_units):
+            files, errors = await self._pool.locate_frames(known_units.tolist())
+            _check_workers(errors)
+            lost_units = np.setdiff1d(known_units, await list_erased_units(self._store)).tolist()
+            frames = await self._list_frames(lost_units, files)
+            units = sorted({*lost_units, *(frame.unit for frame in frames)})
+            await self._open_erasures(units, frames, "restore", now)
+            await self._pool.rewrite_files(list(files), units)
 
     async def get_erasure(self, unit: int) -> Erasure:
-        keys = [_format_key(prefix, unit) for prefix in (_OPEN_PREFIX, _DONE_PREFIX)]
+        keys = [_format_key(prefix, unit) for prefix in (OPEN_ERASURE_PREFIX, DONE_ERASURE_PREFIX)]
         for item in filter(None, await self._store.get_many(keys)):
             return codec.decode(item.value, Erasure)
         raise NotFoundError(f"erasure {format_assignment_id(unit)} does not exist at this site")
 
-    async def run_erasures(self) -> NoReturn:
-        await run_periodically("an erasure", self._advance_erasures, _POLL_SECONDS)
+    async def run_erasures(self, release_frames: Callable[[], Awaitable[None]]) -> NoReturn:
+        """After `release_frames`, the server must log no frame that it has read earlier."""
+        advance = functools.partial(self._advance_erasures, release_frames)
+        await run_periodically("an erasure", advance, _POLL_SECONDS)
 
-    async def _advance_erasures(self) -> None:
+    async def _advance_erasures(self, release_frames: Callable[[], Awaitable[None]]) -> None:
+        if (marker := await self._store.get(LAST_ERASURE_KEY)) != self._exchanged_marker:
+            _, errors = await self._pool.exchange_units()
+            self._exchanged_marker = None if errors else marker
         stages: dict[ErasureStage, list[Erasure]] = {}
-        async for item in iterate_items(self._store, _OPEN_PREFIX):
+        async for item in iterate_items(self._store, OPEN_ERASURE_PREFIX):
             erasure = codec.decode(item.value, Erasure)
             stages.setdefault(erasure.stage, []).append(erasure)
         for erasure in stages.pop("servers", []):
-            await self._confirm_server(erasure)
-        if self._config.name != self.server_names[0]:
+            if self._config.name not in erasure.clean_servers:
+                await release_frames()
+                await self._confirm_server(erasure)
+        if self._config.name != min(self._server_names):
             return
         for stage, erasures in stages.items():
             units = [erasure.unit for erasure in erasures]
@@ -152,32 +170,47 @@ class Eraser:
         pool_frames = [frame for frames in files.values() for frame in frames]
         return pool_frames + [assignment.frame for assignment in assignments]
 
+    async def _open_erasures(
+        self, units: Sequence[int], frames: Sequence[Frame], operator: str, now: float
+    ) -> None:
+        frame_counts = Counter(
+            {frame.frame_id: frame.unit for frame in frames if frame.frame_id}.values()
+        )
+        for unit in units:
+            key, erasure = (
+                _format_key(OPEN_ERASURE_PREFIX, unit),
+                Erasure(unit, operator, now, frame_counts[unit]),
+            )
+            await self._store.commit({key: ABSENT}, {key: codec.encode(erasure)})
+        await self._erase_records(units, frames)
+        await self._pool.exchange_units()
+
     async def _erase_records(self, units: Sequence[int], frames: Sequence[Frame]) -> None:
-        await remove_held_out_rows(self._store, frames)
+        await remove_held_out_rows(self._store, [*frames, *map(_create_empty_frame, units)])
         assignment_ids = list(map(format_assignment_id, units))
         await update_assignments(self._store, assignment_ids, _create_tombstone)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})
 
     async def _clean_workers(self, units: Sequence[int]) -> None:
-        files = await self._pool.locate_frames(units)
+        await self._pool.exchange_units()  # It fences uploads, so it must precede the last search.
+        files, errors = await self._pool.locate_frames(units)
         await self._erase_records(units, await self._list_frames(units, files))
-        if files:
-            await self._pool.rewrite_files(list(files), units)
-            await self._update_erasures(units, last_error=None)
-            return
-        round_index = (await self._get_status()).round_index
-        await self._update_erasures(units, stage="servers", round_index=round_index)
+        await self._pool.rewrite_files(list(files), units)
+        _check_workers(errors)
+        await self._update_erasures(units, stage="workers" if files else "servers")
 
     async def _confirm_server(self, erasure: Erasure) -> None:
-        """Record that this server holds no frame of the unit, and can log none any more."""
-        status = await self._get_status()
-        if status.is_round_open and status.round_index == erasure.round_index:
-            return
+        """Record that this server's disk holds no frame of the unit."""
         if not await asyncio.to_thread(self._pool.has_hinted_frames, erasure.unit):
             # A confirmation that a concurrent one overwrites is repeated in the next pass.
             names = tuple(sorted({*erasure.clean_servers, self._config.name}))
-            stage = "store" if set(names) >= set(self.server_names) else "servers"
-            await self._update_erasures([erasure.unit], stage=stage, clean_servers=names)
+            pending = ", ".join(sorted(self._server_names.difference(names)))
+            await self._update_erasures(
+                [erasure.unit],
+                stage="servers" if pending else "store",
+                clean_servers=names,
+                last_error=f"{pending} has not confirmed yet" if pending else None,
+            )
 
     async def _clean_store(self, units: Sequence[int]) -> None:
         await redact_frames(self._store, set(units))
@@ -186,11 +219,11 @@ class Eraser:
 
     async def _update_erasures(self, units: Sequence[int], **changes: object) -> None:
         for unit in units:
-            key = _format_key(_OPEN_PREFIX, unit)
+            key = _format_key(OPEN_ERASURE_PREFIX, unit)
             while item := await self._store.get(key):
                 new = replace(codec.decode(item.value, Erasure), **{"last_error": None} | changes)
                 value = codec.encode(new)
-                new_key = _format_key(_DONE_PREFIX, unit) if new.stage == "done" else key
+                new_key = _format_key(DONE_ERASURE_PREFIX, unit) if new.stage == "done" else key
                 writes = {key: None, new_key: value}
                 if value == item.value or await self._store.commit({key: item.revision}, writes):
                     break

@@ -7,6 +7,7 @@ import numpy as np
 
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
+from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
 from fedlabel.storage.store.interface import ABSENT, Item, Store
@@ -19,6 +20,9 @@ class HeldOutSet(msgspec.Struct, frozen=True):
     units: np.ndarray = np.zeros(0, np.uint64)
     features: np.ndarray = np.zeros((0, 0), np.float32)
     labels: np.ndarray = np.zeros(0, np.int64)
+
+    def select_rows(self, mask: np.ndarray) -> "HeldOutSet":
+        return HeldOutSet(*(column[mask] for column in msgspec.structs.astuple(self)))
 
 
 async def _read_value(store: Store, item: Item | None) -> HeldOutSet:
@@ -44,8 +48,10 @@ async def read_held_out(store: Store) -> HeldOutSet:
 
 
 async def write_held_out(store: Store, held_out: HeldOutSet) -> None:
+    """Replace the test file, without the rows of erased units."""
     item = await store.get(HELD_OUT_KEY)
-    blob = await _replace_value(store, item, held_out)
+    is_kept = ~np.isin(held_out.units, await list_erased_units(store))
+    blob = await _replace_value(store, item, held_out.select_rows(is_kept))
     old_prefix = codec.decode(item.value, Blob).chunk_prefix if item else ""
     if old_prefix not in ("", blob.chunk_prefix):
         await delete_chunks(store, old_prefix)
@@ -65,6 +71,5 @@ async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
     ]
     blob = codec.decode(item.value, Blob) if item else Blob()
     if not all(is_kept):
-        kept = HeldOutSet(*(column[is_kept] for column in msgspec.structs.astuple(held_out)))
-        blob = await _replace_value(store, item, kept)
+        blob = await _replace_value(store, item, held_out.select_rows(np.array(is_kept)))
     await delete_chunks(store, _CHUNK_PREFIX, blob.chunk_prefix)

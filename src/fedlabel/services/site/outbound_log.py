@@ -1,7 +1,7 @@
 """A site server's record of every reply that it sends to a coordinator, as JSON lines."""
 
 import hashlib
-import logging
+import os
 import time
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
@@ -12,11 +12,12 @@ import msgspec
 from fedlabel.core import codec
 from fedlabel.core.messages import Reply, Request, Status, StepRequest
 from fedlabel.core.replies import MaskGuard
-from fedlabel.storage.node.files import write_file
+from fedlabel.storage.node.files import sync_directory, write_file
 
 OUTBOUND_LOG_NAME = "outbound.jsonl"
 _GUARD_FILE_NAME = "mask-guard.bin"
 _MAX_FILE_BYTES = 64 * 1024**2
+_MAX_LINE_BYTES = 4096
 _ROTATED_FILE_COUNT = 15
 
 
@@ -33,18 +34,16 @@ class OutboundRecord(msgspec.Struct, frozen=True):
 
 
 class OutboundLog:
-    """A vector is not sent unless its `MaskGuard` is durable. A failed log line stops nothing."""
+    """A reply is not sent unless its record and its `MaskGuard` are durable."""
 
     def __init__(self, data_directory: Path) -> None:
         self._guard_file = data_directory / _GUARD_FILE_NAME
         self._guard = MaskGuard()
         if self._guard_file.exists():
             self._guard = codec.decode(self._guard_file.read_bytes(), MaskGuard)
-        self._handler = RotatingFileHandler(
-            data_directory / OUTBOUND_LOG_NAME,
-            maxBytes=_MAX_FILE_BYTES,
-            backupCount=_ROTATED_FILE_COUNT,
-            delay=True,
+        self._path = data_directory / OUTBOUND_LOG_NAME
+        self._rotation = RotatingFileHandler(
+            self._path, backupCount=_ROTATED_FILE_COUNT, delay=True
         )
 
     def append_reply(self, request: Request, reply: Reply) -> None:
@@ -62,4 +61,17 @@ class OutboundLog:
             byte_count=len(codec.encode(reply)),
             vector_digest=hashlib.sha256(reply.vector.tobytes()).hexdigest(),
         )
-        self._handler.handle(logging.makeLogRecord({"msg": msgspec.json.encode(record).decode()}))
+        self._append_line(msgspec.json.encode(record) + b"\n")
+
+    def _append_line(self, line: bytes) -> None:
+        with self._path.open("a+b") as file:
+            # A full disk or a power loss can leave an incomplete line, whose reply was not sent.
+            start = file.seek(max(0, file.tell() - _MAX_LINE_BYTES))
+            byte_count = file.truncate(start + file.read().rfind(b"\n") + 1)
+            file.write(line)
+            file.flush()
+            os.fsync(file.fileno())
+        if byte_count == 0:
+            sync_directory(self._path.parent)
+        if byte_count >= _MAX_FILE_BYTES:
+            self._rotation.doRollover()

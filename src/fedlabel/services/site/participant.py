@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -72,7 +73,8 @@ class Participant:
     ) -> None:
         self.name = identity.name
         self.log = open_site_log(store)
-        self.builder = RecordBuilder(identity, store, pool, run_blocking)
+        self._create_builder = partial(RecordBuilder, identity, store, pool, run_blocking)
+        self.builder = self._create_builder()
         self._identity = identity
         self._get_federation = get_federation
         self._store = store
@@ -118,12 +120,19 @@ class Participant:
         """Catch up with other replicas and reclaim storage. Call it every second."""
         await self.record_admission()
         state = await self.log.refresh()
-        await self.log.compact()
+        if not state.picks:  # A snapshot could store a frame again that an erasure has redacted.
+            await self.log.compact()
         await self.builder.preparer.delete_old_inputs(state.public)
         first_live_sequence = int(state.ledger.pins.sequences[0]) + 1
         if first_live_sequence > self._expired_sequence:
             await self._pool.expire_units(first_live_sequence)
             self._expired_sequence = first_live_sequence
+
+    async def release_frames(self) -> None:
+        """Wait for the running step, and drop every cached frame."""
+        async with self._lock:
+            await self.log.refresh()  # It fails until an upgrade has converted the log.
+            self.builder = self._create_builder()
 
     async def record_admission(self) -> None:
         await self.builder.preparer.record_admission(self._get_federation().timing, self._clock())

@@ -132,7 +132,7 @@ async def _serve_site(
         ModelListApi(services.models),
     ]
     monitor = QualityMonitor(store, services.pool)
-    eraser = Eraser(config, store, services.pool.eraser, services.participant.get_status)
+    eraser = Eraser(config, store, services.pool.eraser)
     apis += [QualityApi(services, monitor), ErasureApi(services, eraser)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
@@ -145,7 +145,7 @@ async def _serve_site(
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())
         tasks.create_task(monitor.run_refreshes())
-        tasks.create_task(eraser.run_erasures())
+        tasks.create_task(eraser.run_erasures(services.participant.release_frames))
         tasks.create_task(prefetcher.run_passes())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

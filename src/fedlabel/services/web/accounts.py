@@ -36,9 +36,10 @@ class AccountRegistry:
         store: Store,
         initial_accounts: Sequence[Account],
         copies: Sequence[TableExchange] = (),
+        key_id: str = "",
     ) -> None:
         self._copies = copies
-        self._known_table = AccountTable()
+        self._known_table = AccountTable(key_id=key_id)
         self._first_exchange: asyncio.Task[None] | None = None
         self._store = store
         self._initial_accounts = tuple(initial_accounts)
@@ -145,7 +146,7 @@ class AccountRegistry:
         await asyncio.shield(self._first_exchange)
         item = await self._store.get(ACCOUNTS_KEY)
         stored = codec.decode(item.value, AccountTable) if item else AccountTable()
-        self._known_table = stored.merge_table(self._known_table)
+        self._known_table = self._known_table.merge_table(stored)
         return self._known_table, item.revision if item else ABSENT
 
 
@@ -154,7 +155,7 @@ def _record_changes(
 ) -> AccountTable:
     """Return `table` with `accounts` active. A new generation bounds the number of revocations."""
     if len(table.revoked_hashes) >= _MAX_REVOKED_COUNT:
-        return AccountTable(tuple(accounts), generation=table.generation + 1)
+        return AccountTable(tuple(accounts), generation=table.generation + 1, key_id=table.key_id)
     revoked_hashes = frozenset(item.token_hash for item in set(previous) - set(accounts))
     added = tuple(set(accounts) - set(previous))
-    return table.merge_table(AccountTable(added, revoked_hashes, table.generation))
+    return table.merge_table(AccountTable(added, revoked_hashes, table.generation, table.key_id))

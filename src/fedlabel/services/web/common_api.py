@@ -68,7 +68,7 @@ class CommonApi:
         account_copies: Sequence[TableExchange] = (),
     ) -> None:
         copies = [AccountFile(config).exchange_table, *account_copies]
-        self.accounts = AccountRegistry(store, config.initial_tokens, copies)
+        self.accounts = AccountRegistry(store, config.initial_tokens, copies, config.key_id)
         self._config = config
         self._get_federation = get_federation
         self._store = store

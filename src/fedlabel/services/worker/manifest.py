@@ -11,10 +11,12 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_BYTES, Store
 
@@ -68,6 +70,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """The Unix time of a restore that may have lost hashes. While it is set, no unit is added."""
     last_upload_at: datetime | None = None
     """The time up to which the last restore recovered every upload, if it knew one."""
+    erasure_count: int = 0
+    """Fences uploads that were prepared before an erasure."""
 
     def describe_suspension(self) -> str | None:
         if self.suspended_at is None:
@@ -189,6 +193,7 @@ class ManifestStore:
         self._get_worker_hosts = get_worker_hosts
         self._cached: tuple[Manifest, int] | None = None
         self._update_lock = asyncio.Lock()
+        self._erased_units: dict[int, np.ndarray] = {}
 
     async def read(self) -> Manifest:
         """Return the current manifest. The read is linearizable."""
@@ -199,6 +204,20 @@ class ManifestStore:
         if self._cached is not None and self._cached[0].sequence >= sequence:
             return self._cached[0]
         return await self.read()
+
+    async def read_erased_units(self, manifest: Manifest) -> np.ndarray:
+        """Return at least the units whose erasure precedes `manifest`."""
+        if manifest.erasure_count not in self._erased_units:
+            self._erased_units = {manifest.erasure_count: await list_erased_units(self._store)}
+        return self._erased_units[manifest.erasure_count]
+
+    async def fence_erased_units(self) -> np.ndarray:
+        """Return the erased units. No upload that commits afterwards has a frame of them."""
+        units = await list_erased_units(self._store)
+        await self.update(
+            lambda current: replace(current, erasure_count=max(current.erasure_count, len(units)))
+        )
+        return units
 
     async def update(self, change: Callable[[Manifest], Manifest]) -> Manifest:
         """Store `change(current)` and return it.

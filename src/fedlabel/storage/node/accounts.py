@@ -25,13 +25,18 @@ class AccountTable(msgspec.Struct, frozen=True):
     )
     generation: int = 0
     """A table supersedes those of lower generations. Only generation 0 has the initial tokens."""
+    key_id: str = ""
+    """The `NodeConfig.key_id` under which the tokens were issued."""
 
     def merge_table(self, other: "AccountTable") -> "AccountTable":
+        """`other` is ignored if it has another `key_id`."""
+        if self.key_id != other.key_id:
+            return self
         if self.generation != other.generation:
             return self if self.generation > other.generation else other
         revoked = self.revoked_hashes | other.revoked_hashes
         added = [item for item in self.added + other.added if item.token_hash not in revoked]
-        return AccountTable(tuple(dict.fromkeys(added)), revoked, self.generation)
+        return AccountTable(tuple(dict.fromkeys(added)), revoked, self.generation, self.key_id)
 
     def list_accounts(self, initial_tokens: tuple[InitialToken, ...]) -> list[InitialToken]:
         accounts = self.added if self.generation else initial_tokens + self.added

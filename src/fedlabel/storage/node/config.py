@@ -105,6 +105,8 @@ class NodeConfig(_Config, frozen=True):
     image_directory: Path | None = None
     """The only directory from which a site server serves frame images."""
     initial_tokens: tuple[InitialToken, ...] = ()
+    key_id: str = ""
+    """Random. `keys rotate` replaces it, which invalidates every stored account."""
     clock_file: Path | None = None
     feature_order_file: Path | None = None
     """Shared by the sites of a local cluster, where it substitutes for `feature_names`."""

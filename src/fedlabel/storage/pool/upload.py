@@ -12,7 +12,8 @@ import pyarrow as pa
 from numba import int64, uint64
 
 from fedlabel.storage.pool.compiler import compile_kernel, declare_input
-from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units, hash_vectors
+from fedlabel.storage.pool.hash_segment import NO_HASHES
+from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units, hash_vectors, match_sorted
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
 from fedlabel.storage.pool.rows import Rows
 from fedlabel.storage.pool.segment import ExpiredUnits, Segment, build_segment
@@ -90,9 +91,14 @@ def concatenate_results(results: Sequence[ProbeResult]) -> ProbeResult:
 
 
 class Upload:
-    """A hashed batch. A row is a duplicate if its id or vector is stored or in an earlier row."""
+    """A hashed batch. A row is a duplicate if its id or vector is stored or in an earlier row.
 
-    def __init__(self, batch: FrameBatch, shard_count: int) -> None:
+    So is every row of the sorted `erased_units`.
+    """
+
+    def __init__(
+        self, batch: FrameBatch, shard_count: int, erased_units: np.ndarray = NO_HASHES
+    ) -> None:
         self._batch = batch
         self._frame_ids = _convert_text(batch.frame_ids, len(batch))
         self._group_ids = _convert_text(batch.group_ids, len(batch))
@@ -102,6 +108,7 @@ class Upload:
         self._units = _DistinctHashes(self._row_units, shard_count)
         fingerprints = np.concatenate([frame_hashes, hash_vectors(batch.features)])
         self._fingerprints = _DistinctHashes(fingerprints, shard_count)
+        self._erased_indices = match_sorted(self._units.values, erased_units)[1]
         self._shard_count = shard_count
         self.probe = Probe(self._fingerprints.values, self._units.values)
 
@@ -119,9 +126,10 @@ class Upload:
         """`result` answers `probe`, against all uploads before `sequence`."""
         fingerprints, indices = self._fingerprints, self._units.stable_order
         added = fingerprints.values
-        if result.is_known.any() or fingerprints.is_repeat.any():
+        if result.is_known.any() or fingerprints.is_repeat.any() or len(self._erased_indices):
             is_duplicate = result.is_known[fingerprints.inverse] | fingerprints.is_repeat
             is_accepted = ~np.logical_or(*is_duplicate.reshape(2, len(self._batch)))
+            is_accepted &= ~np.isin(self._units.inverse, self._erased_indices)
             is_added = np.zeros(len(added), bool)
             is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
             added, indices = added[is_added], indices[is_accepted[indices]]

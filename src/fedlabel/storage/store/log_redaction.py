@@ -17,7 +17,7 @@ async def redact_log(
 ) -> None:
     """Apply `redact` to each encoded record and snapshot that contains one of `patterns`.
 
-    No replica's current state may contain a pattern, and `redact` must not change that state.
+    No replica may append a pattern, or write a snapshot that contains one, after this call.
     """
     await fence_snapshots(store)
     live_prefixes = set()

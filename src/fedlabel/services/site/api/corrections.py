@@ -83,6 +83,7 @@ class CorrectionApi:
         self, cursor: Cursor = "", limit: PageSize = MAX_PAGE_SIZE
     ) -> Page[AssignmentDetail]:
         """List the saved and the imported labels, with their features and their history."""
+        await self._services.participant.log.refresh()  # 503 until an upgrade has copied features.
         assignments, next_cursor = await self._services.queue.list_labels(cursor, limit)
         return Page(list(map(self._describe_detail, assignments)), next_cursor)
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 import numpy as np
 
@@ -10,31 +11,53 @@ from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.writes import SegmentWriter
+from fedlabel.services.worker.erased_units import ERASED_UNITS_PATH, merge_erased_units
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.services.worker.messages import READ_PATH, ReadRequest, ShardTask, UnitFramesQuery
 from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.lookup import list_unit_frames
 
 _QUERY_TIMEOUT_SECONDS = 30.0
 
+T = TypeVar("T")
+
 
 class PoolEraser:
     """Asks each worker about all files on its disk, because the manifest lists no garbage."""
 
-    def __init__(self, links: WorkerLinks, manifests: ManifestStore, hints: SegmentStorage) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        links: WorkerLinks,
+        manifests: ManifestStore,
+        hints: SegmentStorage,
+    ) -> None:
+        self._config = config
         self._links = links
         self._manifests = manifests
         self._hints = hints
         self._compactor = Compactor(manifests, SegmentWriter(links, hints))
 
-    async def locate_frames(self, units: Sequence[int]) -> dict[str, list[Frame]]:
-        """Return the frames of `units` by file name. Every worker must answer."""
+    async def exchange_units(self) -> tuple[np.ndarray, list[str]]:
+        """Send the erased units to the nodes. Return those that any knows, and workers' errors."""
+        units = await self._manifests.fence_erased_units()
+        units = await asyncio.to_thread(merge_erased_units, self._config, units)
+        copies, errors = await self._call_workers(
+            lambda worker: self._links.call(
+                worker, ERASED_UNITS_PATH, units, np.ndarray, _QUERY_TIMEOUT_SECONDS
+            )
+        )
+        return np.unique(np.concatenate([units, *copies])), errors
+
+    async def locate_frames(self, units: Sequence[int]) -> tuple[dict[str, list[Frame]], list[str]]:
+        """Return the frames of `units` by file name, and the errors of unreachable workers."""
         query = UnitFramesQuery(np.array(sorted(units), np.uint64))
-        shards = (await self._manifests.read()).shards
-        workers = set(self._links.list_worker_names()).union(*(shard.replicas for shard in shards))
-        results = await asyncio.gather(*(self._query_worker(name, query) for name in workers))
-        return {name: frames for result in results for name, frames in result.items()}
+        results, errors = await self._call_workers(lambda name: self._query_worker(name, query))
+        if any(frames is None for result in results for frames in result.values()):
+            raise UnavailableError("the files of a worker changed during the search")
+        return {name: frames for item in results for name, frames in item.items() if frames}, errors
 
     async def rewrite_files(self, file_names: Sequence[str], units: Sequence[int]) -> None:
         """Replace the listed ones of `file_names` by copies without `units`."""
@@ -52,7 +75,16 @@ class PoolEraser:
                     return True
         return False
 
-    async def _query_worker(self, worker: str, query: UnitFramesQuery) -> dict[str, list[Frame]]:
+    async def _call_workers(self, call: Callable[[str], Awaitable[T]]) -> tuple[list[T], list[str]]:
+        shards = (await self._manifests.read()).shards
+        workers = set(self._links.list_worker_names()).union(*(shard.replicas for shard in shards))
+        results = await asyncio.gather(*map(call, sorted(workers)), return_exceptions=True)
+        errors = [str(result) for result in results if isinstance(result, BaseException)]
+        return [result for result in results if not isinstance(result, BaseException)], errors
+
+    async def _query_worker(
+        self, worker: str, query: UnitFramesQuery
+    ) -> dict[str, list[Frame] | None]:
         names = await self._links.list_segments(worker)
         if not names:
             return {}
@@ -61,6 +93,4 @@ class PoolEraser:
         results = await self._links.call(
             worker, READ_PATH, request, list[list[Frame] | None], 2 * _QUERY_TIMEOUT_SECONDS
         )
-        if any(frames is None for frames in results):
-            raise UnavailableError(f"the files of worker {worker} changed during the search")
-        return {name: frames for name, frames in zip(names, results, strict=True) if frames}
+        return dict(zip(names, results, strict=True))

@@ -230,7 +230,8 @@ class Ingestor:
         manifest.check_not_suspended()
         batch = concatenate_batches(batches)
         run_step = _run_inline if _is_small([batch]) else self._run_in_thread
-        upload = await run_step(lambda: Upload(batch, _count_parts(manifest)))
+        erased_units = await self._manifests.read_erased_units(manifest)
+        upload = await run_step(lambda: Upload(batch, _count_parts(manifest), erased_units))
         results = await self._probe_upload(manifest, upload)
         predecessors = await _find_predecessors(earlier, manifest)
         pending = list(predecessors.values())
@@ -294,6 +295,7 @@ class Ingestor:
                 current.sequence + 1 == sequence
                 and current.has_same_shards(base)
                 and current.suspended_at == base.suspended_at
+                and current.erasure_count == base.erasure_count
                 and all(segment.is_committable(current) for segment in written)
             ):
                 return replace(current, waiting_server=current.waiting_server or self._server_name)

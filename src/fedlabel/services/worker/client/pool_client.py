@@ -50,7 +50,7 @@ class WorkerPool:
         self._manifests = ManifestStore(store, links.get_worker_hosts)
         self._reader = ShardReader(links, self._manifests)
         hints = SegmentStorage(config.data_directory)
-        self.eraser = PoolEraser(links, self._manifests, hints)
+        self.eraser = PoolEraser(config, links, self._manifests, hints)
         writer = SegmentWriter(links, hints)
         self._ingestor = Ingestor(config.name, self._manifests, self._reader, writer)
         self._maintenance = Maintenance(config.name, links, self._manifests, writer)

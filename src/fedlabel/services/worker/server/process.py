@@ -3,6 +3,7 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -10,6 +11,7 @@ from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker import messages, transport
+from fedlabel.services.worker.erased_units import ERASED_UNITS_PATH, merge_erased_units
 from fedlabel.services.worker.ledger_replica import (
     LEDGER_READ_PATH,
     LEDGER_WRITE_PATH,
@@ -71,6 +73,7 @@ class _WorkerApi:
         self._queries = queries
         self._replica = replica
         self._watermarks = WatermarkStore(config.data_directory)
+        self._config = config
         self._ledger_files = LedgerFiles(config.data_directory)
         self._accounts = AccountFile(config)
         # Every thread that merges would retain a large malloc arena.
@@ -93,6 +96,7 @@ class _WorkerApi:
                 web.post(ACCOUNT_TABLE_PATH, self._exchange_accounts),
                 web.post(LEDGER_WRITE_PATH, self._write_ledger),
                 web.post(LEDGER_READ_PATH, self._read_ledger),
+                web.post(ERASED_UNITS_PATH, self._merge_erased_units),
                 web.get(messages.SCORER_PATH, self._get_scorer),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
                 web.get(segment_path, self._get_segment),
@@ -131,6 +135,10 @@ class _WorkerApi:
 
     async def _read_ledger(self, _: web.Request) -> web.Response:
         return _create_response(await asyncio.to_thread(self._ledger_files.read_replicas))
+
+    async def _merge_erased_units(self, request: web.Request) -> web.Response:
+        units = codec.decode(await request.read(), np.ndarray)
+        return _create_response(await asyncio.to_thread(merge_erased_units, self._config, units))
 
     async def _list_segments(self, _: web.Request) -> web.Response:
         return _create_response(await asyncio.to_thread(self._storage.list_names))

@@ -1,0 +1,63 @@
+"""An erasure that overlaps with failures, uploads and restores. Each test has one site."""
+
+import signal
+
+import pytest
+
+from fedlabel.storage.node.config import Role
+from tests.support.cluster import wait_until
+from tests.support.sites import ROW_COUNT, OperatedSite, find_files
+
+GROUP_ID = "0-2999"
+
+
+def count_frames(site):
+    return site.client.get_status()["pool"]["frame_count"]
+
+
+def test_erasure_starts_without_a_worker_and_excludes_later_uploads(running_cluster, tmp_path):
+    site = OperatedSite(running_cluster, "site_0", tmp_path)
+    worker = running_cluster.find_nodes(Role.WORKER, site.name)[0]
+    site.client.upload_frames(site.write_frames(0))
+    running_cluster.kill([worker])
+    assert "holds no frame" in site.run_failing_command("frames", "erase", "--group-id", "typo")
+    erasure_id = site.client.start_erasure(group_id=GROUP_ID)["erasure_id"]
+    assert site.client.upload_frames(site.write_frames(1, group_seed=0))["duplicate_count"] == 1
+    wait_until(lambda: worker in str(site.client.get_erasure(erasure_id)["last_error"]))
+    assert count_frames(site) == 2 * ROW_COUNT - 2
+    running_cluster.start()
+    wait_until(lambda: site.client.get_erasure(erasure_id)["stage"] != "workers", 120)
+    assert "segments" not in find_files(running_cluster.directory / site.name, [GROUP_ID.encode()])
+
+
+@pytest.mark.parametrize(("name", "lost_role"), [("site_1", Role.SITE_STORE), ("site_2", None)])
+def test_older_backup_does_not_restore_an_erased_group(running_cluster, tmp_path, name, lost_role):
+    site, backup = OperatedSite(running_cluster, name, tmp_path), tmp_path / "backup"
+    site.client.upload_frames(site.write_frames(0))
+    (tmp_path / "labels.csv").write_text(f"frame_id,label\n{GROUP_ID}/0,normal\n0-1/0,normal\n")
+    site.client.import_labels(tmp_path / "labels.csv")
+    site.run_command("backup", backup)
+    erasure_id = site.client.start_erasure(group_id=GROUP_ID)["erasure_id"]
+    site.erase_nodes(lost_role)
+    assert site.run_command("restore", backup)["frame_count"] == ROW_COUNT - 1
+    running_cluster.start()
+    assert [item["frame_id"] for item in site.client.list_labels()] == ["0-1/0"]
+    assert site.client.get_erasure(erasure_id)["requested_by"] == "restore"
+    site.run_command("resume-uploads", "--no-files")
+    assert site.client.upload_frames(site.write_frames(1, group_seed=0))["duplicate_count"] == 1
+
+
+def test_erasure_ends_while_a_round_waits_for_another_site(stopped_cluster, tmp_path):
+    cluster = stopped_cluster
+    cluster.start(cluster.find_nodes(site="site_0"))
+    site = OperatedSite(cluster, "site_0", tmp_path)
+    site.client.upload_frames(site.write_frames(0))
+    cluster.start()
+    for name in cluster.find_nodes(Role.WORKER, "site_1"):
+        cluster.send_signal(name, signal.SIGSTOP)
+    cluster.create_coordinator_client().start_round()
+    wait_until(lambda: site.client.get_status()["protocol"]["is_round_open"])
+    cluster.kill(set(cluster.configs) - set(cluster.find_nodes(site="site_0")))
+    site.run_command("frames", "erase", "--group-id", GROUP_ID, "--timeout-seconds", 200)
+    assert site.client.get_status()["protocol"]["is_round_open"]
+    assert find_files(cluster.directory / site.name, [GROUP_ID.encode()]) == set()
