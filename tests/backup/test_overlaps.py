@@ -54,6 +54,20 @@ def test_lost_store_costs_neither_the_pool_nor_the_labels_of_a_second_backup(
     assert site.run_command("audit")["violations"] == []
 
 
+def test_retry_of_an_upload_that_the_loss_interrupted_stores_every_frame(stopped_cluster, tmp_path):
+    stopped_cluster.start(nodes := stopped_cluster.find_nodes(site="site_0"))
+    site, backup = OperatedSite(stopped_cluster, "site_0", tmp_path), tmp_path / "backup"
+    site.run_command("backup", backup)
+    site.client.upload_frames(frames := site.write_frames(0))
+    site.erase_nodes(Role.SITE_STORE)
+    for path in stopped_cluster.directory.rglob(min(site.list_segment_names())):
+        path.unlink()  # As if the server had stopped before it sent this shard's part.
+    site.run_command("restore", backup, "--workers-intact")
+    stopped_cluster.start(nodes)
+    site.client.upload_frames(frames)
+    assert site.client.get_status()["pool"]["frame_count"] == ROW_COUNT
+
+
 def test_rolled_back_workers_are_detected_although_declared_intact(running_cluster, tmp_path):
     site, backup = OperatedSite(running_cluster, "site_1", tmp_path), tmp_path / "backup"
     nodes = running_cluster.find_nodes(site=site.name)

@@ -4,8 +4,12 @@ import signal
 
 import pytest
 
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.services.site.erasure import redact_frames
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.interface import iterate_items
 from tests.support.cluster import wait_until
+from tests.support.protocol import create_alliance
 from tests.support.sites import ROW_COUNT, OperatedSite, find_files
 
 GROUP_ID = "0-2999"
@@ -45,6 +49,19 @@ def test_older_backup_does_not_restore_an_erased_group(running_cluster, tmp_path
     assert site.client.get_erasure(erasure_id)["requested_by"] == "restore"
     site.run_command("resume-uploads", "--no-files")
     assert site.client.upload_frames(site.write_frames(1, group_seed=0))["duplicate_count"] == 1
+
+
+async def test_open_round_stores_no_redacted_pick_again():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    alliance.cut_off("b", ReservationQuery)
+    (await alliance.start_blocked_round()).cancel()
+    frame = site.participant.log.state.picks[0]
+    await redact_frames(site.store, {frame.unit})
+    site.participant.log._snapshot_interval_bytes = 1
+    await site.participant.follow_log()
+    async for item in iterate_items(site.store, ""):
+        assert frame.features.tobytes() not in item.value
 
 
 def test_erasure_ends_while_a_round_waits_for_another_site(stopped_cluster, tmp_path):

@@ -18,7 +18,7 @@ from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import Manifest, ManifestStore, place_shards
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
-from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text
+from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text, hash_vectors
 from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.pool.segment import ExpiredUnits, Segment
 from fedlabel.storage.store.interface import Store
@@ -97,9 +97,11 @@ class PoolRebuilder:
             sources.names_by_digest[key] for key in sources.names_by_digest.keys() - listed
         ):
             segment = await sources.read_segment(name)
-            await self.add_oldest_hashes(
-                Probe(segment.fingerprints, NO_HASHES), segment.features.shape[1]
-            )
+            # An interrupted upload can leave the fingerprints of frames that reached no disk.
+            is_used = segment.min_sequence <= max(backup.sequence, used_sequence)
+            if is_used or len(segment.expired.units):
+                hashes = Probe(segment.fingerprints, NO_HASHES)
+                await self.add_oldest_hashes(hashes, segment.features.shape[1])
             is_obsolete = parse_file_name(name).pool_id in backup.obsolete_pool_ids
             files.append((is_obsolete, segment.min_sequence, name))
         last_sequences = np.zeros(backup.shard_count, np.int64)
@@ -114,7 +116,8 @@ class PoolRebuilder:
                     expired.units, np.minimum(expired.sequences, OLDEST_SEQUENCE)
                 )
             id_hashes = hash_text(rows.frame_ids, Domain.FRAME_ID)
-            probe = Probe(np.unique(id_hashes), np.union1d(rows.units, expired.units))
+            fingerprints = np.union1d(id_hashes, hash_vectors(rows.features))
+            probe = Probe(fingerprints, np.union1d(rows.units, expired.units))
             build_segment = functools.partial(copier.build_segment, rows, expired)
             result = await self._ingestor.add_segments(probe, build_segment)
             copier.mark_copied(rows)

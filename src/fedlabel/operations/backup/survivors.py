@@ -44,7 +44,9 @@ class RowCopier:
         rows = rows._replace(sequences=sequences, unit_sequences=unit_sequences)
         is_new = np.isin(expired.units, probe.units[result.unit_sequences == 0])
         expired = ExpiredUnits(expired.units[is_new], expired.sequences[is_new])
-        return build_segment(rows, NO_HASHES, expired) if len(indexes) or is_new.any() else None
+        fingerprints = probe.fingerprints[~result.is_known]
+        is_empty = len(indexes) + len(fingerprints) + len(expired.units) == 0
+        return None if is_empty else build_segment(rows, fingerprints, expired)
 
     def mark_copied(self, rows: Rows) -> None:
         keys = list_row_keys(rows)
