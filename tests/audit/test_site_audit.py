@@ -2,7 +2,7 @@ import json
 
 from click.testing import CliRunner
 
-from fedlabel.cli.audit import audit
+from fedlabel.cli.main import root_command
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.ledger import Contribution
 from fedlabel.services.site import pool_sums
@@ -74,7 +74,7 @@ def test_command_audits_a_running_site(running_cluster):
     with running_cluster.create_coordinator_client() as coordinator:
         coordinator.run_round()
     arguments = ["--directory", str(running_cluster.directory), "--site", "site_0", "--json"]
-    result = CliRunner().invoke(audit, arguments, catch_exceptions=False)
+    result = CliRunner().invoke(root_command, ["audit", *arguments], catch_exceptions=False)
     document = json.loads(result.stdout)
     assert (result.exit_code, document["violations"]) == (0, [])
     assert document["sent_message_count"] >= document["stored_message_count"] > 0

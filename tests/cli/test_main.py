@@ -1,8 +1,10 @@
+import json
+
 import pytest
 from click.testing import CliRunner
 
 from fedlabel.cli.main import COMMANDS, root_command
-from tests.support.commands import run_command
+from tests.support.commands import invoke_command, run_command
 
 
 @pytest.mark.parametrize("name", COMMANDS)
@@ -22,3 +24,9 @@ def test_nan_option_is_a_usage_error(tmp_path):
     arguments = ["scenario", "generate", str(tmp_path), "--clip-length", "nan"]
     result = CliRunner().invoke(root_command, arguments, catch_exceptions=False)
     assert result.exit_code == 2 and "nan is not a finite number" in result.stderr
+
+
+def test_json_option_reaches_subcommands_and_does_not_persist(tmp_path):
+    line = f"coordinator init --host localhost --directory {tmp_path}"
+    assert "fingerprint" in json.loads(invoke_command(f"{line}/a --json"))
+    assert invoke_command(f"{line}/b").startswith("Public file:")

@@ -3,7 +3,7 @@
 import click
 
 from fedlabel.cli.connection import client_options, get_stored_credentials
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.client import Client
 from fedlabel.errors import ConflictError, NotFoundError
 from fedlabel.storage.node.config import TokenRole
@@ -44,29 +44,26 @@ def _create_group(role: TokenRole) -> click.Group:
     @click.argument("name")
     @click.option("--replace", is_flag=True, help="If NAME exists, revoke and replace its token.")
     @connection_options
-    @json_option
-    def add_account(client: Client, name: str, replace: bool, as_json: bool) -> None:
+    def add_account(client: Client, name: str, replace: bool) -> None:
         token = _issue_token(client, name, role, replace)
         print_progress(f"Added {role} {name}. The token cannot be shown again.")
-        print_result({"name": name, "role": role, "token": token}, token, as_json)
+        print_result({"name": name, "role": role, "token": token}, token)
 
     @group.command("remove", help=f"Revoke the token of an {role} at every replica.")
     @click.argument("name")
     @connection_options
-    @json_option
-    def remove_account(client: Client, name: str, as_json: bool) -> None:
+    def remove_account(client: Client, name: str) -> None:
         if name not in _list_names(client, role):
             raise NotFoundError(f"there is no {role} {name!r}; see `fedlabel {role} list`")
         _refuse_lockout(client, name)
         client.remove_account(name)
-        print_result({"name": name, "role": role}, f"Removed {role} {name}.", as_json)
+        print_result({"name": name, "role": role}, f"Removed {role} {name}.")
 
     @group.command("list", help=f"List the {role}s.")
     @connection_options
-    @json_option
-    def list_accounts(client: Client, as_json: bool) -> None:
+    def list_accounts(client: Client) -> None:
         names = _list_names(client, role)
-        print_result(names, "\n".join(names), as_json)
+        print_result(names, "\n".join(names))
 
     return group
 

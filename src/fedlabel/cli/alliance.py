@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
-from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.output import print_result
 from fedlabel.cli.site_servers import (
     find_coordinator,
     find_site_servers,
@@ -24,10 +24,10 @@ from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 
 
-def _print_position(state: PublicState, next_step: str, as_json: bool) -> None:
+def _print_position(state: PublicState, next_step: str) -> None:
     count, version = state.next_index, state.lineage.version
     text = f"The log has {count:,} entries, up to model version {version}. {next_step}"
-    print_result({"entry_count": count, "model_version": version}, text, as_json)
+    print_result({"entry_count": count, "model_version": version}, text)
 
 
 @click.group()
@@ -39,8 +39,7 @@ def alliance() -> None:
 @click.argument("output", type=OUTPUT_FILE)
 @organization_option
 @site_option
-@json_option
-def export_checkpoint(output: Path, directory: Path, site: str | None, as_json: bool) -> None:
+def export_checkpoint(output: Path, directory: Path, site: str | None) -> None:
     """At a site: write the end of the public log to OUTPUT. It holds no private data.
 
     The site's store must be running, and its site servers stopped.
@@ -55,7 +54,7 @@ def export_checkpoint(output: Path, directory: Path, site: str | None, as_json: 
 
     checkpoint = asyncio.run(read_from_store())
     write_checked_file(output, checkpoint)
-    _print_position(checkpoint.state, f"Send {output} to the coordinator's operator.", as_json)
+    _print_position(checkpoint.state, f"Send {output} to the coordinator's operator.")
 
 
 @alliance.command("rebuild")
@@ -67,9 +66,8 @@ def export_checkpoint(output: Path, directory: Path, site: str | None, as_json: 
     help="Confirm that no coordinator's own disk was lost or rolled back. Without it, all tokens "
     "are revoked.",
 )
-@json_option
 def rebuild_store(
-    checkpoint_files: tuple[Path, ...], directory: Path, coordinators_intact: bool, as_json: bool
+    checkpoint_files: tuple[Path, ...], directory: Path, coordinators_intact: bool
 ) -> None:
     """At the coordinator: rebuild the store from the checkpoints of all sites."""
     config = find_coordinator(directory)
@@ -84,4 +82,4 @@ def rebuild_store(
 
     state, token = asyncio.run(write_to_store())
     next_steps = [*save_operator_token(directory, token), "Start the coordinators."]
-    _print_position(state, " ".join(next_steps), as_json)
+    _print_position(state, " ".join(next_steps))

@@ -9,7 +9,7 @@ from typing import Any
 import click
 
 from fedlabel.cli.options import DIRECTORY, FiniteFloatRange
-from fedlabel.cli.output import format_table, json_option, print_result
+from fedlabel.cli.output import format_table, print_result
 from fedlabel.cli.site_servers import find_site_servers, site_option
 from fedlabel.core.federation import TimingSettings
 from fedlabel.errors import InvalidInputError
@@ -28,7 +28,7 @@ from fedlabel.tools.audit.timing import audit_timing
 _MIN_TRIAL_COUNT = 10
 
 _trials_option = click.option(
-    "--trials", "trial_count", type=click.IntRange(_MIN_TRIAL_COUNT), default=400, show_default=True
+    "--trials", "trial_count", type=click.IntRange(_MIN_TRIAL_COUNT), default=400
 )
 _seed_option = click.option("--seed", type=click.IntRange(0), default=0, help="Of the first trial.")
 _processes_option = click.option(
@@ -44,9 +44,8 @@ _processes_option = click.option(
     help="The site's directory, or a local cluster.",
 )
 @site_option
-@json_option
 @click.pass_context
-def audit(context: click.Context, directory: Path | None, site: str | None, as_json: bool) -> None:
+def audit(context: click.Context, directory: Path | None, site: str | None) -> None:
     """Recompute a running site's privacy spend from its log. Exits with 1 on a violation.
 
     The subcommands measure leakage on simulated alliances, and need no deployment.
@@ -66,7 +65,7 @@ def audit(context: click.Context, directory: Path | None, site: str | None, as_j
         f"{result.stored_message_count} stored and {result.sent_message_count} sent messages since "
         f"entry {result.first_entry_index}."
     )
-    _print_verdict(result, summary, result.violations, as_json)
+    _print_verdict(result, summary, result.violations)
 
 
 async def _audit_servers(configs: list[NodeConfig]) -> SiteAudit:
@@ -78,14 +77,14 @@ async def _audit_servers(configs: list[NodeConfig]) -> SiteAudit:
         return await audit_site(store, read_masking_keys(key_file), records)
 
 
-def _print_verdict(document: object, summary: str, violations: list[str], as_json: bool) -> None:
+def _print_verdict(document: object, summary: str, violations: list[str]) -> None:
     lines = [f"Violation: {text}" for text in violations] or ["No violation."]
-    print_result(document, "\n".join([summary, *lines]), as_json)
+    print_result(document, "\n".join([summary, *lines]))
     if violations:
         raise SystemExit(1)
 
 
-_WorldAudit = Callable[[WorldOptions, range, int | None, bool], None]
+_WorldAudit = Callable[[WorldOptions, range, int | None], None]
 
 
 def _world_options(trial_count: int, round_count: int) -> Callable[[_WorldAudit], Any]:
@@ -117,12 +116,9 @@ def _world_options(trial_count: int, round_count: int) -> Callable[[_WorldAudit]
         @click.option("--trials", type=click.IntRange(1), default=trial_count)
         @_seed_option
         @_processes_option
-        @json_option
         @functools.wraps(run_audit)
-        def run_command(
-            trials: int, seed: int, process_count: int | None, as_json: bool, **options: Any
-        ) -> None:
-            run_audit(WorldOptions(**options), range(seed, seed + trials), process_count, as_json)
+        def run_command(trials: int, seed: int, process_count: int | None, **options: Any) -> None:
+            run_audit(WorldOptions(**options), range(seed, seed + trials), process_count)
 
         return run_command
 
@@ -131,9 +127,7 @@ def _world_options(trial_count: int, round_count: int) -> Callable[[_WorldAudit]
 
 @audit.command("location")
 @_world_options(trial_count=8, round_count=WorldOptions.round_count)
-def run_location_audit(
-    options: WorldOptions, seeds: range, process_count: int | None, as_json: bool
-) -> None:
+def run_location_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
     """Move a defect between two simulated sites, and measure the change of all that is opened."""
     result = audit_location(options, seeds, process_count)
     summary = (
@@ -141,14 +135,12 @@ def run_location_audit(
         f"of {result.trial_count} trials. {result.late_test_count} of {result.test_count} tests "
         "found a late site."
     )
-    _print_verdict(result, summary, result.list_violations(), as_json)
+    _print_verdict(result, summary, result.list_violations())
 
 
 @audit.command("removal")
 @_world_options(trial_count=8, round_count=192)
-def run_removal_audit(
-    options: WorldOptions, seeds: range, process_count: int | None, as_json: bool
-) -> None:
+def run_removal_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
     """Remove one labeled unit at a time, and compare the change of the sums with its charges."""
     result = audit_removal(options, seeds, process_count)
     summary = (
@@ -157,47 +149,30 @@ def run_removal_audit(
     )
     is_exceeded = result.max_ratio > MAX_RATIO or result.max_count_change > 1
     violations = ["a unit changed the sums by more than it paid for"] if is_exceeded else []
-    _print_verdict(result, summary, violations, as_json)
+    _print_verdict(result, summary, violations)
 
 
 @audit.command("attribution")
 @_world_options(trial_count=400, round_count=144)
-def run_attribution_audit(
-    options: WorldOptions, seeds: range, process_count: int | None, as_json: bool
-) -> None:
+def run_attribution_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
     """Guess which of two simulated sites holds a rare defect. Chance is 50%."""
     if len(seeds) < _MIN_TRIAL_COUNT:
         raise click.UsageError(f"a classifier needs --trials of at least {_MIN_TRIAL_COUNT}")
     result = audit_attribution(options, seeds, process_count)
     rows = [["Coalition's view", result.accuracy], ["Without masks", result.unmasked_accuracy]]
-    print_result(result, format_table(rows), as_json)
+    print_result(result, format_table(rows))
 
 
 @audit.command("timing")
-@click.option(
-    "--pool-reply-seconds", default=TimingSettings().pool_reply_seconds, show_default=True
-)
-@click.option(
-    "--step-reply-seconds", default=TimingSettings().step_reply_seconds, show_default=True
-)
+@click.option("--pool-reply-seconds", default=TimingSettings().pool_reply_seconds)
+@click.option("--step-reply-seconds", default=TimingSettings().step_reply_seconds)
 @_trials_option
 @_seed_option
 @click.option("--clusters", "cluster_count", type=click.IntRange(1), default=1, help="In parallel.")
-@json_option
-def run_timing_audit(
-    pool_reply_seconds: float,
-    step_reply_seconds: float,
-    trial_count: int,
-    seed: int,
-    cluster_count: int,
-    as_json: bool,
-) -> None:
+def run_timing_audit(trial_count: int, seed: int, cluster_count: int, **delays: Any) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
-    timing = TimingSettings(
-        pool_reply_seconds=pool_reply_seconds, step_reply_seconds=step_reply_seconds
-    )
-    accuracies = audit_timing(trial_count, seed, timing, cluster_count)
-    print_result(accuracies, format_table(list(accuracies.items())), as_json)
+    accuracies = audit_timing(trial_count, seed, TimingSettings(**delays), cluster_count)
+    print_result(accuracies, format_table(list(accuracies.items())))
 
 
 @audit.command("membership")
@@ -213,14 +188,12 @@ def run_timing_audit(
 @_trials_option
 @_seed_option
 @_processes_option
-@json_option
 def run_membership_audit(
     noise_scale: float,
     round_count: int,
     trial_count: int,
     seed: int,
     process_count: int | None,
-    as_json: bool,
 ) -> None:
     """Bound epsilon from below by testing for a canary unit. Exits with 1 above the cap."""
     options = MembershipOptions(noise_scale, round_count)
@@ -231,15 +204,14 @@ def run_membership_audit(
     )
     is_exceeded = result.epsilon_lower_bound > result.declared_epsilon
     violations = [f"the declared epsilon is {result.declared_epsilon:g}"] if is_exceeded else []
-    _print_verdict(result, summary, violations, as_json)
+    _print_verdict(result, summary, violations)
 
 
 @audit.command("endurance")
-@click.option("--days", "day_count", type=click.IntRange(1), default=365, show_default=True)
-@click.option("--retry-rate", type=FiniteFloatRange(0, 1), default=0.1, show_default=True)
+@click.option("--days", "day_count", type=click.IntRange(1), default=365)
+@click.option("--retry-rate", type=FiniteFloatRange(0, 1), default=0.1)
 @_seed_option
-@json_option
-def run_endurance_audit(day_count: int, retry_rate: float, seed: int, as_json: bool) -> None:
+def run_endurance_audit(day_count: int, retry_rate: float, seed: int) -> None:
     """Simulate a year with retried rounds, and audit every site's log."""
     result = audit_endurance(day_count, retry_rate, seed)
     summary = (
@@ -247,4 +219,4 @@ def run_endurance_audit(day_count: int, retry_rate: float, seed: int, as_json: b
         f"{result.epsilon_spent:.2f}. Assigned in the last days: "
         f"{result.daily_assignment_counts[-7:]}."
     )
-    _print_verdict(result, summary, result.violations, as_json)
+    _print_verdict(result, summary, result.violations)

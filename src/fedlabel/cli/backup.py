@@ -11,7 +11,7 @@ import msgspec
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, require_files
 from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.site_servers import find_site_servers, save_operator_token, site_option
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.create import create_backup
@@ -35,9 +35,8 @@ def _format_time(unix_time: float) -> str:
     is_flag=True,
     help="Leave out the frames of shards that have no reachable replica.",
 )
-@json_option
 def backup(
-    output_directory: Path, directory: Path, site: str | None, skip_lost_shards: bool, as_json: bool
+    output_directory: Path, directory: Path, site: str | None, skip_lost_shards: bool
 ) -> None:
     """Back up a running site. A second run into OUTPUT_DIRECTORY copies only new segments."""
     config = find_site_servers(directory, site)[0]
@@ -49,7 +48,6 @@ def backup(
     print_result(
         {"site": snapshot.site, "frame_count": frame_count, "key_count": key_count},
         f"Saved {frame_count:,} frames and {key_count:,} store keys in {output_directory}.",
-        as_json,
     )
 
 
@@ -63,9 +61,8 @@ def backup(
     help="Confirm that no worker's disk was lost or rolled back. Without it, the site revokes "
     "all tokens, and refuses uploads until `fedlabel resume-uploads`.",
 )
-@json_option
 def restore(
-    backup_directory: Path, directory: Path, site: str | None, workers_intact: bool, as_json: bool
+    backup_directory: Path, directory: Path, site: str | None, workers_intact: bool
 ) -> None:
     """Rebuild a site from a backup, and from whatever its store and workers still hold.
 
@@ -90,7 +87,7 @@ def restore(
             f"Warning: {result.retired_label_count:,} labels of the backup will not be trained on, "
             "because rounds that an earlier restore lost may have spent their privacy budget."
         )
-    print_result(document, "\n".join([*lines, "Start the site servers."]), as_json)
+    print_result(document, "\n".join([*lines, "Start the site servers."]))
 
 
 def _read_images(
@@ -119,7 +116,6 @@ def _read_images(
 @image_options(default_root="the site's image directory")
 @organization_option
 @site_option
-@json_option
 def resume(
     paths: tuple[Path, ...],
     labels: tuple[Path, ...],
@@ -127,7 +123,6 @@ def resume(
     images: ImageOptions | None,
     directory: Path,
     site: str | None,
-    as_json: bool,
 ) -> None:
     """Accept uploads again after a restore. PATHS hold the uploads that the site has lost.
 
@@ -142,4 +137,4 @@ def resume(
     image_batches = _read_images(config, paths, files, images) if images else ()
     row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, image_batches))
     text = f"Retired the groups of {row_count:,} frames. {config.site} accepts uploads again."
-    print_result({"retired_frame_count": row_count}, text, as_json)
+    print_result({"retired_frame_count": row_count}, text)

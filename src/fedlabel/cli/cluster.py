@@ -12,7 +12,7 @@ from fedlabel.cli.options import (
     image_directory_option,
     parse_names,
 )
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import (
     MAX_SITE_COUNT,
     MIN_SITE_COUNT,
@@ -36,10 +36,7 @@ _directory_option = click.option(
     "--directory", type=DIRECTORY, required=True, help="Holds the cluster's keys, data and logs."
 )
 
-
-@click.group()
-def cluster() -> None:
-    """Start or stop a whole federation on this machine."""
+cluster = click.Group("cluster")
 
 
 def _reject_changed_options(
@@ -95,7 +92,6 @@ def _reject_changed_options(
     help="Start rounds only on request, without deadlines or timing protection.",
 )
 @image_directory_option
-@json_option
 def start_cluster(
     directory: Path,
     classes: tuple[str, ...] | None,
@@ -107,7 +103,6 @@ def start_cluster(
     daily_label_budget: int,
     manual_rounds: bool,
     image_directory: Path | None,
-    as_json: bool,
 ) -> None:
     """Create and start a cluster, or restart the nodes that are not running."""
     description_file = get_description_file(directory)
@@ -147,15 +142,14 @@ def start_cluster(
         "started_nodes": started_names,
         "problems": problems,
     }
-    print_result(document, "\n".join(lines), as_json)
+    print_result(document, "\n".join(lines))
 
 
 @cluster.command("down")
 @_directory_option
-@json_option
-def stop_cluster(directory: Path, as_json: bool) -> None:
+def stop_cluster(directory: Path) -> None:
     """Stop the cluster's processes and keep its data."""
     local_cluster = LocalCluster(directory)
     names = [name for name in local_cluster.configs if local_cluster.get_pid(name) is not None]
     local_cluster.stop()
-    print_result({"stopped_nodes": names}, f"Stopped {len(names)} nodes.", as_json)
+    print_result({"stopped_nodes": names}, f"Stopped {len(names)} nodes.")

@@ -8,7 +8,6 @@ from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
 from fedlabel.cli.output import (
     format_table,
-    json_option,
     print_progress,
     print_result,
     warn_about_first_version,
@@ -17,10 +16,7 @@ from fedlabel.client import Client, JsonObject
 
 _COLUMNS = ("group_id", "frame_id", "prediction", "probability", "likeliest_defect", "label")
 
-
-@click.group()
-def defects() -> None:
-    """List the groups that the model suspects."""
+defects = click.Group("defects")
 
 
 def _write_items(output: Path, items: list[JsonObject]) -> None:
@@ -39,7 +35,6 @@ def _write_items(output: Path, items: list[JsonObject]) -> None:
 @create_threshold_option("the approved one, or estimated from this site's labels")
 @click.option("--approved", is_flag=True, help="Use the approved version instead of the latest.")
 @click.option("--site-model", is_flag=True, help="Refit the version on this site's own labels.")
-@json_option
 @client_options()
 def list_defects(
     client: Client,
@@ -48,7 +43,6 @@ def list_defects(
     threshold: float | None,
     approved: bool,
     site_model: bool,
-    as_json: bool,
 ) -> None:
     """List the groups in a site's pool that the model finds most likely defective."""
     version = client.get_approved_model()["version"] if approved else None
@@ -63,7 +57,7 @@ def list_defects(
     else:
         _write_items(output, items)
         text = f"Wrote {len(items):,} groups to {output}, by version {result['model_version']}."
-    print_result(result, text, as_json)
+    print_result(result, text)
     print_progress(
         f"The list has {min(top, suspect_count):,} of {'at least ' * result['has_more_suspects']}"
         f"{suspect_count:,} groups that reach the threshold {result['threshold']}. Only labels of "

@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from fedlabel.cli.output import json_option, print_progress
+from fedlabel.cli.output import print_progress
 from fedlabel.cli.simulate import print_summary, run_simulation
 from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
 from fedlabel.tools.simulation.engine import SimulationOptions
@@ -29,8 +29,7 @@ from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scen
     default=AllianceSettings.site_count,
     help="Number of sites. Each runs seven nodes.",
 )
-@json_option
-def demo(rounds: int, sites: int, as_json: bool) -> None:
+def demo(rounds: int, sites: int) -> None:
     """Run a local cluster on synthetic frames with simulated experts, and write ./report.html."""
     report_path = Path(REPORT_FILE_NAME).resolve()
     with tempfile.TemporaryDirectory(prefix="fedlabel-demo-") as directory:
@@ -40,4 +39,4 @@ def demo(rounds: int, sites: int, as_json: bool) -> None:
         generate_scenario(scenario_directory, SyntheticSettings(), alliance)
         summary = run_simulation(scenario_directory, Path(directory, "output"), SimulationOptions())
         shutil.copyfile(summary.report, report_path)
-    print_summary(replace(summary, report=report_path), as_json)
+    print_summary(replace(summary, report=report_path))

@@ -13,7 +13,7 @@ import click
 import msgspec
 
 from fedlabel.cli.input_files import find_common_directory
-from fedlabel.cli.options import INPUT_FILE
+from fedlabel.cli.options import INPUT_DIRECTORY, INPUT_FILE
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
 
@@ -31,9 +31,9 @@ def check_feature_count(extractor_count: int, expected_count: int | None) -> Non
 
 
 class ImageOptions(NamedTuple):
-    extractor_file: Path
+    extractor: Path
     image_root: Path | None
-    thread_count: int
+    threads: int | None
     group_by: str | None
 
     def create_reader(
@@ -49,13 +49,11 @@ class ImageOptions(NamedTuple):
         top_directory = find_common_directory(paths)
         if self.image_root and not top_directory.is_relative_to(self.image_root):
             raise InvalidInputError(f"{top_directory} is not in --image-root {self.image_root}")
-        extractor = Extractor(self.extractor_file, pinned)
+        extractor = Extractor(self.extractor, pinned)
         check_feature_count(extractor.feature_count, feature_count)
         root = self.image_root or default_root
-        has_groups = self.group_by != "none"
-        return ImageReader(
-            extractor, self.thread_count, top_directory if has_groups else None, root
-        )
+        group_root = None if self.group_by == "none" else top_directory
+        return ImageReader(extractor, self.threads or os.cpu_count() or 1, group_root, root)
 
     def create_site_reader(self, paths: Sequence[Path], session: dict[str, Any]) -> "ImageReader":
         pinned = msgspec.convert(session.get("extractor"), ExtractorSettings | None)
@@ -70,7 +68,7 @@ def image_options(default_root: str) -> Callable[[Command], Command]:
         @click.option("--extractor", type=INPUT_FILE, help="Read images, with this ONNX model.")
         @click.option(
             "--image-root",
-            type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
+            type=INPUT_DIRECTORY,
             show_default=default_root,
             help="With --extractor: the directory to which frame ids are relative.",
         )
@@ -87,18 +85,11 @@ def image_options(default_root: str) -> Callable[[Command], Command]:
             help="With --extractor: whether the images of a directory show one pack.",
         )
         @functools.wraps(command)
-        def run_command(
-            extractor: Path | None,
-            image_root: Path | None,
-            threads: int | None,
-            group_by: str | None,
-            **arguments: Any,
-        ) -> None:
-            if extractor is None and (image_root or threads or group_by):
+        def run_command(**arguments: Any) -> None:
+            images = ImageOptions(*map(arguments.pop, ImageOptions._fields))
+            if any(images) and not images.extractor:
                 raise click.UsageError("--image-root, --threads and --group-by need --extractor")
-            thread_count = threads or os.cpu_count() or 1
-            images = extractor and ImageOptions(extractor, image_root, thread_count, group_by)
-            command(images=images, **arguments)
+            command(images=images if images.extractor else None, **arguments)
 
         return run_command
 

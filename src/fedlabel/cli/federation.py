@@ -15,7 +15,7 @@ from fedlabel.cli.options import (
     organization_option,
     parse_names,
 )
-from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.output import print_result
 from fedlabel.core.federation import (
     CoordinatorSettings,
     ExtractorSettings,
@@ -75,7 +75,7 @@ def _describe_extractor(extractor: ExtractorSettings) -> str:
 
 
 def _print_summary(
-    settings: Federation, as_json: bool, changes: list[str] | None = None, exposure: str = ""
+    settings: Federation, changes: list[str] | None = None, exposure: str = ""
 ) -> None:
     privacy, timing = settings.privacy, settings.timing
     fingerprint = compute_fingerprint(settings)
@@ -120,7 +120,12 @@ def _print_summary(
         "advice": advice,
         "exposure": exposure or None,
     }
-    print_result(document, "\n".join(lines), as_json)
+    print_result(document, "\n".join(lines))
+
+
+def _save_federation(file: Path, settings: Federation, exposure: str = "") -> None:
+    write_federation(file, settings)
+    _print_summary(settings, exposure=exposure)
 
 
 @click.group()
@@ -144,7 +149,6 @@ def federation() -> None:
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
 @click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
 @click.option("--round-seconds", default=TimingSettings().round_seconds, help="The round period.")
-@json_option
 def create_file(
     file: Path,
     member_files: tuple[Path, ...],
@@ -156,7 +160,6 @@ def create_file(
     daily_label_budget: int,
     epsilon: float,
     round_seconds: int,
-    as_json: bool,
 ) -> None:
     """Write FILE from the public files of the coordinator and of at least three sites."""
     if file.exists():
@@ -174,28 +177,24 @@ def create_file(
         timing=TimingSettings(round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),
     )
-    write_federation(file, settings)
-    _print_summary(settings, as_json)
+    _save_federation(file, settings)
 
 
 @federation.command("show")
 @_file_argument
-@json_option
-def show_file(file: Path, as_json: bool) -> None:
+def show_file(file: Path) -> None:
     """Validate FILE, and print its settings and fingerprints."""
-    _print_summary(read_federation(file), as_json)
+    _print_summary(read_federation(file))
 
 
 @federation.command("add-site")
 @_file_argument
 @click.argument("member_file", type=INPUT_FILE)
-@json_option
-def add_site(file: Path, member_file: Path, as_json: bool) -> None:
+def add_site(file: Path, member_file: Path) -> None:
     """Add a site to FILE. It joins once every organization has installed FILE."""
     settings = add_member(read_federation(file), _read_new_member(member_file))
-    write_federation(file, settings)
     exposure = _JOIN_EXPOSURE.format(name=settings.members[-1].name)
-    _print_summary(settings, as_json, exposure=exposure)
+    _save_federation(file, settings, exposure)
 
 
 @federation.command("remove-site")
@@ -206,68 +205,55 @@ def add_site(file: Path, member_file: Path, as_json: bool) -> None:
     is_flag=True,
     help="Skip the site's last training round. Only for a site that will never reconnect.",
 )
-@json_option
-def remove_site(file: Path, name: str, evict: bool, as_json: bool) -> None:
+def remove_site(file: Path, name: str, evict: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
     settings = remove_member(read_federation(file), name, is_evicted=evict)
-    write_federation(file, settings)
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
-    _print_summary(settings, as_json, exposure=exposure)
+    _save_federation(file, settings, exposure)
 
 
 @federation.command("suspend-site")
 @_file_argument
 @click.argument("name")
-@json_option
-def suspend_site(file: Path, name: str, as_json: bool) -> None:
+def suspend_site(file: Path, name: str) -> None:
     """Suspend a site in FILE. After one last round with it, the others continue without it."""
     settings = federation_edits.set_suspension(read_federation(file), name, is_suspended=True)
-    write_federation(file, settings)
-    _print_summary(settings, as_json)
+    _save_federation(file, settings)
 
 
 @federation.command("resume-site")
 @_file_argument
 @click.argument("name")
-@json_option
-def resume_site(file: Path, name: str, as_json: bool) -> None:
+def resume_site(file: Path, name: str) -> None:
     """End a site's suspension in FILE. It rejoins with its name, frames, labels and ledger."""
     settings = federation_edits.set_suspension(read_federation(file), name, is_suspended=False)
-    write_federation(file, settings)
-    _print_summary(settings, as_json, exposure=_JOIN_EXPOSURE.format(name=name))
+    _save_federation(file, settings, _JOIN_EXPOSURE.format(name=name))
 
 
 @federation.command("add-class")
 @_file_argument
 @click.argument("name")
-@json_option
-def add_class(file: Path, name: str, as_json: bool) -> None:
+def add_class(file: Path, name: str) -> None:
     """Add a defect class to FILE. A class can be renamed later, but not removed."""
     settings = federation_edits.add_class(read_federation(file), name)
-    write_federation(file, settings)
-    _print_summary(settings, as_json, exposure=_CLASS_EXPOSURE)
+    _save_federation(file, settings, _CLASS_EXPOSURE)
 
 
 @federation.command("rename-class")
 @_file_argument
 @click.argument("old_name")
 @click.argument("new_name")
-@json_option
-def rename_class(file: Path, old_name: str, new_name: str, as_json: bool) -> None:
+def rename_class(file: Path, old_name: str, new_name: str) -> None:
     """Rename a class in FILE. Files and requests may still use OLD_NAME."""
     settings = federation_edits.rename_class(read_federation(file), old_name, new_name)
-    write_federation(file, settings)
-    _print_summary(settings, as_json)
+    _save_federation(file, settings)
 
 
 @federation.command("update-keys")
 @_file_argument
 @click.argument("member_files", type=INPUT_FILE, nargs=-1)
 @click.option("--coordinator", type=INPUT_FILE, help="The coordinator's new coordinator.toml file.")
-@json_option
-def pin_new_keys(
-    file: Path, member_files: tuple[Path, ...], coordinator: Path | None, as_json: bool
-) -> None:
+def pin_new_keys(file: Path, member_files: tuple[Path, ...], coordinator: Path | None) -> None:
     """Pin the keys from `fedlabel keys rotate` in FILE. Sites keep their names and data."""
     if not member_files and coordinator is None:
         raise click.UsageError("give a site's member file, or --coordinator")
@@ -276,35 +262,29 @@ def pin_new_keys(
         settings = update_keys(settings, read_toml(path, Member))
     if coordinator is not None:
         settings = update_keys(settings, read_toml(coordinator, CoordinatorSettings))
-    write_federation(file, settings)
-    _print_summary(settings, as_json)
+    _save_federation(file, settings)
 
 
 @federation.command("set-extractor")
 @_file_argument
 @pin_options
-@json_option
-def set_extractor(
-    file: Path, feature_count: int, extractor: ExtractorSettings | None, as_json: bool
-) -> None:
+def set_extractor(file: Path, feature_count: int, extractor: ExtractorSettings | None) -> None:
     """Pin in FILE the model with which all sites compute features from images."""
     if extractor is None:
         raise click.UsageError("give --extractor")
     settings = replace(read_federation(file), extractor=extractor)
     check_feature_count(feature_count, settings.feature_count)
-    write_federation(file, settings)
-    _print_summary(settings, as_json)
+    _save_federation(file, settings)
 
 
 @federation.command("install")
 @_file_argument
 @organization_option
-@json_option
-def install_file(file: Path, directory: Path, as_json: bool) -> None:
+def install_file(file: Path, directory: Path) -> None:
     """Accept FILE for this organization. Running nodes apply it without a restart."""
     if (directory / "cluster.json").exists():
         directory /= "alliance"
     for member in read_federation(file).members:
         validate_new_calendar(member)
     changes = install_federation(Organization(directory), file)
-    _print_summary(read_federation(file), as_json, changes)
+    _print_summary(read_federation(file), changes)

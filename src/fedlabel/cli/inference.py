@@ -19,7 +19,7 @@ from fedlabel.cli.input_files import (
     require_files,
 )
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, FiniteFloatRange, create_threshold_option
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns, print_rejections, write_rows
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model import decisions
@@ -123,14 +123,12 @@ def _has_column(file: Path, name: str) -> bool:
 @click.option("--output", type=OUTPUT_FILE, required=True, help="A .csv or .parquet file.")
 @_threshold_option
 @image_options(default_root="the directory of PATHS")
-@json_option
 def predict(
     paths: tuple[Path, ...],
     model_file: Path,
     output: Path,
     threshold: float | None,
     images: ImageOptions | None,
-    as_json: bool,
 ) -> None:
     """Write a prediction and all probabilities of each frame in files or directories.
 
@@ -177,7 +175,7 @@ def predict(
         "ignored_columns": result.ignored_columns,
     }
     text = f"{output}: {result.accepted_count:,} predicted, {result.rejected_count:,} rejected"
-    print_result(document, text, as_json)
+    print_result(document, text)
 
 
 def _read_test_set(
@@ -218,14 +216,12 @@ def _read_test_set(
     help="Find a threshold that raises an alarm for this share of the defects.",
 )
 @image_options(default_root="the directory of FILE")
-@json_option
 def evaluate(
     file: Path,
     model_file: Path,
     threshold: float | None,
     recall: float | None,
     images: ImageOptions | None,
-    as_json: bool,
 ) -> None:
     """Measure ranking and alarms on FILE, which has labels, and features or image paths."""
     if recall and threshold is not None:
@@ -243,4 +239,4 @@ def evaluate(
     ranking, table = describe_ranking(classifier.classes, labels, probabilities, predictions)
     is_export = _has_column(file, "first_model_version")
     alarms, summary = describe_alarms(labels, predictions, threshold, is_export)
-    print_result(ranking | alarms, f"{table}\n\n{summary}", as_json)
+    print_result(ranking | alarms, f"{table}\n\n{summary}")

@@ -13,7 +13,7 @@ from fedlabel.cli.connection import client_options
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import find_files, paths_argument, print_skipped_files, require_files
 from fedlabel.cli.options import OUTPUT_FILE, FiniteFloatRange
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.uploaders import ImageUploader, TableUploader, Uploader, format_counts
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError, UnavailableError
@@ -93,7 +93,6 @@ def _print_admission_time(client: Client) -> None:
     help="With --watch: records the uploaded files, so that a restart skips them.",
 )
 @image_options(default_root="the site's image directory")
-@json_option
 @client_options()
 def ingest(
     client: Client,
@@ -102,7 +101,6 @@ def ingest(
     interval_seconds: float,
     state_file: Path | None,
     images: ImageOptions | None,
-    as_json: bool,
 ) -> None:
     """Upload Parquet and CSV files, or images, or directory trees. A repeat adds nothing."""
     if state_file is not None and not watch:
@@ -120,7 +118,7 @@ def ingest(
             _print_admission_time(client)
     failures = {click.format_filename(path): text for path, text in uploader.failed_files.items()}
     document = msgspec.structs.asdict(uploader.total) | {"failed_files": failures}
-    print_result(document, f"Total: {format_counts(uploader.total)}", as_json)
+    print_result(document, f"Total: {format_counts(uploader.total)}")
     if failures:
         names = list(failures)[:_MAX_NAMED_FAILURE_COUNT]
         remainder = (

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
-from fedlabel.cli.output import format_table, json_option, print_progress, print_result
+from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns, write_rows
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import NotFoundError
@@ -25,19 +25,15 @@ _EXPORT_COLUMNS = {
 }
 _EXPORT_BATCH_ROW_COUNT = 2000
 
-
-@click.group()
-def labels() -> None:
-    """Import, export, review or correct a site's labels."""
+labels = click.Group("labels")
 
 
 @labels.command("import")
 @click.argument("file", type=INPUT_FILE)
 @click.option("--replace", is_flag=True, help="Correct the stored answers that differ from FILE.")
 @click.option("--confirm", is_flag=True, help="Import FILE even if it contradicts the model.")
-@json_option
 @client_options()
-def import_labels(client: Client, file: Path, replace: bool, confirm: bool, as_json: bool) -> None:
+def import_labels(client: Client, file: Path, replace: bool, confirm: bool) -> None:
     """Import FILE: frame_id, label and, unless the frames are already ingested, features."""
     result = client.import_labels(file, replace=replace, confirm=confirm)
     print_ignored_columns(result.get("ignored_columns", ()))
@@ -59,7 +55,7 @@ def import_labels(client: Client, file: Path, replace: bool, confirm: bool, as_j
             "The size and the classes of an import show in the version that includes it. "
             "Its site does not."
         )
-    print_result(result, text, as_json)
+    print_result(result, text)
 
 
 def _create_export_table(items: list[JsonObject], feature_count: int, is_csv: bool) -> pa.Table:
@@ -75,9 +71,8 @@ def _create_export_table(items: list[JsonObject], feature_count: int, is_csv: bo
 
 @labels.command("export")
 @click.argument("output", type=OUTPUT_FILE)
-@json_option
 @client_options()
-def export_labels(client: Client, output: Path, as_json: bool) -> None:
+def export_labels(client: Client, output: Path) -> None:
     """Write the site's labels with their features to OUTPUT, a .csv or .parquet file."""
     layout = client.get_session()["feature_count"], output.suffix.lower() == ".csv"
     items = client.iterate_items("/v1/labeled-frames")
@@ -97,20 +92,19 @@ def export_labels(client: Client, output: Path, as_json: bool) -> None:
             "Remove these rows before `evaluate` or `labels import`."
         )
     document = {"output": output, "row_count": row_count}
-    print_result(document, f"Wrote {row_count:,} labels to {output}.", as_json)
+    print_result(document, f"Wrote {row_count:,} labels to {output}.")
 
 
 @labels.command("review")
-@json_option
 @client_options()
-def list_reviews(client: Client, as_json: bool) -> None:
+def list_reviews(client: Client) -> None:
     """List the frames for which an expert answered "other defect"."""
     items = client.list_reviews()
     rows = [
         [item["frame_id"], item["group_id"], item["expert"], _quote_note(item)] for item in items
     ]
     table = format_table([["frame_id", "group_id", "expert", "note"], *rows])
-    print_result({"items": items}, table if items else "No answer awaits review.", as_json)
+    print_result({"items": items}, table if items else "No answer awaits review.")
 
 
 def _quote_note(answer: JsonObject) -> str | None:
@@ -134,9 +128,8 @@ def _find_assignment_id(client: Client, frame_id: str, group_id: str) -> str:
 
 @labels.command("show")
 @_add_id_options
-@json_option
 @client_options()
-def show_label(client: Client, frame_id: str, group_id: str, as_json: bool) -> None:
+def show_label(client: Client, frame_id: str, group_id: str) -> None:
     """Show a label and its history."""
     detail = client.get_assignment(_find_assignment_id(client, frame_id, group_id))
     history = detail["history"]
@@ -148,16 +141,15 @@ def show_label(client: Client, frame_id: str, group_id: str, as_json: bool) -> N
         [item["label"] or item["state"], author, item["first_model_version"], _quote_note(item)]
         for item, author in zip([*history, detail], authors, strict=True)
     ]
-    print_result(detail, format_table([["answer", "by", "first version", "note"], *rows]), as_json)
+    print_result(detail, format_table([["answer", "by", "first version", "note"], *rows]))
 
 
 @labels.command("correct")
 @click.argument("label")
 @_add_id_options
-@json_option
 @client_options()
-def correct_label(client: Client, label: str, frame_id: str, group_id: str, as_json: bool) -> None:
+def correct_label(client: Client, label: str, frame_id: str, group_id: str) -> None:
     """Replace the answer for a frame or a group by the class LABEL."""
     result = client.correct_label(_find_assignment_id(client, frame_id, group_id), label)
     text = f"{result['frame_id']} is labeled {result['label']}. {result['message']}"
-    print_result(result, text, as_json)
+    print_result(result, text)

@@ -7,6 +7,7 @@ import sys
 
 import click
 
+from fedlabel.cli.output import add_json_option
 from fedlabel.errors import FedlabelError
 
 # Command name -> ("module under fedlabel.cli:attribute", summary).
@@ -56,6 +57,9 @@ class _LazyGroup(click.Group):
         module_name, attribute = COMMANDS[cmd_name][0].split(":")
         module = importlib.import_module(f"fedlabel.cli.{module_name}")
         command: click.Command = getattr(module, attribute)
+        command.help = command.help or COMMANDS[cmd_name][1]
+        if cmd_name != "serve":
+            add_json_option(command)
         return command
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:

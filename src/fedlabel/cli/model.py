@@ -6,15 +6,12 @@ import click
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
-from fedlabel.cli.output import json_option, print_progress, print_result, warn_about_first_version
+from fedlabel.cli.output import print_progress, print_result, warn_about_first_version
 from fedlabel.client import Client
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.files import write_file
 
-
-@click.group()
-def model() -> None:
-    """Export or approve a published model."""
+model = click.Group("model")
 
 
 @model.command("export")
@@ -22,7 +19,6 @@ def model() -> None:
 @click.option("--version", type=click.IntRange(1), show_default="latest", help="The model version.")
 @click.option("--approved", is_flag=True, help="Export the version that this site has approved.")
 @click.option("--site-model", is_flag=True, help="Refit the version on this site's own labels.")
-@json_option
 @client_options()
 def export_model(
     client: Client,
@@ -30,7 +26,6 @@ def export_model(
     version: int | None,
     approved: bool,
     site_model: bool,
-    as_json: bool,
 ) -> None:
     """Write a model version to OUTPUT as ONNX: raw features in, class probabilities out."""
     if approved and version:
@@ -50,19 +45,18 @@ def export_model(
         f"Rounds included: {len(lineage['rounds'])}. Sites: {', '.join(lineage['sites'])}."
     )
     document = {"output": output, "classes": exported.classes, "threshold": exported.threshold}
-    print_result(document | lineage, text, as_json)
+    print_result(document | lineage, text)
 
 
 @model.command("approve")
 @click.argument("version", type=click.IntRange(1))
 @create_threshold_option("estimated from this site's labels")
-@json_option
 @client_options()
-def approve_model(client: Client, version: int, threshold: float | None, as_json: bool) -> None:
+def approve_model(client: Client, version: int, threshold: float | None) -> None:
     """Make VERSION this site's production version. Other sites are not affected."""
     approval = client.approve_model(version, threshold)
     text = (
         f"Approved version {version} with the alarm threshold {approval['threshold']}. "
         "`fedlabel model export --approved` writes both."
     )
-    print_result(approval, text, as_json)
+    print_result(approval, text)

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 import click
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
+INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path)
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 
@@ -58,6 +59,6 @@ organization_option = click.option(
 
 image_directory_option = click.option(
     "--image-directory",
-    type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
+    type=INPUT_DIRECTORY,
     help="The only directory from which the labeling page shows images.",
 )

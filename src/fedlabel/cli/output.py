@@ -11,13 +11,29 @@ json_option = click.option(
 )
 
 
+def add_json_option(command: click.Command) -> None:
+    """Give `command` and its subcommands the option that `print_result` obeys."""
+
+    def store_flag(context: click.Context, _: click.Parameter, value: bool) -> None:
+        context.meta["as_json"] = value
+
+    for subcommand in getattr(command, "commands", {}).values():
+        add_json_option(subcommand)
+    has_option = any("--json" in parameter.opts for parameter in command.params)
+    if getattr(command, "invoke_without_command", True) and not has_option:
+        text = "Print the result as one JSON document."
+        click.option("--json", is_flag=True, expose_value=False, callback=store_flag, help=text)(
+            command
+        )
+
+
 def print_progress(message: str) -> None:
     click.echo(message, err=True)
 
 
-def print_result(document: object, text: str, as_json: bool) -> None:
-    """Print `document` (builtins, structs and paths) if `as_json` is set, and else `text`."""
-    if as_json:
+def print_result(document: object, text: str, as_json: bool = False) -> None:
+    """Print `document` (builtins, structs and paths) with `--json`, and else `text`."""
+    if as_json or click.get_current_context().meta.get("as_json"):
         text = msgspec.json.format(msgspec.json.encode(document, enc_hook=os.fspath)).decode()
     click.echo(text)
 

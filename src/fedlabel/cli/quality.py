@@ -7,7 +7,7 @@ import click
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.options import INPUT_FILE
-from fedlabel.cli.output import format_table, json_option, print_result
+from fedlabel.cli.output import format_table, print_result
 from fedlabel.cli.uploaders import encode_batch
 from fedlabel.client import Client, JsonObject
 from fedlabel.storage.tables.frames import concatenate_batches
@@ -22,13 +22,10 @@ _FIGURE_HEADINGS = {
     "local_test_average_precision": "local test AP",
 }
 
-
-@click.group()
-def quality() -> None:
-    """Show how good each model version is at a site."""
+quality = click.Group("quality")
 
 
-def _print_report(report: JsonObject, as_json: bool) -> None:
+def _print_report(report: JsonObject) -> None:
     rows = [
         [
             f"{item['version']}{' (approved)' * (item['version'] == report['approved_version'])}",
@@ -45,26 +42,24 @@ def _print_report(report: JsonObject, as_json: bool) -> None:
         + (f"{drift['distance']:.2f}." if drift else "too few uploads to measure."),
         *(f"Warning: {warning}" for warning in report["warnings"]),
     ]
-    print_result(report, "\n".join(lines), as_json)
+    print_result(report, "\n".join(lines))
 
 
 @quality.command("show")
-@json_option
 @client_options()
-def show_quality(client: Client, as_json: bool) -> None:
+def show_quality(client: Client) -> None:
     """Print the average precision (AP) of the recent versions, and the feature drift."""
-    _print_report(client.get_quality(), as_json)
+    _print_report(client.get_quality())
 
 
 @quality.command("set-test-file")
 @click.argument("file", type=INPUT_FILE)
 @image_options(default_root="the directory of FILE")
-@json_option
 @client_options()
-def set_test_file(client: Client, file: Path, images: ImageOptions | None, as_json: bool) -> None:
+def set_test_file(client: Client, file: Path, images: ImageOptions | None) -> None:
     """Score versions on FILE too, which has labels, and features or image paths."""
     content = _extract_test_file(file, images, client.get_session()) if images else file
-    _print_report(client.set_test_file(content), as_json)
+    _print_report(client.set_test_file(content))
 
 
 def _extract_test_file(file: Path, images: ImageOptions, session: JsonObject) -> bytes:
@@ -76,9 +71,8 @@ def _extract_test_file(file: Path, images: ImageOptions, session: JsonObject) ->
 
 
 @quality.command("remove-test-file")
-@json_option
 @client_options()
-def remove_test_file(client: Client, as_json: bool) -> None:
+def remove_test_file(client: Client) -> None:
     """Remove the site's test file."""
     client.remove_test_file()
-    print_result({}, "Removed the test file.", as_json)
+    print_result({}, "Removed the test file.")

@@ -5,7 +5,7 @@ import itertools
 import click
 
 from fedlabel.cli.connection import client_options
-from fedlabel.cli.output import format_table, json_option, print_progress, print_result
+from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.client import Client, JsonObject
 
 _coordinator_options = client_options(is_coordinator=True)
@@ -24,9 +24,7 @@ def describe_schedule(schedule: JsonObject) -> str:
     return "paused" if schedule["is_paused"] else schedule["next_round_at"] or "manual"
 
 
-@click.group()
-def rounds() -> None:
-    """Start, list, abort, pause or resume rounds."""
+rounds = click.Group("rounds")
 
 
 @rounds.command("start")
@@ -39,8 +37,7 @@ def rounds() -> None:
     help="Seconds after which to stop waiting. The round continues.",
 )
 @_coordinator_options
-@json_option
-def start_round(client: Client, wait: bool, timeout_seconds: int, as_json: bool) -> None:
+def start_round(client: Client, wait: bool, timeout_seconds: int) -> None:
     """Start a round now, or follow the one in progress."""
     summary = client.start_round()
     if wait:
@@ -49,24 +46,22 @@ def start_round(client: Client, wait: bool, timeout_seconds: int, as_json: bool)
         print_progress(f"Round {summary['round_index']} is {activity}.")
         summary = client.wait_for_round(summary["round_index"], timeout_seconds)
     lines = format_rounds([summary]), summary["note"]
-    print_result(summary, "\n".join(filter(None, lines)), as_json)
+    print_result(summary, "\n".join(filter(None, lines)))
 
 
 @rounds.command("list")
 @click.option("--limit", type=click.IntRange(min=1), default=20, help="The number of rounds.")
 @_coordinator_options
-@json_option
-def list_rounds(client: Client, limit: int, as_json: bool) -> None:
+def list_rounds(client: Client, limit: int) -> None:
     """List the most recent rounds."""
     summaries = list(itertools.islice(client.iterate_items("/v1/rounds"), limit))
-    print_result(summaries, format_rounds(summaries), as_json)
+    print_result(summaries, format_rounds(summaries))
 
 
 @rounds.command("abort")
 @click.argument("round_index", type=click.IntRange(min=0), required=False)
 @_coordinator_options
-@json_option
-def abort_round(client: Client, round_index: int | None, as_json: bool) -> None:
+def abort_round(client: Client, round_index: int | None) -> None:
     """Abandon the selection of a round (default: the running one).
 
     A training sum that has started finishes first, so that no label is lost or charged twice.
@@ -77,21 +72,19 @@ def abort_round(client: Client, round_index: int | None, as_json: bool) -> None:
             raise click.ClickException("no round is running")
         round_index = int(latest["round_index"])
     summary = client.abort_round(round_index)
-    print_result(summary, f"Requested the abort of round {round_index}.", as_json)
+    print_result(summary, f"Requested the abort of round {round_index}.")
 
 
 @rounds.command("pause")
 @_coordinator_options
-@json_option
-def pause_rounds(client: Client, as_json: bool) -> None:
+def pause_rounds(client: Client) -> None:
     """Stop starting scheduled rounds. A running round and labeling continue."""
-    print_result(client.set_rounds_paused(True), "Scheduled rounds are paused.", as_json)
+    print_result(client.set_rounds_paused(True), "Scheduled rounds are paused.")
 
 
 @rounds.command("resume")
 @_coordinator_options
-@json_option
-def resume_rounds(client: Client, as_json: bool) -> None:
+def resume_rounds(client: Client) -> None:
     """Start scheduled rounds again."""
     schedule = client.set_rounds_paused(False)
-    print_result(schedule, f"Resumed. Next round: {describe_schedule(schedule)}.", as_json)
+    print_result(schedule, f"Resumed. Next round: {describe_schedule(schedule)}.")

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import click
 
 from fedlabel.cli.options import FiniteFloatRange, feature_names_option
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns
 from fedlabel.core.federation import (
     MAX_CLASS_COUNT,
@@ -81,21 +81,18 @@ def _add_options(options: _OptionTable, defaults: object) -> Callable[[Command],
     return decorate_command
 
 
-@click.group()
-def scenario() -> None:
-    """Create a scenario for simulations."""
+scenario = click.Group("scenario")
 
 
 @scenario.command("generate")
 @_output_argument
 @_add_options(_ALLIANCE_OPTIONS, AllianceSettings())
 @_add_options(_SYNTHETIC_OPTIONS, SyntheticSettings())
-@json_option
-def create_synthetic(output: Path, as_json: bool, **values: Any) -> None:
+def create_synthetic(output: Path, **values: Any) -> None:
     """Write a synthetic scenario with rare defects and uneven sites to the directory OUTPUT."""
     alliance = {field: values.pop(field) for field, _, _ in _ALLIANCE_OPTIONS.values()}
     result = generate_scenario(output, SyntheticSettings(**values), AllianceSettings(**alliance))
-    _print_summary(output, result, as_json)
+    _print_summary(output, result)
 
 
 @scenario.command("from-table")
@@ -116,7 +113,6 @@ def create_synthetic(output: Path, as_json: bool, **values: Any) -> None:
     help="Share of each class that is held out.",
 )
 @_add_options(_ALLIANCE_OPTIONS, AllianceSettings())
-@json_option
 def create_from_table(
     file: Path,
     output: Path,
@@ -124,7 +120,6 @@ def create_from_table(
     normal_class: str | None,
     feature_names: tuple[str, ...] | None,
     test_fraction: float,
-    as_json: bool,
     **values: Any,
 ) -> None:
     """Split the labeled CSV or Parquet FILE unevenly over sites, into the directory OUTPUT."""
@@ -133,10 +128,10 @@ def create_from_table(
     for index, name in enumerate(table.classes):
         print_progress(f"  class {name!r}: {(table.labels == index).sum():,} rows")
     result = split_table(output, table, AllianceSettings(**values), test_fraction)
-    _print_summary(output, result, as_json)
+    _print_summary(output, result)
 
 
-def _print_summary(directory: Path, result: Scenario, as_json: bool) -> None:
+def _print_summary(directory: Path, result: Scenario) -> None:
     document = {
         "directory": directory,
         "classes": result.classes,
@@ -149,4 +144,4 @@ def _print_summary(directory: Path, result: Scenario, as_json: bool) -> None:
         f"(normal: {result.classes[0]}), {result.feature_count} features, "
         f"{result.round_count} rounds."
     )
-    print_result(document, text, as_json)
+    print_result(document, text)

@@ -10,7 +10,7 @@ import click
 from tqdm import tqdm
 
 from fedlabel.cli.cadence import describe_cadence
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import Allocation, PrivacySettings
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.settings import validate_settings
@@ -59,7 +59,6 @@ _LOGGED_ROUND_INTERVAL = 4
     default=True,
     help="Repeat the run with random sampling for the report, if the scenario has a test set.",
 )
-@json_option
 def simulate(
     scenario: Path,
     output: Path,
@@ -70,12 +69,11 @@ def simulate(
     allocation: Allocation,
     epsilon: float,
     baseline: bool,
-    as_json: bool,
 ) -> None:
     """Run the scenario in the directory SCENARIO with simulated experts on a simulated clock."""
     privacy = PrivacySettings(epsilon=epsilon)
     options = SimulationOptions(engine, rounds, seed, strategy, allocation, privacy)
-    print_summary(run_simulation(scenario, output, options, baseline), as_json)
+    print_summary(run_simulation(scenario, output, options, baseline))
 
 
 def run_simulation(
@@ -115,7 +113,7 @@ def run_simulation(
     return write_report(result, test_set, random_curve)
 
 
-def print_summary(summary: Summary, as_json: bool) -> None:
+def print_summary(summary: Summary) -> None:
     lines = [
         f"{summary.round_count:,} rounds over {summary.frame_count:,} frames: "
         f"{summary.assignment_count:,} assigned, {summary.label_count:,} labeled, "
@@ -131,4 +129,4 @@ def print_summary(summary: Summary, as_json: bool) -> None:
         lines.append("The run ended during its first batch: a trained model needs more --rounds")
     if comparison := describe_baseline(summary):
         lines.append(comparison)
-    print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]), as_json)
+    print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]))

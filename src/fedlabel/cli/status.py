@@ -3,7 +3,7 @@
 import click
 
 from fedlabel.cli.connection import client_options
-from fedlabel.cli.output import format_table, json_option, print_progress, print_result
+from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.cli.rounds import describe_schedule, format_rounds
 from fedlabel.client import Client, JsonObject
 
@@ -120,8 +120,7 @@ def _format_alliance(status: JsonObject) -> list[str]:
 
 @click.command("status")
 @client_options(is_coordinator=True)
-@json_option
-def show_status(client: Client, as_json: bool) -> None:
+def show_status(client: Client) -> None:
     """Show the state of a site or of the alliance.
 
     For a local cluster, the default is the alliance, and --site selects a site.
@@ -141,4 +140,4 @@ def show_status(client: Client, as_json: bool) -> None:
     ]
     sections.append(format_table([("NODE", "ROLE", "STATE"), *nodes]))
     sections += [f"Warning: {warning}" for warning in status["warnings"]]
-    print_result(status, "\n\n".join(sections), as_json)
+    print_result(status, "\n\n".join(sections))

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from fedlabel.cli.options import organization_option
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.client import Client
 from fedlabel.operations.deployment import workers
 from fedlabel.operations.deployment.credentials import StoredCredentials
@@ -14,21 +14,17 @@ from fedlabel.operations.deployment.organization import Organization
 
 _POLL_INTERVAL_SECONDS = 1.0
 
-
-@click.group()
-def worker() -> None:
-    """Add or remove a worker of a site while rounds continue."""
+worker = click.Group("worker")
 
 
 @worker.command("add")
 @organization_option
 @click.option("--host", help="The worker's machine, if the site has several. It may be a new one.")
 @click.option("--port", type=click.IntRange(1, 65_535), help="Default: after the highest in use.")
-@json_option
-def add_worker(directory: Path, host: str | None, port: int | None, as_json: bool) -> None:
+def add_worker(directory: Path, host: str | None, port: int | None) -> None:
     """Create a worker. `fedlabel serve` starts it, and the site moves shards to it."""
     config = workers.add_worker(Organization(directory), host, port)
-    print_result({"name": config.name}, f"Added worker {config.name}.", as_json)
+    print_result({"name": config.name}, f"Added worker {config.name}.")
 
 
 def _wait_until_drained(client: Client, name: str) -> None:
@@ -51,12 +47,11 @@ def _wait_until_drained(client: Client, name: str) -> None:
 @worker.command("remove")
 @click.argument("name")
 @organization_option
-@json_option
-def remove_worker(name: str, directory: Path, as_json: bool) -> None:
+def remove_worker(name: str, directory: Path) -> None:
     """Move the shards off a worker, and then stop and delete it. Safe to interrupt and repeat."""
     organization = Organization(directory)
     workers.drain_worker(organization, name)
     with StoredCredentials(directory).create_client() as client:
         _wait_until_drained(client, name)
     workers.delete_worker(organization, name)
-    print_result({"name": name}, f"Removed worker {name}.", as_json)
+    print_result({"name": name}, f"Removed worker {name}.")

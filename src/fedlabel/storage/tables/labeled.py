@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import unquote
 
 import numpy as np
@@ -90,19 +90,14 @@ def read_labeled_frames(
     feature_count: int,
     classes: Sequence[str],
     require_ids: bool = True,
-    require_features: bool = True,
-    rule: FeatureRule = DEFAULT_RULE,
-    limits: TableLimits = _DEFAULT_LIMITS,
     former_names: Mapping[str, str] | None = None,
+    **options: Any,
 ) -> tuple[FrameBatch, np.ndarray]:
     """Return frames and int64 class indices. Column `label` holds class names or indices.
 
-    Unless `require_features` is set, a file without features gives a matrix with no columns.
-    `former_names` maps earlier names of classes to their current ones.
+    `former_names` maps earlier names of classes to current ones. `options` are for `read_table`.
     """
-    batch, texts = read_table(
-        source, "label", feature_count, require_ids, require_features, rule, limits
-    )
+    batch, texts = read_table(source, "label", feature_count, require_ids, **options)
     encoded = texts.dictionary_encode()
     class_indices = [
         _find_class(text, classes, former_names or {}) for text in encoded.dictionary.to_pylist()
