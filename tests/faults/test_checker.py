@@ -14,6 +14,7 @@ from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation
 from fedlabel.tools.faults.history import (
     Claim,
+    Erasure,
     Fault,
     LabelSave,
     ModelRead,
@@ -22,6 +23,7 @@ from fedlabel.tools.faults.history import (
     RefusalPeriod,
     RosterChange,
     SentMessage,
+    SentReply,
     Upload,
     select_events,
 )
@@ -123,6 +125,11 @@ ALTERATIONS = {
     "had returned version": add_events(ModelRead(LATER, LATER, SITE, 0)),
     "listed rounds or sites": add_events(ModelRead(0, LATER, SITE, 1, (0,), (SITE,))),
     "not the model that the log publishes": lambda site, _: site.classifier_digests.clear(),
+    "showed the status failed": add_events(SentReply(SITE, 3, "failed", False, 100)),
+    "answered entry 2 with 7 bytes": add_events(SentReply(SITE, 3, "ok", True, 7)),
+    "after its erasure": lambda site, history: history.append(
+        Erasure(-2, -1, SITE, find_published(site).assignment_id)
+    ),
     "answered no claim": cut_off_site(),
     "withheld its queued frames": cut_off_site(Claim(LATER + 8, LATER + 9, SITE, "expert")),
     "saved no label": cut_off_site(Claim(LATER + 8, LATER + 9, SITE, "expert", "assignment")),

@@ -16,22 +16,26 @@ EXPECTED_VIOLATIONS = {
     "P3": "differ from its stored message",
     "P4": "had returned version",
     "P5": "answered no claim",
+    "attribution": "showed the status failed",
+    "corrections": "changed from",
 }
 
 
 def run_command(directory, kinds, **environment):
     command = [Path(sys.executable).with_name("fedlabel"), "faults", "run", "--json"]
-    command += ["--experts=24", f"--faults={len(kinds)}", f"--directory={directory}"]
+    command += ["--experts=24", f"--directory={directory}"]
     command += [f"--kind={kind}" for kind in kinds]
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
 def test_faults_under_load_violate_no_promise(tmp_path):
     kinds = ["kill-everything", "pause-site-server", "lost-replies", "old-store-disk-restart"]
+    kinds += ["add-class", "restore-empty-store"]
     result = run_command(tmp_path, kinds)
     assert result.returncode == 0, result.stdout + result.stderr
     counts = json.loads(result.stdout)["counts"]
-    assert counts["faults"] == len(kinds)
+    assert (counts["faults"], counts["procedures"]) == (len(kinds) + 2, 2)
+    assert counts["timed_batches"] and counts["imports_and_corrections"]
     assert all(counts[name] for name in ("labels", "uploads", "model_reads", "resent_messages"))
 
 
@@ -44,9 +48,10 @@ def test_a_bug_against_each_promise_is_detected(tmp_path):
     )
     assert result.returncode == 1 and result.stdout, result.stderr
     violations = json.loads(result.stdout)["violations"]
-    for promise, text in EXPECTED_VIOLATIONS.items():
+    for bug, text in EXPECTED_VIOLATIONS.items():
+        promise = "P1" if bug == "corrections" else bug
         messages = [item["message"] for item in violations if item["promise"] == promise]
-        assert any(text in message for message in messages), promise
+        assert any(text in message for message in messages), bug
 
 
 def test_a_directory_with_other_content_is_refused(stopped_cluster):

@@ -113,18 +113,15 @@ class Operators:
 
 
 def report_other_defects(operators):
-    """Answer until the last group's id is not a substring of the ids stored next to it."""
     site, claims = operators.cluster.description.get_site(NORTH), operators.claims
     expert = Client(site.urls, operators.north.add_account("reporter"), operators.cluster.ca_file)
     operators.testbed.workload.sites[NORTH].are_claims_paused = True
-    group_number = 0
-    while len(claims) < 3 or group_number < 100 or group_number % 10 == 0:
+    while len(claims) < 3:
         start_time, claim = time.time(), wait_until(expert.claim_assignment, 120)
         details = claim["assignment_id"], claim["frame_id"], tuple(claim["features"])
         operators.record(events.Claim(start_time, time.time(), NORTH, "reporter", *details))
         claims.append(claim | expert.save_other_defect(claim["assignment_id"], "=bulging <case>"))
         operators.record_label(claim["assignment_id"], None)
-        group_number = int(claims[-1]["group_id"].split("-")[2])
     operators.testbed.workload.sites[NORTH].are_claims_paused = False
     operators.substitutions["frame-204"] = claims[0]["frame_id"]
     operators.substitutions["pack-17"] = claims[-1]["group_id"]
@@ -272,7 +269,7 @@ def erase_group(operators):
 @pytest.mark.timeout(1200)
 def test_first_year(tmp_path, monkeypatch):
     monkeypatch.setenv(THRESHOLD_VARIABLE, "0")
-    cluster = open_cluster(tmp_path / "cluster", site_count=4, expert_count=12)
+    cluster = open_cluster(tmp_path / "cluster", 4, 12, worker_count=2, manual_rounds=True)
     history = events.HistoryFile(tmp_path / "history.jsonl")
     history.append_event(events.RosterChange(cluster.federation.site_names))
     testbed = testbeds.Testbed(cluster, history, seed=0)

@@ -21,13 +21,12 @@ from fedlabel.services.site.assignments import iterate_assignments
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults import history as events
-from fedlabel.tools.faults import site_workload
 from fedlabel.tools.faults import testbed as testbeds
 from fedlabel.tools.faults.checker import check_client_failures
 from fedlabel.tools.faults.checks import assignments, durability, privacy
-from fedlabel.tools.faults.checks.ordering import find_regressions
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT
+from fedlabel.tools.faults.history import find_regressions
 from tests.support.cluster import wait_until
 from tests.support.commands import FEDLABEL, run_command, start_command
 from tests.support.sites import OperatedSite
@@ -194,9 +193,7 @@ def upgrade_organizations(old, testbed):
 
 
 @pytest.mark.parametrize("create_old", [OldCluster, OldDeployment])
-def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp_path, monkeypatch):
-    if create_old is OldDeployment:  # On real clocks, an open claim holds a batch for an hour.
-        monkeypatch.setattr(site_workload, "_SLOW_EXPERT_VERSION_COUNT", 0)
+def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp_path):
     history_file = events.HistoryFile(tmp_path / "history.jsonl")
     with contextlib.ExitStack() as cleanup:
         old = create_old(tmp_path / "alliance", cleanup)

@@ -1,19 +1,26 @@
 """`fedlabel faults`: inject faults and check the recorded history."""
 
+import itertools
+import math
+import multiprocessing
 import shutil
 import sys
 import tempfile
 from pathlib import Path
 
 import click
+from tqdm import tqdm
 
-from fedlabel.cli.fault_schedules import simulate_schedules
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.options import FiniteFloatRange
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.tools.faults.catalog import FAULT_NAMES, plan_faults
 from fedlabel.tools.faults.history import HistoryFile, read_history
 from fedlabel.tools.faults.layout import open_cluster
 from fedlabel.tools.faults.report import create_report, format_report
 from fedlabel.tools.faults.runner import FaultRunner
+from fedlabel.tools.faults.schedules.runner import generate_schedules, run_schedule
+from fedlabel.tools.faults.schedules.variants import VARIANTS
+from fedlabel.tools.faults.testbed import Testbed
 
 
 @click.group()
@@ -22,7 +29,9 @@ def faults() -> None:
 
 
 @faults.command("run")
-@click.option("--faults", "fault_count", type=click.IntRange(0), default=len(FAULT_NAMES))
+@click.option("--faults", "fault_count", type=click.IntRange(0), help="Default: every kind once.")
+@click.option("--minutes", type=FiniteFloatRange(0), help="Start no fault after this time.")
+@click.option("--manual-rounds", is_flag=True, help="Start rounds on request, not on a schedule.")
 @click.option("--sites", "site_count", type=click.IntRange(3, 32), default=3)
 @click.option("--experts", "expert_count", type=click.IntRange(1, 1000), default=120)
 @click.option("--workers", "worker_count", type=click.IntRange(2), default=2, help="At each site.")
@@ -45,9 +54,10 @@ def faults() -> None:
     type=click.Path(dir_okay=False, path_type=Path),
     help="Append the history to this file instead of DIRECTORY/history.jsonl.",
 )
-@json_option
 def run_faults(
-    fault_count: int,
+    fault_count: int | None,
+    minutes: float | None,
+    manual_rounds: bool,
     site_count: int,
     expert_count: int,
     worker_count: int,
@@ -55,17 +65,17 @@ def run_faults(
     seed: int,
     directory: Path | None,
     history_path: Path | None,
-    as_json: bool,
 ) -> None:
     """Inject faults into a local cluster under load. Exits with status 1 after a violation."""
     cluster_directory = directory or Path(tempfile.mkdtemp(prefix="fedlabel-faults-"))
     print_progress(f"Starting the cluster in {cluster_directory}")
-    cluster = open_cluster(cluster_directory, site_count, expert_count, worker_count)
+    cluster = open_cluster(cluster_directory, site_count, expert_count, worker_count, manual_rounds)
     history = HistoryFile(history_path or cluster_directory / "history.jsonl")
-    runner = FaultRunner(cluster, history, seed, print_progress)
-    evidence = runner.run_faults(plan_faults(kinds or FAULT_NAMES, fault_count, seed))
+    runner = FaultRunner(Testbed(cluster, history, seed), print_progress)
+    plan = plan_faults(kinds or FAULT_NAMES, fault_count, seed)
+    evidence = runner.run_faults(plan, math.inf if minutes is None else 60 * minutes)
     report = create_report(evidence, read_history(history.path))
-    print_result(report, format_report(report), as_json)
+    print_result(report, format_report(report))
     if report.violations:
         print_progress(f"The history is {history.path}; node logs are under {cluster_directory}")
         sys.exit(1)
@@ -73,4 +83,32 @@ def run_faults(
         shutil.rmtree(cluster_directory)
 
 
-faults.add_command(simulate_schedules)
+@faults.command("simulate")
+@click.option(
+    "--schedules", "schedule_count", type=click.IntRange(1), default=200, help="Schedules to run."
+)
+@click.option(
+    "--workload", type=click.Choice(list(VARIANTS)), default="basic", help="See docs/faults.md."
+)
+@click.option("--seed", type=click.IntRange(0), default=0, help="Equal seeds give equal runs.")
+@click.option(
+    "--processes", "process_count", type=click.IntRange(1), help="Default: one for each core."
+)
+def simulate_schedules(
+    schedule_count: int, workload: str, seed: int, process_count: int | None
+) -> None:
+    """Crash or pause simulated nodes before and after every durable write and every send."""
+    schedules = list(itertools.islice(generate_schedules(seed, workload), schedule_count))
+    with multiprocessing.get_context("spawn").Pool(process_count) as pool:
+        results = list(tqdm(pool.imap(run_schedule, schedules), total=schedule_count, disable=None))
+    fault_count = sum(result.fault_count for result in results)
+    violations = [f"{result.schedule}: {text}" for result in results for text in result.violations]
+    document = {
+        "schedule_count": schedule_count,
+        "fault_count": fault_count,
+        "violations": violations,
+    }
+    summary = f"{schedule_count} schedules, {fault_count} faults, {len(violations)} violations"
+    print_result(document, "\n".join([*violations, summary]))
+    if violations:
+        raise SystemExit(1)

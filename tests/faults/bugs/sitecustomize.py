@@ -1,4 +1,4 @@
-"""Deliberate bugs, one for each promise, that the history checker must detect.
+"""Deliberate bugs, one for each check, that the history checker must detect.
 
 With this directory on PYTHONPATH, Python imports this module at start-up. It patches only the fork
 server of the nodes, and only with the bugs that FEDLABEL_TEST_BUGS names, such as "P1,P4".
@@ -45,11 +45,11 @@ def add_fresh_noise_to_retries():
 
     handle_step = Participant._handle_step
 
-    async def handle_step_with_fresh_noise(participant, state, proposal, reply):
-        index = proposal.entry.index
+    async def handle_step_with_fresh_noise(participant, state, request, reply):
+        index = request.proposal.entry.index
         if index < state.public.next_index and state.message is not None:
             state = replace(state, message=state.message + 1)
-        return await handle_step(participant, state, proposal, reply)
+        return await handle_step(participant, state, request, reply)
 
     Participant._handle_step = handle_step_with_fresh_noise
     MaskGuard.add_vector = lambda guard, *_: guard
@@ -87,7 +87,33 @@ def require_the_coordinator_for_claims():
     LabelApi.__init__ = initialize_with_link_check
 
 
+def fail_once_for_a_new_class():
+    """Attribution: the only site with labels of an added class fails once, and then answers."""
+    from fedlabel.core.ledger import Ledger
+
+    create_labels, has_failed = Ledger.create_labels, []
+
+    def create_labels_or_fail(*arguments, **keywords):
+        accounts = create_labels(*arguments, **keywords)
+        if (accounts.labels > 2).any() and not has_failed:
+            has_failed.append(True)
+            raise IndexError
+        return accounts
+
+    Ledger.create_labels = create_labels_or_fail
+
+
+def drop_corrections():
+    """Corrections: an import acknowledges them, but stores only its new labels."""
+    from fedlabel.services.site.imports import LabelImporter
+
+    import_labels = LabelImporter.import_labels
+    LabelImporter.import_labels = lambda importer, rows, _: import_labels(importer, rows, [])
+
+
 BUGS = {
+    "attribution": fail_once_for_a_new_class,
+    "corrections": drop_corrections,
     "P1": omit_a_label_from_training,
     "P2": share_claims_between_experts,
     "P3": add_fresh_noise_to_retries,

@@ -7,13 +7,13 @@ from contextlib import AbstractContextManager
 from functools import partial
 from typing import NamedTuple
 
-from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.tools.faults import injection
-from fedlabel.tools.faults.procedures import maintenance, membership, recovery
+from fedlabel.tools.faults.procedures import labels, maintenance, membership, recovery
 from fedlabel.tools.faults.procedures.commands import Operator
+from fedlabel.tools.faults.testbed import Testbed
 
-NodeChooser = Callable[[LocalCluster, random.Random], list[str]]
+NodeChooser = Callable[[Testbed], list[str]]
 
 
 class FaultKind(NamedTuple):
@@ -29,30 +29,25 @@ class FaultKind(NamedTuple):
 
 
 def _create_node_chooser(*roles: Role) -> NodeChooser:
-    def choose_node(cluster: LocalCluster, generator: random.Random) -> list[str]:
-        return [generator.choice(cluster.find_nodes(generator.choice(sorted(roles))))]
+    def choose_node(testbed: Testbed) -> list[str]:
+        role = testbed.random.choice(sorted(roles))
+        return [testbed.random.choice(testbed.cluster.find_nodes(role))]
 
     return choose_node
 
 
-def _choose_site(cluster: LocalCluster, generator: random.Random) -> list[str]:
-    return cluster.find_nodes(site=generator.choice(cluster.description.sites).name)
+def _choose_site(testbed: Testbed) -> list[str]:
+    return testbed.list_nodes(testbed.random.choice(testbed.cluster.description.sites).name)
 
 
-def _choose_organization(cluster: LocalCluster, generator: random.Random) -> list[str]:
-    if generator.random() < 0.3:
-        return cluster.find_nodes(Role.COORDINATOR) + cluster.find_nodes(Role.ALLIANCE_STORE)
-    return _choose_site(cluster, generator)
+def _choose_organization(testbed: Testbed) -> list[str]:
+    return testbed.list_nodes(None) if testbed.random.random() < 0.3 else _choose_site(testbed)
 
 
-def _choose_workers(cluster: LocalCluster, generator: random.Random) -> list[str]:
+def _choose_workers(testbed: Testbed) -> list[str]:
     """Return 5% of all workers, rounded up."""
-    workers = cluster.find_nodes(Role.WORKER)
-    return generator.sample(workers, math.ceil(len(workers) / 20))
-
-
-def _choose_everything(cluster: LocalCluster, _: random.Random) -> list[str]:
-    return cluster.find_nodes()
+    workers = testbed.cluster.find_nodes(Role.WORKER)
+    return testbed.random.sample(workers, math.ceil(len(workers) / 20))
 
 
 _choose_node = _create_node_chooser(*Role)
@@ -76,7 +71,9 @@ FAULT_KINDS = {
     "kill-store": _create_single_node_kind(_choose_member, injection.kill_nodes),
     "kill-worker": _create_single_node_kind(_choose_workers, injection.kill_nodes),
     "kill-organization": _create_overlapping_kind(_choose_organization, injection.kill_nodes),
-    "kill-everything": FaultKind(_choose_everything, injection.kill_nodes),
+    "kill-everything": FaultKind(
+        lambda testbed: testbed.cluster.find_nodes(), injection.kill_nodes
+    ),
     "pause-coordinator": _create_single_node_kind(_choose_coordinator, injection.pause_nodes),
     "pause-site-server": _create_single_node_kind(_choose_server, injection.pause_nodes),
     "pause-store": _create_single_node_kind(_choose_member, injection.pause_nodes),
@@ -110,11 +107,11 @@ FAULT_KINDS = {
         _choose_site, injection.skew_clocks, waiting_reason="invalid_time"
     ),
     "wrong-coordinator-clock": FaultKind(
-        lambda cluster, _: cluster.find_nodes(Role.COORDINATOR),
+        lambda testbed: testbed.cluster.find_nodes(Role.COORDINATOR),
         injection.skew_clocks,
         requires_progress=True,
     ),
-    "midnight": FaultKind(_choose_site, injection.change_date),
+    "midnight": _create_overlapping_kind(_choose_site, injection.change_date),
     "new-year": FaultKind(_choose_site, partial(injection.change_date, is_new_year=True)),
     "simultaneous-ticks": FaultKind(
         _choose_coordinator, injection.send_simultaneous_ticks, requires_progress=True
@@ -128,25 +125,40 @@ PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
     "restore-empty-site": partial(recovery.restore_site, lost_roles=tuple(Role)),
     "rebuild-empty-store": partial(recovery.rebuild_alliance_store, is_rollback=False),
     "rebuild-old-store": partial(recovery.rebuild_alliance_store, is_rollback=True),
-    "join": membership.join_site,
+    "join": membership.join_sites,
     "remove": partial(membership.remove_sites, evictions=[False]),
     "evict": partial(membership.remove_sites, evictions=[True]),
-    "remove-and-evict": partial(membership.remove_sites, evictions=[False, True]),
+    "remove-and-evict": partial(membership.remove_sites, evictions=[True, False]),
     "suspend": membership.suspend_site,
     "replace-worker": maintenance.replace_worker,
     "renew-certificates": maintenance.renew_certificates,
     "rotate-keys": maintenance.rotate_keys,
     "shifts": maintenance.start_shifts,
+    "add-class": labels.add_class,
+    "rename-class": labels.rename_class,
+    "cancel-picks": labels.cancel_picks,
+    "erase": labels.erase_group,
 }
+OVERLAPPING_NAMES = [name for name, kind in FAULT_KINDS.items() if kind.can_overlap]
 OVERLAP = "overlap"
 """Three faults at once, drawn from the kinds that can overlap."""
 FAULT_NAMES = (*FAULT_KINDS, OVERLAP, *PROCEDURES)
 
 
-def plan_faults(names: Sequence[str], fault_count: int, seed: int) -> list[str]:
-    """Return `fault_count` names, as consecutive random permutations of `names`."""
-    generator = random.Random(seed)
-    plan: list[str] = []
-    while len(plan) < fault_count:
-        plan += generator.sample(names, len(names))
-    return plan[:fault_count]
+def plan_faults(names: Sequence[str], fault_count: int | None, seed: int) -> list[list[str]]:
+    """Return steps with `fault_count` names in all, or else with each of `names` at least once.
+
+    A step is one fault, or two procedures and three faults that overlap them.
+    """
+    generator, plan = random.Random(seed), list[list[str]]()
+    overlapping = [name for name in names if name in OVERLAPPING_NAMES]
+    while (not plan) if fault_count is None else fault_count > 0:
+        procedures = [name for name in generator.sample(names, len(names)) if name in PROCEDURES]
+        steps = [[name] for name in names if name not in PROCEDURES] + [
+            procedures[index : index + 2] + generator.sample(overlapping, min(3, len(overlapping)))
+            for index in range(0, len(procedures), 2)
+        ]
+        for step in generator.sample(steps, len(steps)):
+            plan.append(step[:fault_count])
+            fault_count = fault_count and fault_count - len(plan[-1])
+    return list(filter(None, plan))

@@ -9,7 +9,7 @@ from fedlabel.tools.faults.checks.availability import check_availability
 from fedlabel.tools.faults.checks.durability import check_durability
 from fedlabel.tools.faults.checks.models import check_models
 from fedlabel.tools.faults.checks.privacy import check_privacy
-from fedlabel.tools.faults.checks.replay import replay_entries
+from fedlabel.tools.faults.checks.replies import check_replies
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Event,
@@ -32,7 +32,7 @@ _CHECKS = {
 
 class Violation(msgspec.Struct, frozen=True):
     promise: str
-    """P1 to P5, "progress" or "API"."""
+    """P1 to P5, "attribution", "progress" or "API"."""
     message: str
 
 
@@ -46,6 +46,7 @@ def check_client_failures(history: Sequence[Event]) -> list[Violation]:
         if not any(item.site == refusal.site and item.overlaps(refusal) for item in periods)
     ]
     return [
+        *(Violation("attribution", message) for message in dict.fromkeys(check_replies(history))),
         *(Violation("progress", f"timed out waiting until {stall.condition}") for stall in stalls),
         *(Violation("API", message) for message in dict.fromkeys(messages)),
     ]
@@ -55,11 +56,10 @@ def check_promises(evidence: Evidence, history: Sequence[Event]) -> list[Violati
     messages = set(select_events(history, SentMessage))
     for name, site in evidence.sites.items():
         site.drop_unsent_answers(name, messages)
-    transitions = list(replay_entries(evidence.list_proposals()))
-    if not transitions:
+    if not evidence.transitions:
         return [Violation("progress", "no round was opened, so there is nothing to check")]
     return check_client_failures(history) + [
         Violation(promise, message)
         for promise, check in _CHECKS.items()
-        for message in dict.fromkeys(check(evidence, transitions, history))
+        for message in dict.fromkeys(check(evidence, history))
     ]

@@ -1,11 +1,15 @@
 """The stored records against which a history is checked, with those that a restore discards."""
 
+import functools
 import itertools
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from fedlabel.core import codec
+from fedlabel.core.entries import Commit, Entry
 from fedlabel.core.messages import Proposal
+from fedlabel.core.state import PublicState, apply_action, apply_results
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import Assignment, iterate_assignments
@@ -14,6 +18,31 @@ from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.faults.history import SentMessage
+
+
+class Transition(NamedTuple):
+    before: PublicState
+    entry: Entry
+    during: PublicState
+    """The state in which the entry's action runs."""
+    after: PublicState
+
+    @property
+    def round_index(self) -> int:
+        return self.after.round_index
+
+    @property
+    def site_names(self) -> tuple[str, ...]:
+        return self.after.get_federation().site_names
+
+    @property
+    def published_version(self) -> int | None:
+        version = self.after.lineage.version
+        return version if version != self.before.lineage.version else None
+
+    @property
+    def releases_picks(self) -> bool:
+        return isinstance(self.entry.action, Commit) and bool(self.during.get_round().released)
 
 
 @dataclass
@@ -56,13 +85,6 @@ class SiteEvidence:
         """Return the records that have a message, by the digest of their entry."""
         records = self.list_entry_records()
         return {item.proposal.digest: item for item in records if item.message is not None}
-
-    def list_skipped_indexes(self, entry_count: int) -> set[int]:
-        """Return the entries that the site never stored because of a snapshot or an eviction."""
-        snapshots = [item for item in self.iterate_records() if isinstance(item, SnapshotRecord)]
-        end_index = max((item.public_state.next_index for item in snapshots), default=0)
-        stored_indexes = {record.proposal.entry.index for record in self.list_entry_records()}
-        return set(range(entry_count if self.is_evicted else end_index)) - stored_indexes
 
     def drop_unsent_answers(self, name: str, messages: Collection[SentMessage]) -> None:
         """A step may be answered again if a rollback lost its record before anything was sent."""
@@ -109,14 +131,33 @@ class Evidence:
     _stored_proposals: list[Proposal] = field(default_factory=list)
     _next_index: int = 0
 
-    def list_proposals(self) -> list[Proposal]:
-        """Return the hash chain that ends at the alliance's last entry."""
+    @functools.cached_property
+    def transitions(self) -> list[Transition]:
+        """The replay of the hash chain that ends at the alliance's last entry."""
         records = [record for site in self.sites.values() for record in site.list_entry_records()]
         known = [*(record.proposal for record in records), *self._stored_proposals]
         proposals, chain = {item.digest: item for item in known}, self._stored_proposals[-1:]
         while chain and chain[-1].entry.index:
             chain.append(proposals[chain[-1].entry.previous_digest])
-        return chain[::-1]
+        state, transitions = PublicState(), []
+        for proposal in reversed(chain):
+            before, during = state, apply_results(state, proposal.entry)
+            state = apply_action(during, proposal.entry, proposal.digest)
+            transitions.append(Transition(before, proposal.entry, during, state))
+        return transitions
+
+    def list_received(self, name: str) -> list[Transition]:
+        """Leave out the entries that the site skipped by a snapshot, an absence or an eviction."""
+        site = self.sites[name]
+        snapshots = [item for item in site.iterate_records() if isinstance(item, SnapshotRecord)]
+        first_index = max((item.public_state.next_index for item in snapshots), default=0)
+        indexes = {record.proposal.entry.index for record in site.list_entry_records()}
+        indexes.update(() if site.is_evicted else range(first_index, len(self.transitions)))
+        return [
+            item
+            for item in self.transitions
+            if item.entry.index in indexes and name in item.site_names
+        ]
 
     async def read_alliance_log(self, store: Store, was_rebuilt: bool = False) -> None:
         """Add the new entries. Long runs call this repeatedly, because logs are truncated."""
@@ -126,14 +167,3 @@ class Evidence:
         async for proposal in log.read_records(start_index, end_index):
             self._stored_proposals.append(proposal.replace_replies({}))
         self._next_index = end_index
-
-
-async def collect_evidence(
-    alliance_store: Store, site_stores: Mapping[str, Store], earlier: Evidence | None = None
-) -> Evidence:
-    """Read the stores. Clients must have stopped, and the last round must have been delivered."""
-    evidence = earlier or Evidence()
-    await evidence.read_alliance_log(alliance_store)
-    for name, store in site_stores.items():
-        await evidence.sites.setdefault(name, SiteEvidence()).read_store(store)
-    return evidence

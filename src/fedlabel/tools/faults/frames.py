@@ -34,7 +34,7 @@ def create_upload(site_index: int, batch_id: int) -> bytes:
         "frame_id": [
             f"{prefix}-{batch_id < 0:d}-{row}-{label}" for row, label in enumerate(labels)
         ],
-        "group_id": [f"{prefix}-{row // _FRAMES_PER_GROUP}" for row in range(row_count)],
+        "group_id": [f"{prefix}-{row // _FRAMES_PER_GROUP:03d}" for row in range(row_count)],
         "features": pa.FixedSizeListArray.from_arrays(features.ravel(), FEATURE_COUNT),
     }
     stream = pa.BufferOutputStream()

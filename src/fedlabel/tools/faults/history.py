@@ -5,7 +5,7 @@ An operation spans all its retries. Times may come from any clock that orders th
 
 import hashlib
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -57,6 +57,7 @@ class LabelSave(Operation, frozen=True):
 class Erasure(Operation, frozen=True):
     site: str
     assignment_id: str
+    group_id: str = ""
 
 
 class ModelRead(Operation, frozen=True):
@@ -147,6 +148,16 @@ class SentMessage(msgspec.Struct, frozen=True, tag=True):
         return cls(site, next_index - 1, hashlib.sha256(vector.tobytes()).hexdigest())
 
 
+class SentReply(msgspec.Struct, frozen=True, tag=True):
+    """What the coordinator sees of a reply, apart from its masked values."""
+
+    site: str
+    next_index: int
+    status: str
+    has_vector: bool
+    byte_count: int
+
+
 class Header(msgspec.Struct, frozen=True, tag=True):
     format_version: Literal[1] = 1
 
@@ -169,8 +180,10 @@ Event = (
     | RosterChange
     | SiteRestore
     | SentMessage
+    | SentReply
 )
 E = TypeVar("E")
+Read = TypeVar("Read", bound=Operation)
 
 
 def select_events(history: Iterable[Event], event_type: type[E]) -> list[E]:
@@ -179,6 +192,20 @@ def select_events(history: Iterable[Event], event_type: type[E]) -> list[E]:
 
 def list_erased_assignments(history: Iterable[Event]) -> set[tuple[str, str]]:
     return {(erasure.site, erasure.assignment_id) for erasure in select_events(history, Erasure)}
+
+
+def find_regressions(
+    reads: Sequence[Read], get_value: Callable[[Read], float]
+) -> Iterator[tuple[Read, Read]]:
+    """Yield `(earlier, later)` where `later` began after `earlier` ended, with a lower value."""
+    unfinished = sorted(reads, key=lambda read: -read.end_time)
+    highest: Read | None = None
+    for read in sorted(reads, key=lambda read: read.start_time):
+        while unfinished and unfinished[-1].end_time < read.start_time:
+            finished = unfinished.pop()
+            highest = max(highest or finished, finished, key=get_value)
+        if highest and get_value(read) < get_value(highest):
+            yield highest, read
 
 
 def read_history(path: Path) -> list[Event]:
@@ -195,6 +222,10 @@ class HistoryFile:
         self.path = path
         self._lock = threading.Lock()
         self.append_event(Header())
+
+    def read_events(self, event_type: type[E]) -> list[E]:
+        with self._lock:
+            return select_events(read_history(self.path), event_type)
 
     def append_event(self, event: Event) -> None:
         with self._lock, self.path.open("ab") as file:

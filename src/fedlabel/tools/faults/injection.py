@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import random
 import shutil
 import signal
 import threading
@@ -10,51 +9,46 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
-from dataclasses import dataclass
+from datetime import UTC, datetime
 from functools import partial
 
 import psutil
 
 from fedlabel.client import Client
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import Role
-from fedlabel.tools.faults.clocks import ClusterClocks
-from fedlabel.tools.faults.network import Network
 from fedlabel.tools.faults.proxy import Rule
+from fedlabel.tools.faults.testbed import Testbed
 
 _OLD_DISK_AGE_SECONDS = 2.0
 _COPY_DIRECTORY_NAME = "old-data"
 
 
-@dataclass(frozen=True)
 class Target:
     """The nodes that a fault hits, and the means to hit them."""
 
-    cluster: LocalCluster
-    network: Network
-    clocks: ClusterClocks
-    random: random.Random
-    nodes: Sequence[str]
-
-    @property
-    def site(self) -> str | None:
-        return self.cluster.configs[self.nodes[0]].site
-
-    def list_organization_nodes(self) -> list[str]:
-        return [name for name, config in self.cluster.configs.items() if config.site == self.site]
+    def __init__(self, testbed: Testbed, nodes: Sequence[str]) -> None:
+        self.testbed, self.nodes = testbed, tuple(nodes)
+        self.cluster, self.network, self.random = testbed.cluster, testbed.network, testbed.random
+        self.site = self.cluster.configs[nodes[0]].site
 
     def list_destination_ports(self) -> frozenset[int]:
         """Return the ports of the other nodes to which `nodes` may connect."""
-        destinations = {*self.list_organization_nodes(), *self.cluster.find_nodes(Role.COORDINATOR)}
+        destinations = {
+            *self.testbed.list_nodes(self.site),
+            *self.cluster.find_nodes(Role.COORDINATOR),
+        }
         return self.network.list_ports(destinations - set(self.nodes))
 
     def list_pids(self) -> frozenset[int]:
         """Return the pids of `nodes` and of their etcd children."""
-        pids = set(filter(None, map(self.cluster.get_pid, self.nodes)))
-        return frozenset(
-            pids | {child.pid for pid in pids for child in psutil.Process(pid).children()}
+        pids = set(
+            filter(None, map(self.cluster.get_pid, self.cluster.configs.keys() & self.nodes))
         )
+        for pid in list(pids):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                pids.update(child.pid for child in psutil.Process(pid).children())
+        return frozenset(pids)
 
 
 @contextmanager
@@ -79,11 +73,8 @@ def _repeat_fault(
             cycles.result()
 
 
-@contextmanager
-def kill_nodes(target: Target) -> Iterator[None]:
-    target.cluster.kill(target.nodes)
-    yield
-    target.cluster.start(target.nodes, wait=False)
+def kill_nodes(target: Target) -> AbstractContextManager[None]:
+    return target.testbed.stop_nodes(target.nodes)
 
 
 @contextmanager
@@ -175,11 +166,10 @@ def replace_disk(target: Target, is_old: bool, restarts_site: bool = False) -> I
     if is_old:
         copy_disks(target)
         time.sleep(_OLD_DISK_AGE_SECONDS)
-    killed_nodes = target.list_organization_nodes() if restarts_site else target.nodes
-    target.cluster.kill(killed_nodes)
-    yield
-    erase_disks(target, restores_copy=is_old)
-    target.cluster.start(killed_nodes, wait=False)
+    testbed = target.testbed
+    with testbed.stop_nodes(testbed.list_nodes(target.site) if restarts_site else target.nodes):
+        yield
+        erase_disks(target, restores_copy=is_old)
 
 
 @contextmanager
@@ -211,14 +201,19 @@ def corrupt_segments(target: Target) -> Iterator[None]:
 
 
 def skew_clocks(target: Target) -> AbstractContextManager[None]:
-    return target.clocks.skew_clocks(target.nodes, target.random.choice([-1, 1]) * SECONDS_PER_DAY)
+    seconds = target.random.choice([-1, 1]) * SECONDS_PER_DAY
+    return target.testbed.clocks.skew_clocks(target.nodes, seconds)
 
 
 @contextmanager
 def change_date(target: Target, is_new_year: bool = False) -> Iterator[None]:
     """Move the calendar past midnight while the paused nodes keep a round open."""
+    clocks = target.testbed.clocks
+    new_year = datetime(datetime.fromtimestamp(clocks.get_time(), UTC).year + 1, 1, 1, tzinfo=UTC)
     with pause_nodes(target):
-        (target.clocks.skip_to_next_year if is_new_year else target.clocks.skip_to_next_day)()
+        clocks.advance_time(
+            max(clocks.get_period_end(SECONDS_PER_DAY), is_new_year * new_year.timestamp())
+        )
         yield
 
 

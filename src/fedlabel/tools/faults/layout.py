@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.core.federation import TimingSettings
+from fedlabel.core.federation import Member, Shift, TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.builder import ClusterBuilder
 from fedlabel.operations.cluster.local import LocalCluster
@@ -19,11 +19,12 @@ from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecor
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.files import write_file, write_private_json, write_toml
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight
-from fedlabel.tools.faults.history import SentMessage
+from fedlabel.tools.faults.history import SentMessage, SentReply
 from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
 
-# 12 manual rounds use up a day's budget: most rounds pick frames, and most days reach the limit.
-_ROUND_SECONDS = 7200
+ALL_DAY = Shift(0, 24)
+_ROUND_SECONDS = 6 * 3600
+"""Four rounds use up a day's budget: most rounds pick frames, and most days reach the limit."""
 _DAILY_LABEL_BUDGET = 600
 _JOINING_EXPERT_COUNT = 12
 
@@ -48,20 +49,32 @@ def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
     write_private_json(organization.directory / CLIENT_FILE_NAME, settings)
 
 
-def _create_cluster(
-    directory: Path, site_count: int, expert_count: int, worker_count: int
+def _create_site_spec(name: str, expert_count: int, worker_count: int = 2) -> SiteSpec:
+    calendar = Member("", "", shifts=(ALL_DAY,), daily_label_capacity=_DAILY_LABEL_BUDGET)
+    calendar = replace(calendar, monthly_frame_count=int(2e6 * get_site_weight(name)))
+    return SiteSpec(name, worker_count, expert_count, calendar)
+
+
+def open_cluster(
+    directory: Path, site_count: int, expert_count: int, worker_count: int, manual_rounds: bool
 ) -> LocalCluster:
-    """Write a cluster of very uneven sites, each with at least two experts, behind proxies."""
+    """Write a cluster of very uneven sites behind proxies, or open that of an earlier run."""
+    if sys.platform != "linux":
+        raise InvalidInputError(f"fault runs need Linux, not {sys.platform}")
+    if (directory / PORT_FILE_NAME).exists():
+        return LocalCluster(directory)
+    if any(directory.glob("*")):  # Faults erase data.
+        raise InvalidInputError(f"{directory} must be empty, or hold an earlier fault run")
     names = [f"site_{index}" for index in range(site_count)]
     weights = list(map(get_site_weight, names))
     spare_count = max(0, expert_count - 2 * site_count)
     counts = [2 + int(spare_count * weight / sum(weights)) for weight in weights]
     counts[0] += max(0, expert_count - sum(counts))
     sites = [
-        SiteSpec(name, worker_count=worker_count + (name == names[0]), expert_count=count)
+        _create_site_spec(name, count, worker_count + (name == names[0]))
         for name, count in zip(names, counts, strict=True)
     ]
-    timing = TimingSettings(round_seconds=_ROUND_SECONDS, manual_rounds=True)
+    timing = TimingSettings(round_seconds=_ROUND_SECONDS, manual_rounds=manual_rounds)
     overrides = {"timing": timing, "daily_label_budget": _DAILY_LABEL_BUDGET}
     cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
     for site in [None, *names]:
@@ -70,24 +83,11 @@ def _create_cluster(
     return cluster
 
 
-def open_cluster(
-    directory: Path, site_count: int, expert_count: int, worker_count: int = 2
-) -> LocalCluster:
-    """Create a cluster, or open that of an earlier run. Faults erase data, so no other is used."""
-    if sys.platform != "linux":
-        raise InvalidInputError(f"fault runs need Linux, not {sys.platform}")
-    if (directory / PORT_FILE_NAME).exists():
-        return LocalCluster(directory)
-    if any(directory.glob("*")):
-        raise InvalidInputError(f"{directory} must be empty, or hold an earlier fault run")
-    return _create_cluster(directory, site_count, expert_count, worker_count)
-
-
 def create_site(cluster: LocalCluster) -> str:
     """Write the files of a site that is not yet a member, and return its name."""
     index = len(list(cluster.directory.glob("site_*")))
     builder = ClusterBuilder(cluster.directory, ClusterSpec(CLASSES, FEATURE_COUNT))
-    spec = SiteSpec(f"site_{index}", expert_count=_JOINING_EXPERT_COUNT)
+    spec = _create_site_spec(f"site_{index}", _JOINING_EXPERT_COUNT)
     member, description = builder.create_site(index, spec)
     sites = [*cluster.description.sites, description]
     write_description(cluster.directory, replace(cluster.description, sites=sites))
@@ -108,11 +108,13 @@ def delete_site(cluster: LocalCluster, name: str) -> None:
     cluster.reload_files()
 
 
-def read_sent_messages(cluster: LocalCluster, site: str) -> Iterator[SentMessage]:
+def read_replies(cluster: LocalCluster, site: str) -> Iterator[SentMessage | SentReply]:
     for config in list_configs(cluster, site):
         for path in config.data_directory.glob(f"{OUTBOUND_LOG_NAME}*"):
             for line in path.read_bytes().splitlines():
                 with contextlib.suppress(msgspec.DecodeError):  # A power loss tears the last line.
                     record = msgspec.json.decode(line, type=OutboundRecord)
-                    if record.kind == "vector":
-                        yield SentMessage(site, record.next_index - 1, record.vector_digest)
+                    index, has_vector = record.next_index, record.kind == "vector"
+                    yield SentReply(site, index, record.status, has_vector, record.byte_count)
+                    if has_vector:
+                        yield SentMessage(site, index - 1, record.vector_digest)

@@ -76,7 +76,7 @@ class Network:
 
     def list_ports(self, node_names: Iterable[str]) -> frozenset[int]:
         """Return the ports at which other processes reach `node_names`."""
-        return frozenset(port for name in node_names for port in self._target_ports[name])
+        return frozenset(port for name in node_names for port in self._target_ports.get(name, ()))
 
     @contextlib.contextmanager
     def apply_rules(self, *rules: Rule, discards_held_data: bool = False) -> Iterator[None]:
@@ -94,7 +94,7 @@ class Network:
     def _send_setting(self, discards_held_data: bool) -> None:
         mappings: dict[str | None, dict[int, int]] = {}
         for name, config in self._cluster.configs.items():
-            ports = {} if name in self._closed_nodes else self._target_ports[name]
+            ports = {} if name in self._closed_nodes else self._target_ports.get(name, {})
             mappings.setdefault(config.site, {}).update(ports)
         for site in self._processes.keys() - mappings.keys():
             self._stop_proxy(site)

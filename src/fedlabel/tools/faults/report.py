@@ -10,12 +10,10 @@ from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.catalog import PROCEDURES
 from fedlabel.tools.faults.checker import Violation, check_client_failures, check_promises
 from fedlabel.tools.faults.checks.assignments import count_daily_assignments
-from fedlabel.tools.faults.checks.replay import Transition, replay_entries
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import Event, Fault, Operation, select_events
 
 _MAX_PRINTED_VIOLATION_COUNT = 20
-_LATE_LABEL_VERSION_COUNT = 3
 
 
 class FaultCost(msgspec.Struct, frozen=True):
@@ -70,22 +68,11 @@ def _measure_costs(history: Sequence[Event]) -> dict[str, FaultCost]:
     return dict(sorted(costs.items()))
 
 
-def _count_late_labels(evidence: Evidence, transitions: Sequence[Transition]) -> int:
-    """Count the labels that entered a model more than three versions after their pick."""
-    versions = {item.round_index: item.after.lineage.version for item in transitions}
-    return sum(
-        item.first_model_version > versions[item.round_index] + _LATE_LABEL_VERSION_COUNT
-        for site in evidence.sites.values()
-        for item in site.assignments.values()
-        if item.first_model_version and item.round_index is not None
-    )
-
-
 def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, int]:
     saves = select_events(history, events.LabelSave)
     messages = Counter(select_events(history, events.SentMessage))
     faults, commands = select_events(history, Fault), select_events(history, events.Command)
-    transitions = list(replay_entries(evidence.list_proposals()))
+    transitions = evidence.transitions
     publications = [item for item in transitions if item.published_version]
     return {
         "faults": len(faults),
@@ -103,7 +90,7 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
             for item in transitions
         ),
         "labels": len({(save.site, save.assignment_id) for save in saves}),
-        "late_labels": _count_late_labels(evidence, transitions),
+        "imports_and_corrections": sum(bool(save.features) for save in saves),
         "uploads": len(
             {(item.site, item.batch_id) for item in select_events(history, events.Upload)}
         ),

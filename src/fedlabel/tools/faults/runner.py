@@ -1,143 +1,158 @@
 """Runs the workload on a local cluster, injects faults, and collects the evidence."""
 
 import contextlib
+import math
 import time
+import traceback
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.tools.faults.catalog import FAULT_KINDS, OVERLAP, PROCEDURES, FaultKind
+from fedlabel.tools.faults.catalog import FAULT_KINDS, OVERLAP, OVERLAPPING_NAMES, PROCEDURES
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.evidence import Evidence
-from fedlabel.tools.faults.history import (
-    Fault,
-    HistoryFile,
-    RosterChange,
-    SiteRestore,
-    Upload,
-    read_history,
-    select_events,
-)
+from fedlabel.tools.faults.history import Fault, RosterChange, SiteRestore, UnexpectedError, Upload
+from fedlabel.tools.faults.injection import Target
+from fedlabel.tools.faults.procedures import labels, maintenance, membership
 from fedlabel.tools.faults.procedures.commands import Operator
-from fedlabel.tools.faults.procedures.maintenance import end_shifts
 from fedlabel.tools.faults.testbed import Testbed
 
 _MAX_EXTRA_FAULT_SECONDS = 2.0
+_MAX_PROCEDURE_DELAY_SECONDS = 8.0
 _OVERLAP_COUNT = 3
 _POLL_SECONDS = 0.1
-_MAX_BACKLOG_WAIT_SECONDS = 15.0
-_SHIFT_FAULT_COUNT = 6
-"""The faults after `shifts` that run under its calendars and scheduled rounds."""
+_MAX_BACKLOG_WAIT_SECONDS = 30.0
 
 
 class FaultRunner:
-    def __init__(
-        self,
-        cluster: LocalCluster,
-        history: HistoryFile,
-        seed: int,
-        report_progress: Callable[[str], object],
-    ) -> None:
-        self._testbed = Testbed(cluster, history, seed)
-        self._operator = Operator(self._testbed)
-        self._cluster = cluster
-        self._history = history
-        self._random = self._testbed.random
+    def __init__(self, testbed: Testbed, report_progress: Callable[[str], object]) -> None:
+        self._testbed = testbed
+        self._operator = Operator(testbed)
+        self._record = testbed.history.append_event
+        self._random = testbed.random
         self._report_progress = report_progress
 
-    def run_faults(self, fault_names: Sequence[str]) -> Evidence | None:
+    def run_faults(self, plan: Sequence[Sequence[str]], max_seconds: float) -> Evidence | None:
         """Return the stored records, or `None` if the cluster stopped making progress."""
-        testbed = self._testbed
-        self._history.append_event(RosterChange(self._cluster.federation.site_names))
+        testbed, deadline = self._testbed, time.time() + max_seconds
+        self._record(RosterChange(testbed.cluster.federation.site_names))
         with (
             testbed.network.run_proxies(),
-            self._cluster,
+            testbed.cluster,
             contextlib.suppress(StallError),
             testbed.workload.run_clients(),
         ):
+            for site in testbed.workload.sites.values():
+                site.start_label_changes()
+            labels.add_class(self._operator)
             testbed.wait_for_recovery()
-            for index, name in enumerate(fault_names):
-                self._report_progress(f"Fault {index + 1} of {len(fault_names)}: {name}")
-                self._run_fault(name)
-                testbed.wait_for_recovery()
-                if "shifts" not in fault_names[: index + 1][-_SHIFT_FAULT_COUNT:]:
-                    end_shifts(self._operator)
-            end_shifts(self._operator)
-            for restore in select_events(read_history(self._history.path), SiteRestore):
+            for index, names in enumerate(plan):
+                if time.time() < deadline:
+                    self._report_progress(f"Step {index + 1} of {len(plan)}: {', '.join(names)}")
+                    self._run_step(names)
+                    testbed.wait_for_recovery()
+            maintenance.end_shifts(self._operator)
+            for restore in testbed.history.read_events(SiteRestore):
                 if restore.site in testbed.workload.sites:
                     testbed.wait_for_frame(restore.site, restore.end_time)
             self._report_progress("Collecting the stored records")
             finish_history(testbed)
+            for name in testbed.workload.sites:
+                labels.check_erased_groups(self._operator, name)
             return testbed.collector.evidence
+        for name in testbed.workload.sites:
+            testbed.record_replies(name)
         return None
 
-    def _run_fault(self, name: str) -> None:
-        if name in PROCEDURES:
-            self._testbed.wait_for_round()
-            start_time, site = time.time(), PROCEDURES[name](self._operator)
-            self._history.append_event(Fault(start_time, time.time(), name, site))
-        elif name == OVERLAP:
+    def _run_step(self, names: Sequence[str]) -> None:
+        if names[0] in PROCEDURES:
+            self._run_procedures(names)
+        elif names[0] == OVERLAP:
             self._run_overlap()
-        elif FAULT_KINDS[name].is_site_cut_off:
-            self._cut_off_site(name, FAULT_KINDS[name])
+        elif FAULT_KINDS[names[0]].is_site_cut_off:
+            self._cut_off_site(names[0])
         else:
-            self._run_single_fault(name, FAULT_KINDS[name])
+            self._run_single_fault(names[0])
 
     def _draw_extra_seconds(self) -> float:
         return self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS)
 
+    def _choose_target(self, name: str) -> Target:
+        return Target(self._testbed, FAULT_KINDS[name].choose_nodes(self._testbed))
+
     @contextlib.contextmanager
-    def _inject_fault(self, name: str, kind: FaultKind) -> Iterator[str | None]:
-        target = self._testbed.create_target(kind.choose_nodes(self._cluster, self._random))
-        start_time = time.time()
+    def _inject_fault(self, name: str, reported_name: str) -> Iterator[str | None]:
+        """The fault lasts for its minimum time, even if the block ends earlier."""
+        kind, target, start_time = FAULT_KINDS[name], self._choose_target(name), time.time()
         with kind.inject_fault(target):
+            end_time = time.time() + kind.min_seconds + self._draw_extra_seconds()
             try:
                 yield target.site
+                time.sleep(max(0.0, end_time - time.time()))
             finally:
-                fault = Fault(start_time, time.time(), name, target.site, (*target.nodes,))
-                self._history.append_event(fault)
-
-    def _run_single_fault(self, name: str, kind: FaultKind) -> None:
-        self._testbed.wait_for_round()
-        with self._inject_fault(name, kind) as site:
-            end_time = time.monotonic() + kind.min_seconds + self._draw_extra_seconds()
-            if reason := kind.waiting_reason:
-                self._testbed.wait_until(
-                    f"a round waits for {site} with {reason}",
-                    lambda: (site, reason) in self._testbed.fetch_waiting_reasons().items(),
+                self._record(
+                    Fault(start_time, time.time(), reported_name, target.site, target.nodes)
                 )
-            if kind.requires_progress:
-                timeout_seconds = self._cluster.federation.timing.scoring_deadline_seconds
-                for _ in range(2):  # The first round began before the fault.
-                    self._testbed.wait_for_commit(timeout_seconds)
-            time.sleep(max(0.0, end_time - time.monotonic()))
 
-    def _cut_off_site(self, name: str, kind: FaultKind) -> None:
-        """The experts leave their queue for the second half of the partition."""
-        target = self._testbed.create_target(kind.choose_nodes(self._cluster, self._random))
+    def _run_single_fault(self, name: str) -> None:
+        testbed, kind = self._testbed, FAULT_KINDS[name]
+        testbed.wait_for_activity()
+        with self._inject_fault(name, name) as site:
+            if reason := kind.waiting_reason:
+                testbed.wait_until(
+                    f"a round waits for {site} with {reason}",
+                    lambda: (site, reason) in testbed.fetch_waiting_reasons().items(),
+                )
+            for _ in range(2 * kind.requires_progress):  # The first round began before the fault.
+                testbed.wait_for_commit(testbed.cluster.federation.timing.scoring_deadline_seconds)
+
+    def _cut_off_site(self, name: str) -> None:
+        """The experts leave their queue for the second half, and then work outside shifts too."""
+        kind, target = FAULT_KINDS[name], self._choose_target(name)
         site = self._testbed.workload.sites[str(target.site)]
         site.are_claims_paused, deadline = True, time.monotonic() + _MAX_BACKLOG_WAIT_SECONDS
         while not site.fetch_queued_count() and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
-        start_time = time.time()
+        start_time, shifts, site.shifts = time.time(), site.shifts, ()
         with kind.inject_fault(target):
             time.sleep((kind.min_seconds + self._draw_extra_seconds()) / 2)
             queued_count, elapsed_seconds = site.fetch_queued_count(), time.time() - start_time
             site.are_claims_paused = False
             time.sleep(elapsed_seconds)
-        times = start_time, start_time + 2 * elapsed_seconds
-        self._history.append_event(
-            Fault(*times, name, site.name, (*target.nodes,), True, queued_count)
-        )
+        end_time, site.shifts = start_time + 2 * elapsed_seconds, shifts
+        self._record(Fault(start_time, end_time, name, site.name, target.nodes, True, queued_count))
 
     def _run_overlap(self) -> None:
-        kinds = [kind for kind in FAULT_KINDS.values() if kind.can_overlap]
-        self._testbed.wait_for_round()
+        self._testbed.wait_for_activity()
         with contextlib.ExitStack() as stack:
-            for kind in self._random.choices(kinds, k=_OVERLAP_COUNT):
-                stack.enter_context(self._inject_fault(OVERLAP, kind))
-                stack.callback(time.sleep, self._draw_extra_seconds())
+            for name in self._random.choices(OVERLAPPING_NAMES, k=_OVERLAP_COUNT):
+                stack.enter_context(self._inject_fault(name, OVERLAP))
                 time.sleep(self._draw_extra_seconds())
+
+    def _run_procedures(self, names: Sequence[str]) -> None:
+        """Run the procedures of `names` concurrently, and meanwhile its faults in turn."""
+        testbed, procedure_names = self._testbed, [name for name in names if name in PROCEDURES]
+        maintenance.end_shifts(self._operator)
+        membership.prepare_roster(self._operator, procedure_names)
+        testbed.wait_for_activity()
+        with ThreadPoolExecutor(len(procedure_names)) as executor:
+            for name in names:
+                if name in PROCEDURES:
+                    executor.submit(self._run_procedure, name)
+                else:
+                    testbed.fault_end_time = math.inf
+                    with self._inject_fault(name, "during-procedures"):
+                        pass
+                    testbed.fault_end_time = time.time()
+                time.sleep(self._random.uniform(0, _MAX_PROCEDURE_DELAY_SECONDS) / len(names))
+
+    def _run_procedure(self, name: str) -> None:
+        try:
+            start_time, site = time.time(), PROCEDURES[name](self._operator)
+            self._record(Fault(start_time, time.time(), name, site))
+        except Exception as error:
+            self._testbed.has_failed = True
+            if not isinstance(error, StallError):
+                self._record(UnexpectedError(time.time(), time.time(), traceback.format_exc()))
 
 
 def finish_history(testbed: Testbed) -> None:
@@ -147,17 +162,13 @@ def finish_history(testbed: Testbed) -> None:
         testbed.wait_for_version()
     for clients in workload.list_clients():
         clients.join_loops()
-    coordinator = workload.coordinator.get_connection()
-    testbed.wait_until(
-        "the last round is delivered",
-        lambda: next(coordinator.iterate_items("/v1/rounds"))["is_delivered"],
-    )
+    testbed.wait_until("the last round is delivered", lambda: workload.read_round()["is_delivered"])
     testbed.collector.read_logs()
-    uploads = select_events(read_history(testbed.history.path), Upload)
+    uploads = testbed.history.read_events(Upload)
     for name, site in workload.sites.items():
         batch_ids = {upload.batch_id for upload in uploads if upload.site == name}
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(site.upload_batch, batch_ids))
         site.read_privacy(is_final=True)
         testbed.collector.read_site_store(name)
-        testbed.record_sent_messages(name)
+        testbed.record_replies(name)

@@ -2,9 +2,10 @@
 
 import contextlib
 import random
+import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
 from fedlabel.errors import UnavailableError
@@ -13,15 +14,14 @@ from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.collector import Collector
-from fedlabel.tools.faults.history import HistoryFile, RefusalPeriod, SentMessage, Stall
-from fedlabel.tools.faults.injection import Target
-from fedlabel.tools.faults.layout import list_configs, read_sent_messages
+from fedlabel.tools.faults.history import Event, HistoryFile, RefusalPeriod, Stall
+from fedlabel.tools.faults.layout import list_configs, read_replies
 from fedlabel.tools.faults.network import Network, move_listeners
 from fedlabel.tools.faults.workload import Workload
 
 RECOVERY_TIMEOUT_SECONDS = 120.0
 BATCH_TIMEOUT_SECONDS = 300.0
-"""Four days of the cluster's calendar."""
+_LABELING_FAULT_PROBABILITY = 0.3
 _POLL_SECONDS = 0.1
 
 
@@ -34,13 +34,12 @@ class Testbed:
         self.clocks = ClusterClocks(cluster)
         self.workload = Workload(cluster, history, self.clocks, seed)
         self.collector = Collector(cluster, self.retry_call)
-        self._recorded_messages = Counter[SentMessage]()
-
-    def create_target(self, nodes: list[str]) -> Target:
-        return Target(self.cluster, self.network, self.clocks, self.random, nodes)
-
-    def choose_site(self) -> str:
-        return self.random.choice(self.cluster.description.sites).name
+        self.fault_end_time = 0.0
+        """Of the last fault during a procedure. It is infinite while one is active."""
+        self.has_failed = False
+        self._recorded_messages = Counter[Event]()
+        self._node_lock = threading.RLock()
+        self._stop_counts = Counter[str]()
 
     def list_nodes(self, site: str | None, *roles: Role) -> list[str]:
         """A `site` of `None` is the coordinator. No `roles` means all."""
@@ -48,16 +47,36 @@ class Testbed:
             node.name for node in list_configs(self.cluster, site) if node.role in (roles or Role)
         ]
 
-    def reload_nodes(self) -> None:
-        """Put proxies in front of new nodes, and forget the removed ones."""
-        self.cluster.reload_files()
-        move_listeners(self.cluster)
-        self.network.update_listeners()
-        self.clocks.advance_time()
+    @contextlib.contextmanager
+    def change_nodes(self) -> Iterator[None]:
+        """Afterwards, put proxies in front of new nodes, and forget the removed ones."""
+        with self._node_lock:
+            yield
+            self.cluster.reload_files()
+            move_listeners(self.cluster)
+            self.network.update_listeners()
+            self.clocks.advance_time()
 
-    def record_sent_messages(self, site: str) -> None:
+    @contextlib.contextmanager
+    def stop_nodes(self, names: Collection[str]) -> Iterator[None]:
+        """Kill the nodes, and start each again once no other fault or procedure holds it down."""
+        with self._node_lock:
+            self._stop_counts.update(names)
+            self.cluster.kill(self.cluster.configs.keys() & names)
+        yield
+        with self.change_nodes():
+            self._stop_counts.subtract(names)
+        with self._node_lock:
+            names = self.cluster.configs.keys() & names
+            self.cluster.start([name for name in names if not self._stop_counts[name]], wait=False)
+
+    def restart_nodes(self, names: Collection[str]) -> None:
+        with self.stop_nodes(names):
+            pass
+
+    def record_replies(self, site: str) -> None:
         """Call it often: the servers' logs are rotated."""
-        messages = Counter(read_sent_messages(self.cluster, site)) - self._recorded_messages
+        messages = Counter[Event](read_replies(self.cluster, site)) - self._recorded_messages
         self._recorded_messages += messages
         for message in messages.elements():
             self.history.append_event(message)
@@ -77,13 +96,17 @@ class Testbed:
         timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
     ) -> None:
         start_time, reason = time.time(), ""
-        while time.time() < start_time + timeout_seconds:
+        while not self.has_failed:
             try:
                 if is_reached():
                     return
             except UnavailableError as error:
                 reason = f" ({error})"
+            if time.time() > start_time + timeout_seconds:
+                break
             time.sleep(_POLL_SECONDS)
+        else:
+            raise StallError
         with contextlib.suppress(UnavailableError):
             reason += f"; the round waits for {self.fetch_waiting_reasons() or 'no site'}"
         self.history.append_event(Stall(start_time, time.time(), condition + reason))
@@ -96,10 +119,11 @@ class Testbed:
     def retry_call(self, condition: str, function: Callable[[], object]) -> None:
         self.wait_until(condition, lambda: [function()])
 
-    def wait_for_round(self) -> None:
-        """Return at a random step of a round. A recovery ends with a commit, between rounds."""
-        self.wait_until("a round starts", lambda: self.workload.is_round_running)
-        time.sleep(self.random.uniform(0, self.workload.get_typical_round_seconds()))
+    def wait_for_activity(self) -> None:
+        """Return at a random step of a round, or while the experts label the last one's picks."""
+        if self.random.random() > _LABELING_FAULT_PROBABILITY:
+            self.wait_until("a round starts", lambda: self.workload.is_round_running)
+            time.sleep(self.random.uniform(0, self.workload.get_typical_round_seconds()))
 
     def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
         workload, round_index = self.workload, self.workload.committed_round_index
@@ -120,16 +144,15 @@ class Testbed:
     def wait_for_recovery(self) -> None:
         """A second disk may fail only when every copy of the data has been restored."""
         self.retry_call("every node is ready", self._check_readiness)
-        if self.workload.are_rounds_scheduled:
-            self.wait_for_commit()
-        else:
-            start_time = time.time()
-            self.wait_for_version()
-            self.wait_until("picks are released", lambda: self.workload.release_time > start_time)
+        start_time, workload = time.time(), self.workload
+        has_shifts = any(site.shifts for site in workload.sites.values())
+        seconds = BATCH_TIMEOUT_SECONDS if has_shifts else RECOVERY_TIMEOUT_SECONDS
+        self.wait_for_version(seconds)
+        self.wait_until("picks are released", lambda: workload.release_time > start_time, seconds)
         for name in self.workload.sites:
             is_replicated = partial(self._is_pool_replicated, name)
             self.wait_until(f"every shard of {name} has all its replicas", is_replicated)
-            self.record_sent_messages(name)
+            self.record_replies(name)
         self.collector.read_logs()
 
     def _check_readiness(self) -> None:

@@ -1,7 +1,6 @@
-"""All clients of a fault run: those of each site, and one that starts rounds."""
+"""All clients of a fault run: those of each site, and one that moves the calendar."""
 
 import contextlib
-import random
 import statistics
 import time
 from collections.abc import Callable, Iterator
@@ -13,12 +12,13 @@ from fedlabel.tools.faults.clients import Clients
 from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.site_workload import SiteWorkload
 
-_POLL_SECONDS = 0.1
-_INACTIVE_SECONDS = 3.0
+_POLL_SECONDS = 0.01
+_ROUND_POLL_SECONDS = 0.2
+_MAX_SCHEDULER_WAIT_SECONDS = 5.0
 _MAX_QUEUE_WAIT_SECONDS = 30.0
-_QUEUE_WAIT_PROBABILITY = 0.8
-_CLAIM_DEADLINE_SECONDS = 3.0
-"""An hour of the cluster's calendar, after which an open claim no longer holds a manual batch."""
+_IDLE_STEP_COUNT = 48
+_IDLE_STEP_SECONDS = 300
+"""The calendar advances in such steps, so that the barrier sees the experts idle for hours."""
 
 
 class Workload:
@@ -27,23 +27,21 @@ class Workload:
     ) -> None:
         self.coordinator = Clients(cluster, history, None)
         self.sites: dict[str, SiteWorkload] = {}
-        self.are_rounds_scheduled = False
-        """Scheduled rounds have deadlines, the barrier's noise and daily admission."""
         self.committed_round_index = -1
         self.latest_version = 0
         self.release_time = 0.0
         self.is_round_running = False
+        self._round_index = -1
         self._training_round_seconds = [1.0]
+        self._timing = cluster.federation.timing
         self._cluster = cluster
         self._history = history
         self._clocks = clocks
         self._seed = seed
-        self._random = random.Random(seed)
 
     @contextlib.contextmanager
     def run_clients(self) -> Iterator[None]:
         try:
-            self.coordinator.start_loop(self._clocks.advance_time, _POLL_SECONDS)
             for site in self._cluster.description.sites:
                 self.add_site(site.name)
             self.coordinator.start_loop(self._run_next_round, _POLL_SECONDS)
@@ -54,51 +52,61 @@ class Workload:
 
     def add_site(self, name: str) -> None:
         site = SiteWorkload(self._cluster, self._history, name, self._seed, self._clocks.get_time)
-        self.sites[name] = site
         site.start_clients()
+        self.sites = self.sites | {name: site}
 
     def get_clients(self, site: str | None) -> Clients:
         return self.sites[site].clients if site else self.coordinator
 
     def list_clients(self) -> list[Clients]:
-        return [*(site.clients for site in self.sites.values()), self.coordinator]
+        return [self.coordinator, *(site.clients for site in self.sites.values())]
 
     def get_typical_round_seconds(self) -> float:
         return statistics.median_low(self._training_round_seconds)
 
-    def _read_round(self, send_request: Callable[[Client], JsonObject]) -> JsonObject:
-        start_time, end_time, item = self.coordinator.call(send_request)
-        read = events.RoundRead(start_time, end_time, item["round_index"], item["state"])
-        self._history.append_event(read)
-        self.is_round_running = item["state"] == "running"
+    def read_round(self, send_request: Callable[[Client], JsonObject] | None = None) -> JsonObject:
+        """Record the round that `send_request` returns. The default is the latest one."""
+        start_time, end_time, item = self.coordinator.call(send_request or _get_latest_round)
+        if item["state"] and (self.is_round_running or item["round_index"] != self._round_index):
+            read = events.RoundRead(start_time, end_time, item["round_index"], item["state"])
+            self._history.append_event(read)
+        self.is_round_running, self._round_index = item["state"] == "running", item["round_index"]
+        if item["state"] == "committed" and item["round_index"] > self.committed_round_index:
+            self.latest_version = item["model_version"] or self.latest_version
+            self.release_time = end_time if item["releases_picks"] else self.release_time
+            self.committed_round_index = item["round_index"]
         return item
 
     def _run_next_round(self) -> None:
-        start_time, is_scheduled = time.time(), self.are_rounds_scheduled
-        summary = self._read_round(lambda client: client.start_round(scheduled=is_scheduled))
-        round_index = summary["round_index"]
-        while summary["state"] == "running":
-            summary = self._read_round(lambda client: client.get_round(round_index, 0.2))
-        if summary["state"] == "committed":
-            self.committed_round_index = max(round_index, self.committed_round_index)
-            self.latest_version = max(summary["model_version"] or 0, self.latest_version)
-            if summary["releases_picks"]:
-                self.release_time = time.time()
+        summary = previous = self.read_round()
+        if not self.is_round_running:
+            self._skip_to_next_round()
+            deadline = time.time() + _MAX_SCHEDULER_WAIT_SECONDS
+            while summary["round_index"] == previous["round_index"] and time.time() < deadline:
+                time.sleep(_ROUND_POLL_SECONDS)
+                summary = self.read_round(
+                    Client.start_round if self._timing.manual_rounds else None
+                )
+        start_time, index = time.time(), summary["round_index"]
+        while self.is_round_running:
+            summary = self.read_round(lambda client: client.get_round(index, _ROUND_POLL_SECONDS))
             if summary["model_version"]:
                 self._training_round_seconds.append(time.time() - start_time)
-            is_waiting = summary["releases_picks"] and not is_scheduled
-            if is_waiting and self._random.random() < _QUEUE_WAIT_PROBABILITY:
-                self._wait_for_experts()
 
-    def _wait_for_experts(self) -> None:
-        """A manual round that finds a queue unfinished adds picks, so no batch would close."""
-        start_time, stop_event = time.time(), self.coordinator.stop_event
-        stop_event.wait(_CLAIM_DEADLINE_SECONDS)
-        while time.time() < start_time + _MAX_QUEUE_WAIT_SECONDS and not stop_event.wait(
-            _POLL_SECONDS
-        ):
-            # The experts of a site that is down or has left neither get frames nor find none.
-            min_time = time.time() - _INACTIVE_SECONDS
-            active = [site for site in list(self.sites.values()) if site.busy_time > min_time]
-            if all(site.idle_time > start_time for site in active):
-                return
+    def _skip_to_next_round(self) -> None:
+        """Before each step, wait until the experts are idle. A site that times out is left out."""
+        sites, clocks = list(self.sites.values()), self._clocks
+        end_time = clocks.get_period_end(self._timing.round_seconds)
+        for _ in range(1 if self._timing.manual_rounds else _IDLE_STEP_COUNT):
+            start_time = time.time()
+            while busy_sites := [site for site in sites if not site.was_idle_since(start_time)]:
+                if self.coordinator.stop_event.wait(_POLL_SECONDS):
+                    return
+                if time.time() > start_time + _MAX_QUEUE_WAIT_SECONDS:
+                    sites = [site for site in sites if site not in busy_sites]
+            clocks.advance_time(min(end_time, clocks.get_time() + _IDLE_STEP_SECONDS))
+        clocks.advance_time(end_time)
+
+
+def _get_latest_round(client: Client) -> JsonObject:
+    return next(client.iterate_items("/v1/rounds?limit=1"), {"round_index": -1, "state": None})

@@ -6,8 +6,7 @@ from collections.abc import Iterator, Sequence
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.tools.faults.checks.replay import Transition
-from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Claim,
     Event,
@@ -17,13 +16,11 @@ from fedlabel.tools.faults.history import (
 )
 
 
-def check_assignments(
-    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
-) -> Iterator[str]:
+def check_assignments(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     yield from _check_deliveries(evidence, history)
-    for name, site in evidence.sites.items():
-        yield from _check_releases(name, site, transitions, list_erased_assignments(history))
-    budget = transitions[-1].after.get_federation().daily_label_budget
+    for name in evidence.sites:
+        yield from _check_releases(evidence, name, list_erased_assignments(history))
+    budget = evidence.transitions[-1].after.get_federation().daily_label_budget
     for day, count in count_daily_assignments(evidence).items():
         if count > budget:
             yield f"day {day} has {count} assignments, but the budget is {budget}"
@@ -67,23 +64,24 @@ def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[
             yield f"{name} was sent to {claim.expert} without a matching stored assignment"
 
 
-def _check_releases(
-    name: str, site: SiteEvidence, transitions: Sequence[Transition], erased: set[tuple[str, str]]
-) -> Iterator[str]:
+def _check_releases(evidence: Evidence, name: str, erased: set[tuple[str, str]]) -> Iterator[str]:
     """The assignments must be exactly the picks of the committed reservations, on their day."""
 
     def identify_frame(frame: Frame) -> str:
         assignment_id = format_assignment_id(frame.unit)
         return assignment_id if (name, assignment_id) in erased else frame.frame_id
 
-    answers, skipped_indexes = site.index_answers(), site.list_skipped_indexes(len(transitions))
+    site = evidence.sites[name]
+    answers, received = (
+        site.index_answers(),
+        {item.entry.index for item in evidence.list_received(name)},
+    )
     released, group_counts = {}, Counter[str]()
-    for step in transitions:
+    for step in evidence.transitions:
         if step.releases_picks and (reservation := answers.get(step.before.head_digest)):
             for frame in reservation.picks:
-                released[
-                    identify_frame(frame), step.round_index, step.entry.time // SECONDS_PER_DAY
-                ] = step.entry.index
+                day = step.entry.time // SECONDS_PER_DAY
+                released[identify_frame(frame), step.round_index, day] = step.entry.index
                 group_counts[frame.group_id or identify_frame(frame)] += 1
     assigned = {
         (identify_frame(item.frame), item.round_index, item.budget_day)
@@ -94,7 +92,7 @@ def _check_releases(
         if count > 1:
             yield f"{name} picked unit {group} {count} times"
     for frame_id, round_index, day in released.keys() - assigned:
-        if released[frame_id, round_index, day] not in skipped_indexes:
+        if released[frame_id, round_index, day] in received:
             yield f"{name} lost frame {frame_id}, which round {round_index} released"
     for frame_id, round_index, day in assigned - released.keys():
         yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"

@@ -2,14 +2,11 @@
 
 from collections.abc import Iterator, Sequence
 
-from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import Claim, Event, Fault, LabelSave, select_events
 
 
-def check_availability(
-    _evidence: Evidence, _transitions: Sequence[Transition], history: Sequence[Event]
-) -> Iterator[str]:
+def check_availability(_evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     """Only the second half of a partition counts, when the site has noticed it."""
     for fault in select_events(history, Fault):
         if not (fault.is_site_cut_off and fault.site):

@@ -16,8 +16,7 @@ from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
-from fedlabel.tools.faults.checks.replay import Transition
-from fedlabel.tools.faults.evidence import Generation, SiteEvidence
+from fedlabel.tools.faults.evidence import Generation, SiteEvidence, Transition
 
 _SHARED_BUDGETS = (
     (Purpose.STATISTICS,),

@@ -7,9 +7,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 from fedlabel.services.site.assignments import Assignment
-from fedlabel.tools.faults.checks.replay import Transition
 from fedlabel.tools.faults.checks.training import TrainingReplay
-from fedlabel.tools.faults.evidence import Evidence
+from fedlabel.tools.faults.evidence import Evidence, Transition
 from fedlabel.tools.faults.history import (
     Erasure,
     Event,
@@ -22,12 +21,10 @@ from fedlabel.tools.faults.history import (
 )
 
 
-def check_durability(
-    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
-) -> Iterator[str]:
-    training = TrainingReplay(transitions, history)
+def check_durability(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
+    training = TrainingReplay(evidence.transitions, history)
     yield from training.check_sums(evidence)
-    versions = _VersionCheck(evidence, transitions, history, training)
+    versions = _VersionCheck(evidence, history, training)
     restores = select_events(history, SiteRestore)
     erased = list_erased_assignments(history)
     for erasure in select_events(history, Erasure):
@@ -40,7 +37,7 @@ def check_durability(
             continue
         if assignment is None or assignment.state not in ("labeled", "unlabelable", "other_defect"):
             yield f"{name} is lost"
-        elif assignment.label not in [save.label for save in saves[saves.index(durable[-1]) :]]:
+        elif assignment.label not in _list_possible_labels(saves, durable):
             yield f"{name} changed from {durable[-1].label} to {assignment.label}"
         elif assignment.label is not None:
             save = next((item for item in durable if item.label == assignment.label), durable[-1])
@@ -56,6 +53,12 @@ def _group_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSa
     return groups
 
 
+def _list_possible_labels(saves: list[LabelSave], durable: list[LabelSave]) -> list[int | None]:
+    """A save is overwritten only by a durable one that began after its end."""
+    last_start_time = max(save.start_time for save in durable)
+    return [save.label for save in saves if save.end_time >= last_start_time]
+
+
 def _is_durable(save: LabelSave, restores: Sequence[SiteRestore]) -> bool:
     """Only a save between a backup and the loss of all copies of the store may be lost."""
     is_lost = any(item.site == save.site and item.overlaps(save) for item in restores)
@@ -64,24 +67,16 @@ def _is_durable(save: LabelSave, restores: Sequence[SiteRestore]) -> bool:
 
 class _VersionCheck:
     def __init__(
-        self,
-        evidence: Evidence,
-        transitions: Sequence[Transition],
-        history: Sequence[Event],
-        training: TrainingReplay,
+        self, evidence: Evidence, history: Sequence[Event], training: TrainingReplay
     ) -> None:
         self._evidence = evidence
         self._trained_versions = training.trained_versions
-        self._find_due_version = _create_version_bound(transitions, history)
+        self._find_due_version = _create_version_bound(evidence.transitions, history)
         self._restores = select_events(history, SiteRestore)
-        self._received_versions: dict[str, set[int | None]] = {}
-        for name, site in evidence.sites.items():
-            skipped_indexes = site.list_skipped_indexes(len(transitions))
-            self._received_versions[name] = {
-                item.published_version
-                for item in transitions
-                if name in item.site_names and item.entry.index not in skipped_indexes
-            }
+        self._received_versions = {
+            name: {item.published_version for item in evidence.list_received(name)}
+            for name in evidence.sites
+        }
 
     def check_erasure(self, erasure: Erasure) -> Iterator[str]:
         due_version = self._find_due_version(erasure) or math.inf

@@ -7,24 +7,26 @@ from fedlabel.core.entries import Commit, Step
 from fedlabel.core.refusals import RefusalError
 from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import export_classifier
-from fedlabel.tools.faults.checks.ordering import find_regressions
-from fedlabel.tools.faults.checks.replay import Transition
-from fedlabel.tools.faults.evidence import Evidence
-from fedlabel.tools.faults.history import Event, ModelRead, RoundRead, select_events
+from fedlabel.tools.faults.evidence import Evidence, Transition
+from fedlabel.tools.faults.history import (
+    Event,
+    ModelRead,
+    RoundRead,
+    find_regressions,
+    select_events,
+)
 
 
-def check_models(
-    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
-) -> Iterator[str]:
+def check_models(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     reads = select_events(history, ModelRead)
     for earlier, later in find_regressions(reads, lambda read: read.version):
         yield (
             f"{later.site} returned version {later.version} "
             f"after {earlier.site} had returned version {earlier.version}"
         )
-    yield from _check_lineages(transitions, reads)
-    yield from _check_round_outcomes(transitions, select_events(history, RoundRead))
-    yield from _check_classifiers(evidence, transitions)
+    yield from _check_lineages(evidence.transitions, reads)
+    yield from _check_round_outcomes(evidence.transitions, select_events(history, RoundRead))
+    yield from _check_classifiers(evidence)
 
 
 def _check_lineages(transitions: Sequence[Transition], reads: Sequence[ModelRead]) -> Iterator[str]:
@@ -55,11 +57,11 @@ def _check_round_outcomes(
             yield f"round {read.round_index} was reported as {read.state}, unlike in the log"
 
 
-def _check_classifiers(evidence: Evidence, transitions: Sequence[Transition]) -> Iterator[str]:
-    skipped = {
-        name: site.list_skipped_indexes(len(transitions)) for name, site in evidence.sites.items()
+def _check_classifiers(evidence: Evidence) -> Iterator[str]:
+    received = {
+        name: {item.entry.index for item in evidence.list_received(name)} for name in evidence.sites
     }
-    for transition in transitions:
+    for transition in evidence.transitions:
         entry = transition.entry
         try:
             if isinstance(entry.action, Step):
@@ -70,6 +72,5 @@ def _check_classifiers(evidence: Evidence, transitions: Sequence[Transition]) ->
             digest = codec.compute_digest(export_classifier(transition.after))
             for name, site in evidence.sites.items():
                 stored = site.classifier_digests.get(version)
-                is_due = name in transition.site_names and entry.index not in skipped[name]
-                if stored != {digest} and (stored or is_due):
+                if stored != {digest} and (stored or entry.index in received[name]):
                     yield f"version {version} at {name} is not the model that the log publishes"

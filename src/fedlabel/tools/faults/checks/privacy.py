@@ -7,22 +7,20 @@ import numpy as np
 
 from fedlabel.core.entries import Abort
 from fedlabel.tools.faults.checks.charges import UnitCharges
-from fedlabel.tools.faults.checks.ordering import find_regressions
-from fedlabel.tools.faults.checks.replay import Transition
-from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, Transition
 from fedlabel.tools.faults.history import (
     Event,
     PrivacyRead,
     RosterChange,
     SentMessage,
+    find_regressions,
     select_events,
 )
 
 
-def check_privacy(
-    evidence: Evidence, transitions: Sequence[Transition], history: Sequence[Event]
-) -> Iterator[str]:
+def check_privacy(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     messages, reads = select_events(history, SentMessage), select_events(history, PrivacyRead)
+    transitions = evidence.transitions
     epsilon_cap = transitions[-1].after.get_federation().privacy.epsilon
     for name, site in evidence.sites.items():
         charges = UnitCharges(name, site, transitions)
@@ -31,8 +29,8 @@ def check_privacy(
         yield from _check_messages(name, site, {item for item in messages if item.site == name})
         site_reads = [read for read in reads if read.site == name]
         yield from _check_reports(site_reads, charges.compute_max_epsilon(), epsilon_cap)
-    yield from _check_rosters(evidence, transitions, select_events(history, RosterChange))
-    yield from _check_opened_sums(evidence, transitions)
+    yield from _check_rosters(evidence, select_events(history, RosterChange))
+    yield from _check_opened_sums(evidence)
 
 
 def _check_log(name: str, site: SiteEvidence, transitions: Sequence[Transition]) -> Iterator[str]:
@@ -70,12 +68,10 @@ def _check_reports(
         yield f"epsilon at {later.site} fell from {earlier.epsilon_spent} to {later.epsilon_spent}"
 
 
-def _check_rosters(
-    evidence: Evidence, transitions: Sequence[Transition], changes: Sequence[RosterChange]
-) -> Iterator[str]:
+def _check_rosters(evidence: Evidence, changes: Sequence[RosterChange]) -> Iterator[str]:
     """A round has the sites of an installed file, and any that await their last training round."""
     rosters = [set(change.sites) for change in changes] or [set(evidence.sites)]
-    for transition in transitions:
+    for transition in evidence.transitions:
         names, leaving = set(transition.site_names), set(transition.after.leaving_sites)
         previous = transition.before.federation
         is_unchanged = previous is not None and names == set(previous.site_names)
@@ -83,9 +79,9 @@ def _check_rosters(
             yield f"round {transition.round_index} has a roster that no operator installed"
 
 
-def _check_opened_sums(evidence: Evidence, transitions: Sequence[Transition]) -> Iterator[str]:
+def _check_opened_sums(evidence: Evidence) -> Iterator[str]:
     answers = {name: site.index_answers() for name, site in evidence.sites.items()}
-    for item in transitions:
+    for item in evidence.transitions:
         entry = item.entry
         if item.before.pending_query is None or isinstance(entry.action, Abort):
             continue

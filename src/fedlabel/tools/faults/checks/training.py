@@ -20,8 +20,7 @@ from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
-from fedlabel.tools.faults.checks.replay import Transition
-from fedlabel.tools.faults.evidence import Evidence
+from fedlabel.tools.faults.evidence import Evidence, Transition
 from fedlabel.tools.faults.history import (
     Claim,
     Event,
@@ -67,6 +66,7 @@ class TrainingReplay:
         self._erased = list_erased_assignments(history)
         self._site_sums = defaultdict[int, list[np.ndarray]](list)
         self._active: dict[str, _ActiveLabel] = {}
+        self._paid_ids: set[str] = set()
 
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
@@ -95,20 +95,24 @@ class TrainingReplay:
             }
         for query, paid in record.list_paid_queries():
             if isinstance(query, LabelQuery):
-                self._add_labels(paid.new_labels or LabelAccounts())
+                corrected_ids = self._add_labels(paid.new_labels or LabelAccounts())
                 # Only the site's record tells in which step an erasure took effect.
                 skipped_ids = {key for site, key in self._erased if site == name}
                 skipped_ids -= set(map(format_assignment_id, paid.units.tolist()))
                 vector, paid_ids = self._sum_labels(name, step.during, query, skipped_ids)
+                self._paid_ids.update(paid_ids)
                 if record.message is not None:
                     noise = _select_label_part(step.after.pending_query, record.noise)
                     self._site_sums[index].append(vector + noise)
-                    self._mark_trained(name, paid_ids, step)
+                    self._mark_trained(name, paid_ids + corrected_ids, step)
 
-    def _add_labels(self, accounts: LabelAccounts) -> None:
-        for assignment_id, row in _convert_accounts(accounts).items():
+    def _add_labels(self, accounts: LabelAccounts) -> list[str]:
+        """Return the corrections. They must enter a sum, but may have no budget left for it."""
+        rows = _convert_accounts(accounts)
+        for assignment_id, row in rows.items():
             row.remaining_charge = self._active.get(assignment_id, row).remaining_charge
-            self._active[assignment_id] = row
+        self._active |= rows
+        return list(self._paid_ids.intersection(rows))
 
     def _mark_trained(self, name: str, assignment_ids: list[str], step: Transition) -> None:
         """An abort discards the pending sum, and also the effect of the last opened one."""

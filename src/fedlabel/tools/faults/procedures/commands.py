@@ -1,18 +1,23 @@
 """Runs operators' commands as real processes, and kills many of them half way first."""
 
+import contextlib
 import signal
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from fedlabel.tools.faults import killed_command
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.history import Command, RosterChange, Stall, UnexpectedError
 from fedlabel.tools.faults.layout import get_organization
-from fedlabel.tools.faults.testbed import RECOVERY_TIMEOUT_SECONDS, Testbed
+from fedlabel.tools.faults.testbed import BATCH_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS, Testbed
 
+FEDERATION = "the federation file"
+_FAULT_AFTEREFFECT_SECONDS = 15.0
+_RETRY_SECONDS = 2.0
 _KILL_PROBABILITY = 0.5
 _NO_KILL = -1
 _INITIAL_EFFECT_COUNT = 8
@@ -25,6 +30,38 @@ class Operator:
         self.backups: dict[str, dict[Path, float]] = {}
         """For each site, the start time of the backup in each directory."""
         self._effect_counts: dict[str, int] = {}
+        self._reserved: set[str | None] = set()
+        self._reservation_changed = threading.Condition()
+
+    def choose_site(self, is_active: bool = False) -> str:
+        """Return a site that has joined. Unless it `is_active`, it may be leaving or suspended."""
+        sites, federation = dict(self.testbed.workload.sites), self.testbed.cluster.federation
+        names = federation.select_active().site_names if is_active else sites
+        joined = [name for name, site in sites.items() if site.has_joined and name in names]
+        return self.testbed.random.choice(joined)
+
+    @contextlib.contextmanager
+    def reserve(self, *keys: str | None) -> Iterator[None]:
+        """One procedure at a time edits the `FEDERATION`, or works on an organization's nodes."""
+        with self._reservation_changed:
+            self._reservation_changed.wait_for(lambda: self._reserved.isdisjoint(keys))
+            self._reserved.update(keys)
+        try:
+            yield
+        finally:
+            with self._reservation_changed:
+                self._reserved.difference_update(keys)
+                self._reservation_changed.notify_all()
+
+    @contextlib.contextmanager
+    def reserve_site(self, *keys: str) -> Iterator[str]:
+        """Reserve a random site too. With the `FEDERATION`, it is an active member."""
+        with self.reserve(*keys):
+            while True:
+                with self.reserve(site := self.choose_site(is_active=FEDERATION in keys)):
+                    if site in self.testbed.workload.sites:
+                        yield site
+                        return
 
     def run_command(
         self,
@@ -42,7 +79,8 @@ class Operator:
             if self._run_process(command, words, generator.randrange(effect_count or 1)):
                 return
             after_kill()
-        self._run_process(command, words, _NO_KILL)
+        while not self._run_process(command, words, _NO_KILL):
+            time.sleep(_RETRY_SECONDS)
 
     def edit_federation(self, command: str, *arguments: object) -> None:
         """Edit the copy of the federation file that no node reads."""
@@ -61,14 +99,16 @@ class Operator:
             self.run_command(site, "federation install", cluster.federation_file)
 
     def wait_for_federation(self) -> None:
+        """As in the manual, a leaving site may be shut down after this."""
         coordinator = self.testbed.workload.coordinator
         self.testbed.wait_until(
             "the installed federation is in force",
             lambda: not coordinator.get_connection().get_status()["is_federation_pending"],
+            2 * BATCH_TIMEOUT_SECONDS,
         )
 
     def _run_process(self, command: str, words: list[str], kill_index: int) -> bool:
-        """Return `False` if the command was killed. Any other failure ends the run."""
+        """Return `False` if the command was killed, or failed during a fault."""
         program = [sys.executable, "-P", "-m", killed_command.__name__, str(kill_index)]
         start_time, record = time.time(), self.testbed.history.append_event
         try:
@@ -86,8 +126,10 @@ class Operator:
         record(Command(start_time, time.time(), command, was_killed))
         if result.returncode == 0:
             self._effect_counts[command] = int(effect_count.split()[0])
-        elif not was_killed:
+        elif (
+            not was_killed and start_time > self.testbed.fault_end_time + _FAULT_AFTEREFFECT_SECONDS
+        ):
             message = f"`fedlabel {command}` exited with status {result.returncode}: {output}"
             record(UnexpectedError(start_time, time.time(), message))
             raise StallError
-        return not was_killed
+        return result.returncode == 0

@@ -2,18 +2,21 @@
 
 import contextlib
 import math
+import re
 import shutil
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
+from datetime import datetime
 from pathlib import Path
 
+from fedlabel.client import Client
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.tools.faults.frames import create_upload, parse_site_index
 from fedlabel.tools.faults.history import SiteRestore
-from fedlabel.tools.faults.injection import copy_disks, erase_disks
+from fedlabel.tools.faults.injection import Target, copy_disks, erase_disks
 from fedlabel.tools.faults.layout import get_organization
-from fedlabel.tools.faults.procedures.commands import Operator
+from fedlabel.tools.faults.procedures.commands import FEDERATION, Operator
 from fedlabel.tools.faults.testbed import Testbed
 
 _MAX_BACKUP_AGE_SECONDS = 12.0
@@ -22,28 +25,34 @@ _EXPOSURE_SECONDS = 3.0
 """How long servers run on a damaged store before the operator notices."""
 
 
-def _list_servers(testbed: Testbed, site: str | None) -> list[str]:
-    return testbed.list_nodes(site, Role.SITE_SERVER, Role.COORDINATOR)
-
-
 @contextlib.contextmanager
 def _stop_servers(testbed: Testbed, site: str | None) -> Iterator[None]:
-    servers, clients = _list_servers(testbed, site), testbed.workload.get_clients(site)
+    """Also read the records that the block may discard."""
+    servers = testbed.list_nodes(site, Role.SITE_SERVER, Role.COORDINATOR)
+    clients = testbed.workload.get_clients(site)
     clients.restart_time = math.inf  # Each command has its own timeout.
-    testbed.cluster.kill(servers)
-    if site:
-        testbed.record_sent_messages(site)
-    with testbed.network.close_listeners(servers):
+    with testbed.stop_nodes(servers), testbed.network.close_listeners(servers):
+        if site:
+            testbed.record_replies(site)
+            testbed.collector.read_site_store(site)
         yield
     clients.restart_time = time.time()
-    testbed.cluster.start(servers)
+    _wait_for_nodes(testbed, servers)
 
 
-def _lose_disks(testbed: Testbed, nodes: list[str], is_rollback: bool = False) -> None:
-    testbed.cluster.kill(nodes)
-    erase_disks(testbed.create_target(nodes), is_rollback)
-    servers = _list_servers(testbed, testbed.cluster.configs[nodes[0]].site)
-    testbed.cluster.start(name for name in nodes if name not in servers)
+def _wait_for_nodes(testbed: Testbed, nodes: Sequence[str]) -> None:
+    testbed.retry_call("the nodes have started", lambda: testbed.cluster.wait_until_ready(nodes))
+
+
+def _lose_disks(testbed: Testbed, site: str | None, *roles: Role, is_rollback: bool) -> None:
+    with testbed.stop_nodes(nodes := testbed.list_nodes(site, *roles)):
+        erase_disks(Target(testbed, nodes), is_rollback)
+    _wait_for_nodes(testbed, testbed.list_nodes(site, Role.WORKER, *STORE_ROLES))
+
+
+def _copy_store(testbed: Testbed, site: str | None) -> None:
+    copy_disks(Target(testbed, testbed.list_nodes(site, *STORE_ROLES)))
+    _age_backup(testbed)
 
 
 def _age_backup(testbed: Testbed) -> None:
@@ -79,10 +88,15 @@ def _restore_backup(operator: Operator, site: str, directory: Path, *options: st
     operator.testbed.collector.read_pool(site)
 
 
-def _resume_uploads(operator: Operator, site: str, backup_time: float) -> None:
-    end_times = operator.testbed.workload.sites[site].upload_end_times
+def _resume_uploads(operator: Operator, site: str) -> None:
+    """Give the site exactly the files that its status asks for, if it asks for any."""
+    workload = operator.testbed.workload.sites[site]
+    warnings = " ".join(workload.clients.call(Client.get_status)[2]["warnings"])
+    if not (match := re.search("has received (so far|since (.*?) UTC)", warnings)):
+        return
+    since = datetime.fromisoformat(f"{match[2]}Z").timestamp() if match[2] else 0
+    batch_ids = [key for key, end in list(workload.upload_end_times.items()) if end >= since]
     with tempfile.TemporaryDirectory(dir=operator.testbed.cluster.directory) as directory:
-        batch_ids = [key for key, end_time in list(end_times.items()) if end_time >= backup_time]
         for batch_id in batch_ids:
             content = create_upload(parse_site_index(site), batch_id)
             Path(directory, f"batch{batch_id}.parquet").write_bytes(content)
@@ -90,62 +104,61 @@ def _resume_uploads(operator: Operator, site: str, backup_time: float) -> None:
 
 
 def back_up_site(operator: Operator) -> str:
-    site = operator.testbed.choose_site()
-    _create_backup(operator, site)
+    with operator.reserve_site() as site:
+        _create_backup(operator, site)
     return site
 
 
 def restore_site(operator: Operator, lost_roles: Sequence[Role]) -> str:
     """Erase the disks of a site's nodes with `lost_roles`, and restore a backup."""
-    testbed = operator.testbed
-    site, are_workers_lost = testbed.choose_site(), Role.WORKER in lost_roles
-    directory, backup_time = _choose_backup(operator, site)
-    with testbed.allow_refusals(site):
-        with _stop_servers(testbed, site):
-            testbed.collector.read_pool(site)
-            testbed.collector.read_site_store(site)
-            if lost_roles:
-                _lose_disks(testbed, testbed.list_nodes(site, *lost_roles))
-            options = [] if are_workers_lost else ["--workers-intact"]
-            _restore_backup(operator, site, directory, *options)
-            testbed.history.append_event(SiteRestore(backup_time, time.time(), site))
-        if are_workers_lost:
-            _resume_uploads(operator, site, backup_time)
+    testbed, are_workers_lost = operator.testbed, Role.WORKER in lost_roles
+    with operator.reserve_site() as site:
+        directory, backup_time = _choose_backup(operator, site)
+        with testbed.allow_refusals(site):
+            with _stop_servers(testbed, site):
+                testbed.collector.read_pool(site)
+                if lost_roles:
+                    _lose_disks(testbed, site, *lost_roles, is_rollback=False)
+                options = [] if are_workers_lost else ["--workers-intact"]
+                _restore_backup(operator, site, directory, *options)
+                testbed.history.append_event(SiteRestore(backup_time, time.time(), site))
+            _resume_uploads(operator, site)
     return site
 
 
 def roll_back_site_store(operator: Operator) -> str:
     """Return all three store disks to a snapshot, run the servers on them, and then recover."""
     testbed = operator.testbed
-    site = testbed.choose_site()
-    members, snapshot_time = testbed.list_nodes(site, *STORE_ROLES), time.time()
-    copy_disks(testbed.create_target(members))
-    _age_backup(testbed)
-    with testbed.allow_refusals(site):
-        with _stop_servers(testbed, site):
-            testbed.collector.read_pool(site)
-            testbed.collector.read_site_store(site)
-            _lose_disks(testbed, members, is_rollback=True)
-            testbed.collector.start_generation(site)
-            testbed.history.append_event(SiteRestore(snapshot_time, time.time(), site))
-        time.sleep(_EXPOSURE_SECONDS)
-        with _stop_servers(testbed, site):
-            testbed.collector.read_site_store(site)
-            directory, _ = _create_backup(operator, site, "--skip-lost-shards")
-            _restore_backup(operator, site, directory, "--workers-intact")
+    with operator.reserve_site() as site:
+        snapshot_time = time.time()
+        _copy_store(testbed, site)
+        with testbed.allow_refusals(site):
+            with _stop_servers(testbed, site):
+                testbed.collector.read_pool(site)
+                _lose_disks(testbed, site, *STORE_ROLES, is_rollback=True)
+                testbed.collector.start_generation(site)
+                testbed.history.append_event(SiteRestore(snapshot_time, time.time(), site))
+            time.sleep(_EXPOSURE_SECONDS)
+            with _stop_servers(testbed, site):
+                directory, _ = _create_backup(operator, site, "--skip-lost-shards")
+                _restore_backup(operator, site, directory, "--workers-intact")
+            _resume_uploads(operator, site)
     return site
 
 
 def rebuild_alliance_store(operator: Operator, is_rollback: bool) -> None:
+    """Every organization takes part, so only a pending federation and faults can overlap it."""
     testbed = operator.testbed
-    members = testbed.list_nodes(None, *STORE_ROLES)
-    if is_rollback:
-        copy_disks(testbed.create_target(members))
-        _age_backup(testbed)
-    with testbed.allow_refusals(None):
+    with (
+        operator.reserve(FEDERATION),
+        operator.reserve(None, *testbed.workload.sites),
+        testbed.allow_refusals(None),
+    ):
+        if is_rollback:
+            _copy_store(testbed, None)
         with _stop_servers(testbed, None):
             testbed.collector.read_alliance_log()
-            _lose_disks(testbed, members, is_rollback)
+            _lose_disks(testbed, None, *STORE_ROLES, is_rollback=is_rollback)
         time.sleep(_EXPOSURE_SECONDS)
         if not _is_log_diverged(testbed):
             testbed.collector.read_alliance_log(was_rebuilt=True)

@@ -5,11 +5,12 @@ import contextlib
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
+from fedlabel.core import codec
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.site.participant import Participant
-from fedlabel.tools.faults.history import Event, SentMessage
+from fedlabel.tools.faults.history import Event, SentMessage, SentReply
 from fedlabel.tools.faults.schedules.injection import Incarnation, Injector, Schedule
 from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessAlliance
 
@@ -106,6 +107,8 @@ class _Link:
             await server.wait_until_running()
             reply = await self._nodes.participants[server].handle(request)
             await self._nodes.injector.pass_point(server)
+            fields = reply.next_index, reply.status, len(reply.vector) > 0, len(codec.encode(reply))
+            self._nodes.history.append(SentReply(server.organization, *fields))
             if len(reply.vector):
                 sent = SentMessage.from_reply(server.organization, reply.next_index, reply.vector)
                 self._nodes.history.append(sent)

@@ -11,7 +11,7 @@ from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment.membership import add_member, remove_member
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
-from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, collect_evidence
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.history import PrivacyRead, RosterChange, SiteRestore
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
 from fedlabel.tools.faults.schedules.variants import Variant
@@ -51,13 +51,17 @@ class Operator:
         await round_task
 
     async def collect_evidence(self) -> Evidence:
-        sites, now = self._alliance.sites, asyncio.get_running_loop().time()
-        for name, site in sites.items():
-            self.evidence.sites[name].generations[-1].add_segments(site.pool.segments)
+        now = asyncio.get_running_loop().time()
+        for name, site in self._alliance.sites.items():
+            await self._read_site(site)
             report = await site.create_participant().get_privacy_report()
             self._nodes.history.append(PrivacyRead(now, now, name, report.epsilon_spent, True))
-        stores = {name: site.store for name, site in sites.items()}
-        return await collect_evidence(self._alliance.store, stores, self.evidence)
+        await self.evidence.read_alliance_log(self._alliance.store)
+        return self.evidence
+
+    async def _read_site(self, site: InProcessSite) -> None:
+        self.evidence.sites[site.name].generations[-1].add_segments(site.pool.segments)
+        await self.evidence.sites[site.name].read_store(site.store)
 
     async def _wait_random_delay(self) -> None:
         await asyncio.sleep(self._random.uniform(0, self._random.choice(_MAX_DELAY_SECONDS)))
@@ -91,8 +95,7 @@ class Operator:
         backup_time, backup = self._random.choice(backups)
         self._nodes.restart_organization(site.name)
         self._nodes.history.append(SiteRestore(backup_time, loop.time(), site.name))
-        self.evidence.sites[site.name].generations[-1].add_segments(site.pool.segments)
-        await self.evidence.sites[site.name].read_store(site.store)
+        await self._read_site(site)
         await delete_prefix(site.store, "")
         items = [item async for item in iterate_items(backup, "")]
         await restore_store(site.store, items, await site.pool.get_sequence())
