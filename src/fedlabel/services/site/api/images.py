@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
@@ -10,14 +11,21 @@ from urllib.parse import unquote
 import msgspec
 from urllib3 import encode_multipart_formdata
 
-from fedlabel.errors import ForbiddenError, NotFoundError
+from fedlabel.core import codec
+from fedlabel.errors import FedlabelError, ForbiddenError, NotFoundError
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import QUEUE_PREFIX, read_assignments
 from fedlabel.services.site.previews import create_preview
 from fedlabel.services.web.accounts import Account
+from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Download, endpoint
 
 MAX_IMAGE_BYTES = 128 * 1024**2
 _DECODER_THREAD_COUNT = 4
+_PREVIEW_SIDE = 1024
+_PREFETCH_COUNT = 36
+"""A claim takes one of the 32 oldest queued frames."""
+_PREFETCH_DELAY_SECONDS = 0.1
 # SVG is absent because it can hold scripts.
 _IMAGE_TYPES = {
     ".png": "image/png",
@@ -53,12 +61,25 @@ def resolve_image(image_directory: Path | None, image_uri: str | None) -> Path:
     raise NotFoundError(f"{image_uri} is not in the site's image directory")
 
 
+def _encode_preview(path: Path, max_side: int) -> Download:
+    metadata, pixels = create_preview(path, max_side)
+    fields = {"metadata": msgspec.json.encode(metadata)}
+    return Download(*encode_multipart_formdata({**fields, "pixels": ("pixels", pixels)}))
+
+
+@functools.lru_cache(_PREFETCH_COUNT + 12)
+def _get_cached_preview(path: Path, _change_time_ns: int) -> Download:
+    return _encode_preview(path, _PREVIEW_SIDE)
+
+
 class ImageApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
         self._directory = services.config.image_directory
         # A separate pool bounds the memory of decoded images, and cannot delay a round's threads.
         self._executor = ThreadPoolExecutor(_DECODER_THREAD_COUNT, "images")
+        self._store = services.store
+        self._prefetch = CoalescedRead(self._prefetch_previews)
 
     @endpoint("GET", "/v1/assignments/{assignment_id}/image", EXPERT + OPERATOR, "image/*")
     async def get_image(self, account: Account, assignment_id: AssignmentId) -> Download:
@@ -70,14 +91,25 @@ class ImageApi:
         "GET", "/v1/assignments/{assignment_id}/preview", EXPERT + OPERATOR, "multipart/form-data"
     )
     async def get_preview(
-        self, account: Account, assignment_id: AssignmentId, max_side: PixelCount = 1024
+        self, account: Account, assignment_id: AssignmentId, max_side: PixelCount = _PREVIEW_SIDE
     ) -> Download | None:
         """Return the decoded image as `metadata` and `pixels`, or 204 without an `image_uri`."""
         image_uri = await self._get_image_uri(account, assignment_id)
         if image_uri is None:
             return None
         future = self._executor.submit(self._read_preview, image_uri, max_side)
+        self._prefetch.start_read()
         return await asyncio.wrap_future(future)
+
+    async def _prefetch_previews(self) -> None:
+        """Decode the next frames here. Before its claim, no frame may be sent to an expert."""
+        await asyncio.sleep(_PREFETCH_DELAY_SECONDS)
+        entries = await self._store.list_items(QUEUE_PREFIX, limit=_PREFETCH_COUNT)
+        assignment_ids = [codec.decode(entry.value, str) for entry in entries]
+        for item in await read_assignments(self._store, assignment_ids):
+            future = self._executor.submit(self._read_preview, item.frame.image_uri, _PREVIEW_SIDE)
+            with contextlib.suppress(FedlabelError):
+                await asyncio.wrap_future(future)
 
     async def _get_image_uri(self, account: Account, assignment_id: str) -> str | None:
         assignment = await self._queue.get_assignment(assignment_id)
@@ -89,10 +121,8 @@ class ImageApi:
         path = resolve_image(self._directory, image_uri)
         return Download(path.read_bytes(), _IMAGE_TYPES[path.suffix.lower()])
 
-    def _read_preview(self, image_uri: str, max_side: int) -> Download:
-        metadata, pixels = create_preview(resolve_image(self._directory, image_uri), max_side)
-        return Download(
-            *encode_multipart_formdata(
-                {"metadata": msgspec.json.encode(metadata), "pixels": ("pixels", pixels)}
-            )
-        )
+    def _read_preview(self, image_uri: str | None, max_side: int) -> Download:
+        path = resolve_image(self._directory, image_uri)
+        if max_side == _PREVIEW_SIDE:
+            return _get_cached_preview(path, path.stat().st_ctime_ns)
+        return _encode_preview(path, max_side)

@@ -18,6 +18,7 @@ async function fetchPageFile(path) {
 
 addEventListener("install", (event) => {
   skipWaiting();
+  event.addRoutes?.({ condition: { urlPattern: "/v1/*" }, source: "network" });
   event.waitUntil(caches.open(CACHE_NAME).then((cache) => cache.addAll(PAGE_PATHS)));
 });
 
