@@ -11,26 +11,19 @@ import contextlib
 import json
 import resource
 import shutil
-import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
 
 import numpy as np
+import pyarrow.csv
 
+from benchmarks.lifecycle.alarms import measure_predictions, measure_recall_threshold, run_command
 from benchmarks.support.pack_images import write_label_file, write_packs
 from fedlabel.operations.cluster.local import LocalCluster
 
 SITES = ("site_0", "site_1", "site_2")
 DIRECTORIES = (*(Path("images", site) for site in SITES), Path("new-images"))
-
-
-def run_command(*arguments: object) -> dict:
-    command = [sys.executable, "-m", "fedlabel", *map(str, arguments), "--json"]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
 
 
 def copy_solar_cells(data_directory: Path) -> dict[Path, str]:
@@ -92,14 +85,19 @@ def measure_workflow(options: argparse.Namespace) -> dict[str, object]:
     try:
         rates = ingest_images(options.extractor, options.threads)
         label_count = label_selected_frames(labels, options.rounds)
-        run_command("model", "export", "model.onnx", "--directory", "cluster", "--site", SITES[0])
+        site = "--directory", "cluster", "--site", SITES[0]
+        class_names = run_command("model", "export", "model.onnx", *site)["classes"]
     finally:
         run_command("cluster", "down", "--directory", "cluster")
     model = *extractor, "--threads", options.threads, "--model", "model.onnx"
-    predictions = run_command("predict", test_directory, *model, "--output", "predictions.csv")
-    report = run_command("evaluate", test_directory / "labels.csv", *model)
-    counts = {"label_count": label_count, "prediction_count": predictions["row_count"]}
-    return rates | counts | {"classes": report["classes"]}
+    run_command("predict", test_directory, *model, "--output", "predictions.csv")
+    predictions = pyarrow.csv.read_csv("predictions.csv")
+    paths = [test_directory / frame_id for frame_id in predictions["frame_id"].to_pylist()]
+    indices = np.array([class_names.index(held_out[path]) for path in paths if path in held_out])
+    figures = measure_predictions(predictions.filter([path in held_out for path in paths]), indices)
+    table = pyarrow.csv.read_csv(test_directory / "labels.csv")
+    figures |= measure_recall_threshold(table, test_directory, *model)
+    return rates | {"label_count": label_count} | figures
 
 
 def resolve_path(text: str) -> Path:
