@@ -89,11 +89,11 @@ async def test_label_after_the_cutoff_of_a_lost_commit_enters_the_next_version()
     observer, site, saved = RecordObserver(alliance), alliance.sites["a"], []
     await run_round(alliance)
     late = await site.queue.claim("late")
-    await alliance.set_time(alliance.time + 7200)
+    await site.queue.save_label(late.assignment_id, "late", None)
 
     async def save_late_label(other, record):
         if other is site and isinstance(get_query(record), LabelQuery) and not saved:
-            await site.queue.save_label(late.assignment_id, "late", 1)
+            await site.queue.save_label(late.assignment_id, "late", 1, replace=True)
             saved.append(await create_backup(site))
 
     observer.on_record = save_late_label
@@ -139,6 +139,7 @@ async def test_two_restored_sites_rejoin_and_pick_within_the_daily_budget():
         await observer.check_spend(site)
 
 
+@pytest.mark.usefixtures("no_late_picks")
 async def test_restore_after_a_barrier_test_draws_no_second_wait():
     alliance = create_alliance(is_scheduled=True)
     observer, site = RecordObserver(alliance), alliance.sites["a"]

@@ -5,10 +5,13 @@ import itertools
 import numpy as np
 import pytest
 
+from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.entries import Commit
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.services.site.progress import cancel_unclaimed_picks
+from fedlabel.errors import ConflictError
+from fedlabel.services.site.cancellation import cancel_unanswered_picks
+from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.storage.pool.interface import Frame
 from tests.support.protocol import (
     MIDNIGHT,
@@ -49,6 +52,7 @@ async def test_no_label_is_read_until_every_site_has_finished(is_scheduled):
     assert await get_label_versions(alliance.sites["a"], labeled) == {2}
 
 
+@pytest.mark.usefixtures("no_late_picks")
 async def test_failed_tests_open_fresh_uniform_values_and_reuse_one_wait():
     alliance = create_alliance(is_scheduled=True)
     for _ in range(9):
@@ -74,8 +78,10 @@ async def test_barrier_is_tested_only_at_the_deadline_and_at_coarse_later_times(
         await alliance.run_next_round()
     assert await count_queries(alliance, BarrierQuery) == 0
     while alliance.time < MIDNIGHT + 3 * (deadline - MIDNIGHT):
-        assert not (await alliance.run_next_round()).releases_picks
+        await alliance.run_next_round()
     assert await count_queries(alliance, BarrierQuery) == 2
+    late = [item for item in alliance.driver.log.state.batch.releases if item.time >= deadline]
+    assert late and not any(item.forecast.exclusive_count for item in late)
 
 
 async def test_empty_queue_is_not_finished_until_experts_have_polled_it():
@@ -86,7 +92,7 @@ async def test_empty_queue_is_not_finished_until_experts_have_polled_it():
     for _ in range(100):
         await alliance.sites["c"].queue.claim("expert", alliance.time - 60)
     assert (await alliance.run_next_round()).model_version is None
-    await alliance.finish_queues("c")
+    await alliance.finish_queues()
     assert (await alliance.run_next_round()).model_version == 2
 
 
@@ -112,8 +118,10 @@ async def test_site_that_receives_its_picks_late_is_unfinished_whatever_its_queu
 
     alliance.intercept = delay_commit
     await alliance.run_next_round()
-    await alliance.finish_queues()
-    assert [(await alliance.run_next_round()).model_version for _ in range(2)] == [None, 2]
+    alliance.intercept, alliance.sites["c"].clock_offset_seconds = None, 0
+    for expected_version in None, 2:
+        await alliance.finish_queues()
+        assert (await alliance.run_next_round()).model_version == expected_version
 
 
 async def test_delayed_label_step_leaves_out_a_later_import():
@@ -130,29 +138,54 @@ async def test_delayed_label_step_leaves_out_a_later_import():
     assert await get_label_versions(site, imported) == {2}
 
 
-async def test_unanswered_claim_leaves_the_barrier_and_its_late_label_is_trained_on():
+async def test_delayed_label_step_leaves_out_a_later_correction():
     alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["c"]
+    await alliance.run_next_round()
+    label, *_ = (await alliance.finish_queues())["c"]
+    alliance.cut_off("c", LabelQuery)
+    blocked_round = await alliance.start_blocked_round()
+    correction = Correction(label.assignment_id, 1 - label.label, "operator", alliance.time)
+    await correct_label(site.store, correction)
+    alliance.intercept = None
+    await blocked_round
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    stored = await site.queue.get_assignment(label.assignment_id)
+    assert (stored.history[0].first_model_version, stored.first_model_version) == (2, 3)
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_open_frame_keeps_the_batch_open_until_it_is_answered(is_scheduled):
+    alliance = create_alliance(is_scheduled=is_scheduled)
     site = alliance.sites["a"]
     await alliance.run_next_round()
     claim = await site.queue.claim("absent")
-    assert claim.assignment_id not in {item.assignment_id for item in await label_queue(site)}
-    await alliance.finish_queues()
-    assert (await alliance.run_next_round()).model_version == 2
+    for _ in range(3):
+        await alliance.finish_queues()
+        assert (await alliance.run_next_round()).model_version is None
     await site.queue.save_label(claim.assignment_id, "absent", 1)
     await alliance.finish_queues()
     await alliance.run_next_round()
-    assert await get_label_versions(site, [claim]) == {3}
+    assert await get_label_versions(site, [claim]) == {2}
 
 
-async def test_manual_rounds_wait_an_hour_for_a_claim():
-    alliance = create_alliance()
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_cancelling_an_open_frame_closes_the_batch_within_one_units_budget(is_scheduled):
+    alliance = create_alliance(is_scheduled=is_scheduled)
+    site = alliance.sites["a"]
     await alliance.run_next_round()
-    await alliance.sites["a"].queue.claim("absent")
-    versions = []
-    for _ in range(2):
-        await alliance.finish_queues()
-        versions.append((await alliance.run_next_round()).model_version)
-    assert versions == [None, 2]
+    claim = await site.queue.claim("removed")
+    labeled = (await alliance.finish_queues())["a"]
+    assert await cancel_unanswered_picks(site.store, alliance.driver.log.state) == 1
+    assert (await alliance.run_next_round()).model_version == 2
+    assert await get_label_versions(site, labeled) == {2}
+    accounts = site.participant.log.state.ledger.labels
+    norms = np.sqrt(accounts.limits - accounts.charges)
+    budget = compute_budgets(alliance.federation.privacy)[Purpose.TRAINING]
+    assert 0 < 16 * norms.sum() <= np.sqrt(budget)
+    with pytest.raises(ConflictError, match="cancelled"):
+        await site.queue.save_label(claim.assignment_id, "removed", 1)
 
 
 async def test_cancelled_picks_let_the_batch_close_and_are_never_assigned_again():
@@ -160,7 +193,7 @@ async def test_cancelled_picks_let_the_batch_close_and_are_never_assigned_again(
     site = alliance.sites["c"]
     await alliance.run_next_round()
     queued, _ = await site.queue.list_assignments()
-    assert await cancel_unclaimed_picks(site.store) == len(queued) > 0
+    assert await cancel_unanswered_picks(site.store, alliance.driver.log.state) == len(queued) > 0
     await alliance.finish_queues("ab")
     assert (await alliance.run_next_round()).model_version == 2
     later = {item.assignment_id for item in await label_queue(site)}

@@ -72,18 +72,18 @@ async def test_leaving_site_acknowledges_nothing_after_its_last_cutoff():
     queue = alliance.sites["d"].queue
     await alliance.run_next_round()
     claim = await queue.claim("absent")
+    await queue.save_label(claim.assignment_id, "absent", None)
     await alliance.finish_queues()
     set_members(alliance, "abc")
-    alliance.time += 3600
     assert (await alliance.run_next_round()).model_version == 2
     with pytest.raises(ConflictError, match="has left"):
-        await queue.save_label(claim.assignment_id, "absent", 1)
+        await queue.save_label(claim.assignment_id, "absent", 1, replace=True)
     with pytest.raises(ConflictError, match="has left"):
         await queue.import_labels(IMPORT)
 
     set_members(alliance, "abcd")
     await alliance.run_next_round()
-    assert (await queue.save_label(claim.assignment_id, "absent", 1)).label == 1
+    assert (await queue.save_label(claim.assignment_id, "absent", 1, replace=True)).label == 1
 
 
 async def test_removed_site_gets_its_last_round_when_another_is_evicted():

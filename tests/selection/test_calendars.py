@@ -12,6 +12,7 @@ from fedlabel.learning.calendars import compute_working_days, validate_calendar
 
 MONDAY = int(datetime(2027, 3, 1, tzinfo=UTC).timestamp())
 EXPERT_COUNTS = (8, 10, 11, 12, 13, 14, 15, 17, 20)
+ON_CALL = {"hourly_label_capacity": 240, "closed_weekdays": ("sat", "sun")}
 
 
 def count_days(member, start_hour, end_hour):
@@ -19,7 +20,7 @@ def count_days(member, start_hour, end_hour):
     return compute_working_days(member, MONDAY + 3600 * start_hour, end_times).item()
 
 
-def create_federation(start_hours, duration_hours, labels_per_expert=40):
+def create_federation(start_hours, duration_hours, labels_per_expert=40, **fields):
     members = [
         Member(
             str(index),
@@ -27,6 +28,7 @@ def create_federation(start_hours, duration_hours, labels_per_expert=40):
             expert_count=count,
             daily_label_capacity=count * labels_per_expert,
             shifts=(Shift(start_hours[index % len(start_hours)], duration_hours, count),),
+            **fields,
         )
         for index, count in enumerate(EXPERT_COUNTS)
     ]
@@ -62,8 +64,12 @@ def test_impossible_calendar_is_an_error(fields):
 @pytest.mark.parametrize(
     ("federation", "min_models_per_day", "min_budget_share"),
     [
-        (create_federation([0], 24), 3, 0.7),
-        (create_federation([6], 8), 3, 0.68),
+        (create_federation([0], 24), 1, 0.9),
+        (create_federation([6], 8), 1, 0.9),
+        (create_federation([6], 8, **ON_CALL), 16, 0.9),
+        (create_federation([0], 24, **ON_CALL), 48, 0.9),
+        (create_federation([6, 10], 8, **ON_CALL), 7, 0.9),
+        (create_federation([0, 8, 16], 8, **ON_CALL), 1, 0.9),
         (create_federation([0, 8, 16], 8), 1, 0.85),
         (create_federation([0], 24, labels_per_expert=500), 48, 0.9),
     ],

@@ -125,7 +125,14 @@ def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):
     for time in np.linspace(FIRST_ROUND_TIME, deadline, 60).tolist():
         cluster.set_clock(ClockSetting(time))
         assert expert.claim_assignment() is None
+    # Until then, further picks would join the late batch.
+    deadline += 5 * 86_400
+    round_count = len(coordinator.list_rounds())
+    cluster.set_clock(ClockSetting(deadline - 1800))
     coordinator.set_rounds_paused(False)
+    wait_until(lambda: len(coordinator.list_rounds()) > round_count)
+    wait_until(lambda: coordinator.wait_for_round(round_count)["is_delivered"])
+    run_scheduled_round(cluster, deadline)
     expect(page.locator("#empty-reason")).to_contain_text("waits until every site has finished")
     expect(get_value(alliance_page, "State waiting")).to_have_text("waiting for a site's queue")
     check_layout(alliance_page, "alliance-late")

@@ -1,16 +1,18 @@
 """The text with which commands describe a federation's cadence."""
 
 from fedlabel.core.federation import Federation, Member, Shift
-from fedlabel.learning.cadence import Cadence
+from fedlabel.learning.cadence import Cadence, find_rota
+from fedlabel.learning.calendars import get_daily_capacity
 
 _GOOD_BUDGET_SHARE = 0.9
-_GOOD_MODELS_PER_DAY = 24
+_GOOD_MODELS_PER_DAY = 15
 
 
 def describe_cadence(cadence: Cadence) -> str:
     return (
-        f"{cadence.models_per_day:.1f} models a day, at most {cadence.longest_gap_hours:g} hours "
-        f"apart, with {cadence.budget_share:.0%} of the label budget"
+        f"{cadence.models_per_day:.1f} models a working day, "
+        f"at most {cadence.longest_gap_hours:g} hours apart, "
+        f"with {cadence.budget_share:.0%} of the label budget"
     )
 
 
@@ -25,7 +27,7 @@ def describe_shift(site: Member, shift: Shift) -> str:
 
 
 def list_improvements(federation: Federation, cadence: Cadence) -> list[str]:
-    staffed = [site for site in federation.members if site.has_experts]
+    staffed = federation.staffed_members
     advice = [
         f"{site.name} has no experts, so none of its frames is picked or learned from"
         for site in federation.members
@@ -38,12 +40,23 @@ def list_improvements(federation: Federation, cadence: Cadence) -> list[str]:
             f"declare monthly_frame_count of {', '.join(names)}; a site with more than the mean "
             "volume makes batches late"
         )
-    is_limited = (
-        cadence.budget_share < _GOOD_BUDGET_SHARE or cadence.models_per_day < _GOOD_MODELS_PER_DAY
-    )
-    if is_limited and cadence.limiting_site:
+    for site in staffed:
+        if not (rota := find_rota(federation, site)):
+            advice.append(f"{site.name} has too many picks to finish them in every round")
+        elif get_daily_capacity(site) < get_daily_capacity(rota) or (
+            site.hourly_label_capacity or 0
+        ) < (rota.hourly_label_capacity or 0):
+            advice.append(
+                f"for a model in every round, {site.name} needs experts on duty who start within "
+                f"10 minutes, with hourly_label_capacity = {rota.hourly_label_capacity} and "
+                f"daily_label_capacity = {rota.daily_label_capacity} or more"
+            )
+    if cadence.models_per_day < _GOOD_MODELS_PER_DAY:
         advice.append(
-            f"{cadence.limiting_site} has the least labeling time for its share of the picks; "
-            "more experts there, and shifts that overlap at all sites, shorten the batches"
+            "a round can publish a model only in hours that the shifts of all sites cover"
         )
+    if cadence.budget_share < _GOOD_BUDGET_SHARE and cadence.limiting_site:
+        advice.append(f"{cadence.limiting_site} has the least labeling time for its share of picks")
+    if cadence.longest_admission_days == 7 > federation.timing.admission_days:
+        advice.append("the sites' closed days differ, so new frames enter the pool once a week")
     return advice

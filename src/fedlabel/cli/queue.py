@@ -9,7 +9,7 @@ from fedlabel.client import Client
 
 @click.group()
 def queue() -> None:
-    """List a site's open frames, or cancel its unclaimed picks."""
+    """List a site's open frames, or cancel its unanswered picks."""
 
 
 @queue.command("claims")
@@ -27,7 +27,7 @@ def list_claims(client: Client, as_json: bool) -> None:
 @client_options()
 @json_option
 def cancel_picks(client: Client, confirm: bool, as_json: bool) -> None:
-    """Permanently cancel the unclaimed picks, so that the alliance stops waiting for them."""
+    """Permanently cancel the unanswered picks, so that the alliance stops waiting for them."""
     preview = client.preview_cancellation()
     print_progress(preview["exposure"])
     if not confirm:

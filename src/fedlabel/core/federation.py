@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedlabel.errors import InvalidInputError
 
 SECONDS_PER_DAY = 86_400
+EPOCH_DATE = datetime.date(1970, 1, 1)
 MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 32
 MAX_FEATURE_COUNT = 4096
@@ -87,6 +88,11 @@ class Member(_Settings, frozen=True):
         """A site without experts has no eligible units, in any query over the pool."""
         return self.expert_count > 0 and self.daily_label_capacity != 0
 
+    def is_closed(self, date: datetime.date) -> bool:
+        weekday = WEEKDAYS[date.weekday()]
+        has_shift = not self.shifts or any(weekday in shift.weekdays for shift in self.shifts)
+        return not has_shift or weekday in self.closed_weekdays or date in self.closed_dates
+
 
 class PrivacySettings(_Settings, frozen=True):
     """The lifetime cap of each unit. It cannot change after the first round."""
@@ -110,7 +116,7 @@ class TimingSettings(_Settings, frozen=True):
     manual_rounds: bool = False
     """Rounds run on request, with no deadlines and no timing protection. For trials only."""
     admission_days: int = 1
-    """Uploads enter the pool together, at intervals of this many UTC days. 7 hides weekends."""
+    """Uploads enter the pool together, at intervals of at least this many UTC days."""
     scoring_deadline_seconds: float = 60.0
     pool_reply_seconds: float = 0.5
     """A step that reads the pool is answered after this time, doubled as often as needed."""
@@ -168,8 +174,8 @@ class Federation(_Settings, frozen=True):
     feature_names: tuple[str, ...] = ()
     """The model's inputs, for files with named columns. They can be set later, but not changed."""
     daily_label_budget: int = 2000
-    max_exclusive_share: float = 0.02
-    """Every site has time for its usual share of a batch, plus this share of it."""
+    max_exclusive_share: float = 0.01
+    """Every site has time for its usual share of a batch, plus at least this share of it."""
     strategy: str = "default"
     learner: str = "default"
     # "site-quota" is the baseline of published federated methods. Its local top-k is outside the
@@ -221,9 +227,27 @@ class Federation(_Settings, frozen=True):
         return tuple(member.name for member in self.members)
 
     @property
+    def staffed_members(self) -> list[Member]:
+        return [member for member in self.members if member.has_experts]
+
+    @property
     def honest_site_count(self) -> int:
         """The number of sites whose noise must suffice. At most `sites - 2` sites collude."""
         return max(2, len(self.members) - self.privacy.max_colluder_count)
+
+    def find_next_admission_period(self, period: int) -> int:
+        """Return the first admission period after `period` that starts with new uploads.
+
+        Each cohort must hold the same share of every site's week, or a defect's count in it would
+        show the holder's calendar. So a week in which closed days differ is admitted whole.
+        """
+        while self.timing.admission_days == 1 and (period + 1) % 7:
+            dates = [EPOCH_DATE + datetime.timedelta(period // 7 * 7 + day) for day in range(7)]
+            weeks = {tuple(map(member.is_closed, dates)) for member in self.staffed_members}
+            if len(weeks) <= 1 and not any(week[period % 7] for week in weeks):
+                break
+            period += 1
+        return period + 1
 
     def can_replace(self, previous: "Federation | None") -> bool:
         """Return whether the fixed settings are kept. Classes may be renamed or appended."""

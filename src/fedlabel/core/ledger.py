@@ -52,7 +52,7 @@ class Ledger(msgspec.Struct, frozen=True):
     assigned_count: tuple[int, int] = (-1, 0)
     """The index of a budget period, and the picks released in it."""
     wait_slot_count: tuple[int, float] = (-1, 0.0)
-    """The first round of a batch, and the barrier's noise in it."""
+    """A `Batch.release_id`, and the barrier's noise for it."""
     max_charges: dict[Purpose, int] = {}
     """For each purpose, an upper bound on what any unit has ever spent."""
 
@@ -88,8 +88,8 @@ class Ledger(msgspec.Struct, frozen=True):
         return count if period_index == public.budget.period_index else 0
 
     def get_wait(self, public: PublicState) -> float | None:
-        first_round_index, slot_count = self.wait_slot_count
-        return slot_count if first_round_index == public.batch.first_round_index else None
+        release_id, slot_count = self.wait_slot_count
+        return slot_count if release_id == public.batch.release_id else None
 
     def create_labels(
         self, public: PublicState, units: np.ndarray, labels: np.ndarray, is_unused: np.ndarray
@@ -106,6 +106,21 @@ class Ledger(msgspec.Struct, frozen=True):
         zeros = np.zeros(len(units), np.int64)
         versions = zeros + public.lineage.version + 1
         return LabelAccounts(units, zeros, is_unused * limits, labels, versions)
+
+    def share_training_budget(
+        self, public: PublicState, labels: LabelAccounts, batches: np.ndarray, is_import: np.ndarray
+    ) -> LabelAccounts:
+        """Charge the labels of cancelled `batches` (else -1) for any change of their set.
+
+        The experts' labels then add up to 1/16 of the norm that the training budget allows, so two
+        sets differ by 1/8. An import keeps under 7/8, and an answer that comes later gets nothing.
+        """
+        budget = _get_budget(public, Purpose.TRAINING)
+        is_shared = (batches == public.batch.first_round_index) & ~is_import
+        is_shared &= not self.labels.find_rows(labels.units[is_shared])[1].any()
+        share = budget // max(1, 16 * int(is_shared.sum())) ** 2
+        charges = labels.limits - is_shared * share - is_import * (budget * 3 // 4)
+        return replace(labels, charges=(batches >= 0) * np.maximum(0, charges))
 
     def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
         """If the round that has just opened has a cohort, pin the uploads up to `sequence`."""
@@ -125,7 +140,7 @@ class Ledger(msgspec.Struct, frozen=True):
             ledger = self.set_labels(public, labels.add_charges(paid.units, paid.charges))
             return ledger._exclude_imports(paid.new_labels.units) if paid.new_labels else ledger
         if isinstance(query, BarrierQuery) and paid.wait_slot_count is not None:
-            wait = public.batch.first_round_index, paid.wait_slot_count
+            wait = public.batch.release_id, paid.wait_slot_count
             return replace(self, wait_slot_count=wait)
         if not isinstance(query, ReservationQuery):
             return self._charge_tails(public, paid)

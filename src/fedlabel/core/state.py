@@ -115,7 +115,7 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     def create_batch(self, deadline: int) -> Batch:
         """Return the empty batch that the open round would start."""
         current = self.get_round()
-        return Batch(self.round_index, current.time, deadline, deadline, current.is_timed, False)
+        return self.batch.create_next(self.round_index, current.time, deadline, current.is_timed)
 
     def revert_learner(self, replaced: _ReplacedArrays) -> dict[str, np.ndarray]:
         arrays = self.learner | replaced
@@ -181,7 +181,8 @@ def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray, day: i
     if isinstance(query, LearnerStepQuery):
         current = replace(current, learner_query_count=current.learner_query_count + 1)
     elif isinstance(query, BarrierQuery):
-        state = replace(state, batch=state.batch.apply_test(total.item(), current.next_deadline))
+        batch = state.batch.apply_test(query, total.item(), current.next_deadline)
+        state = replace(state, batch=batch)
     elif isinstance(query, ReservationQuery):
         bound = total.item() + budget.carried_bound
         is_released = day == budget.day and bound <= federation.daily_label_budget
@@ -203,7 +204,10 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
     period = timing.get_admission_period(state.time)
     admits_all = not (is_timed and len(cohorts.ages))
     admits_all |= not (opening.is_scheduled or state.assigned_estimate)
-    if admits_all or period != state.admission_period:
+    next_period = state.admission_period + 1
+    if state.assigned_estimate:
+        next_period = federation.find_next_admission_period(state.admission_period)
+    if admits_all or not state.admission_period <= period < next_period:
         lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
         cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)
     has_site_left = set((state.federation or federation).site_names) - set(federation.site_names)

@@ -6,12 +6,16 @@ import zoneinfo
 
 import numpy as np
 
-from fedlabel.core.federation import SECONDS_PER_DAY, WEEKDAYS, Member
+from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member
+from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT
 from fedlabel.errors import InvalidInputError
 
 DEFAULT_LABELS_PER_EXPERT = 40
 _UNDECLARED_SHIFT_SECONDS = 8 * 3600
-_EPOCH = datetime.date(1970, 1, 1)
+_SHORT_SLOT_SECONDS = 30.0
+"""The mean time for a frame. It keeps the wait of a fast site within one round."""
+_LONG_SLOT_SECONDS = 120.0
+"""Other sites have long batches, so a slot can cover nearly every answer."""
 
 
 def get_time_zone(member: Member) -> zoneinfo.ZoneInfo:
@@ -53,22 +57,54 @@ def get_daily_capacity(member: Member) -> int:
 
 
 @functools.lru_cache(maxsize=64)
-def compute_slot_seconds(member: Member) -> float:
-    """Return the mean time between two labels of the whole team, in its staffed hours."""
-    is_staffed = np.zeros(SECONDS_PER_DAY // 60, np.bool_)
+def compute_staffed_seconds(member: Member) -> int:
+    """Return the time in which any expert is at work, on the busiest weekday."""
+    is_staffed = np.zeros((len(WEEKDAYS), SECONDS_PER_DAY // 60), np.bool_)
     for shift in member.shifts:
-        hours = np.arange(len(is_staffed)) / 60 - (shift.start_hour or shift.start_hour_utc or 0)
-        is_staffed |= hours % 24 < shift.duration_hours
-    return (60 * int(is_staffed.sum()) or _UNDECLARED_SHIFT_SECONDS) / get_daily_capacity(member)
+        hours = np.arange(0, 24, 1 / 60) - (shift.start_hour or shift.start_hour_utc or 0)
+        rows = [WEEKDAYS.index(day) for day in shift.weekdays if shift.expert_count]
+        is_staffed[rows] |= (hours + 1e-9) % 24 < shift.duration_hours
+    return 60 * int(is_staffed.sum(axis=1).max()) or _UNDECLARED_SHIFT_SECONDS
+
+
+def compute_frame_seconds(member: Member) -> float:
+    """Return the mean time between two labels of the whole team, while it has frames."""
+    if member.hourly_label_capacity:
+        return 3600 / member.hourly_label_capacity
+    return compute_staffed_seconds(member) / max(1, get_daily_capacity(member))
+
+
+def _has_short_slots(member: Member) -> bool:
+    is_fast = member.shifts and compute_frame_seconds(member) < _SHORT_SLOT_SECONDS
+    return bool(member.hourly_label_capacity or is_fast)
+
+
+def compute_slot_seconds(member: Member) -> float:
+    """Return the barrier's unit of time: what a frame takes one expert, by the declared speed."""
+    frame_seconds = compute_frame_seconds(member)
+    seconds = max(_LONG_SLOT_SECONDS, frame_seconds)
+    if _has_short_slots(member):
+        seconds = max(_SHORT_SLOT_SECONDS, MAX_IDLE_EXPERT_COUNT * frame_seconds)
+    return min(seconds, member.expert_count * frame_seconds)
+
+
+def get_overrun_allowance(member: Member) -> tuple[float, float]:
+    """Return the slots that cover answers longer than a slot: for a release, and for each pick."""
+    return (20, 0.5) if _has_short_slots(member) else (8, 0)
 
 
 def compute_working_days(member: Member, start_time: float, end_times: np.ndarray) -> np.ndarray:
     """Return the share of `get_daily_capacity` that is certain to fit in each period."""
     days = range(int(start_time // SECONDS_PER_DAY) - 2, int(end_times[-1] // SECONDS_PER_DAY) + 2)
     periods = [period for day in days for period in _list_periods(member, day)]
-    starts, durations, weights = np.array(periods).reshape(-1, 3).T
-    overlaps = np.minimum(end_times[:, None], starts + durations) - np.maximum(start_time, starts)
-    working_days: np.ndarray = (np.maximum(overlaps, 0) / durations * weights).sum(axis=1)
+    starts, durations, weights = np.array(sorted(periods)).reshape(-1, 3).T
+    ends, rates = starts + durations, weights / durations
+    if member.hourly_label_capacity and member.shifts:
+        # The speed is the same in every staffed hour, however many shifts cover it.
+        starts[1:] = np.maximum(starts[1:], np.maximum.accumulate(ends)[:-1])
+        rates = 1 / compute_staffed_seconds(member)
+    overlaps = np.minimum(end_times[:, None], ends) - np.maximum(start_time, starts)
+    working_days: np.ndarray = (np.maximum(overlaps, 0) * rates).sum(axis=1)
     if member.shifts:
         return working_days
     # The shift may be anywhere in the day, so it is assumed to come last.
@@ -93,7 +129,7 @@ def _compute_expert_hours(member: Member) -> float:
 @functools.lru_cache(maxsize=2048)
 def _list_periods(member: Member, day: int) -> list[tuple[float, float, float]]:
     """Return the start, the duration and the share of a working day of each shift of a date."""
-    date, zone = _EPOCH + datetime.timedelta(day), get_time_zone(member)
+    date, zone = EPOCH_DATE + datetime.timedelta(day), get_time_zone(member)
 
     def find_start(hour: float, time_zone: datetime.tzinfo) -> datetime.datetime:
         midnight = datetime.datetime.combine(date, datetime.time(), time_zone)
@@ -103,7 +139,7 @@ def _list_periods(member: Member, day: int) -> list[tuple[float, float, float]]:
     for shift in member.shifts:
         hour = shift.start_hour or shift.start_hour_utc or 0
         start = find_start(hour, datetime.UTC if shift.start_hour is None else zone)
-        if WEEKDAYS[start.weekday()] in shift.weekdays:
+        if shift.expert_count and WEEKDAYS[start.weekday()] in shift.weekdays:
             weight = shift.expert_count * shift.duration_hours / _compute_expert_hours(member)
             periods.append((start, shift.duration_hours, weight))
     return [

@@ -107,7 +107,7 @@ def plan_noise_level(budget: Budget, federation: Federation, pick_count: float) 
     )
     # At a high epsilon, delta sets the charge, and larger noise can then cost more.
     levels = min_level, max(min_level, level - 1)
-    return min(levels, key=lambda level: _compute_charge(level, federation))
+    return min(levels, key=lambda level: compute_charge(level, federation))
 
 
 def _compute_pick_variance(pick_count: float) -> float:
@@ -118,7 +118,7 @@ def _get_day_charge(federation: Federation) -> int:
     return compute_budgets(federation.privacy)[Purpose.BUDGET]
 
 
-def _compute_charge(level: int, federation: Federation) -> int:
+def compute_charge(level: int, federation: Federation) -> int:
     return compute_count_charge(level, federation.honest_site_count, federation.privacy)
 
 
@@ -134,7 +134,7 @@ def _compute_headroom(
 def _find_level(federation: Federation, max_charge: int) -> int:
     """Return the lowest level that costs at most `max_charge`, or one above the highest."""
     affordable = (
-        level for level in _NOISE_LEVELS if _compute_charge(level, federation) <= max_charge
+        level for level in _NOISE_LEVELS if compute_charge(level, federation) <= max_charge
     )
     return next(affordable, MAX_NOISE_LEVEL + 1)
 

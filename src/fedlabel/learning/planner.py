@@ -101,11 +101,9 @@ def _find_open_batch(state: PublicState) -> Batch:
     current, batch = state.get_round(), state.batch
     if not batch.is_closed:
         return replace(batch, is_timed=batch.is_timed and current.is_timed)
-    deadline = current.time + batching.UNTIMED_CLAIM_SECONDS
+    deadline, doubling_count = current.time, batch.count_next_doublings(current.time)
     if current.is_timed:
-        deadline = batching.plan_deadline(
-            _get_batch_settings(state), current.time, current.age_seconds
-        )
+        deadline = batching.plan_deadline(_get_batch_settings(state), current.time, doubling_count)
     return state.create_batch(deadline)
 
 

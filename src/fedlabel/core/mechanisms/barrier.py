@@ -1,14 +1,16 @@
 """The test of whether every site has finished a batch.
 
 A finished site adds 0 and any other a uniform element, so the sum shows only "all" or "not all".
-One more pick would delay a site by one claim. So a site is finished only once its experts have
-found the queue empty in a noisy number of idle slots, each as long as the site takes for a frame.
-The noise is drawn once for a batch. All of its tests are functions of one noisy number of
-sensitivity 1, and each pick pays `Purpose.BARRIER` once.
+A site is finished once every pick has an answer, and its experts have since been idle for a noisy
+number of slots. A slot is the time of one expert for one frame. Time that answers take beyond a
+slot comes out of a public allowance, whose rest the site waits out too. So one more pick changes
+the count by at most 1. The noise is drawn once for each release, and a pick pays `Purpose.BARRIER`
+once. docs/privacy.md has the argument and its conditions.
 """
 
 import math
-from statistics import NormalDist
+from collections.abc import Sequence
+from statistics import NormalDist, median_low
 from typing import NamedTuple
 
 import msgspec
@@ -18,26 +20,58 @@ from fedlabel.core.accounting import BARRIER_DELTA_SHARE, NOISE_STD, Purpose, co
 from fedlabel.core.federation import Federation, PrivacySettings
 from fedlabel.core.noise import NoiseSource
 
+MAX_IDLE_EXPERT_COUNT = 2
+"""More experts could serve a whole wait while one of them is still on the last frame."""
+
 
 class QueueProgress(NamedTuple):
     open_count: int
     """The assignments that the barrier waits for."""
     idle_slot_count: float
-    """Between the last release of picks and the public time of the test."""
+    """Between the last release of picks and the public time of the test.
+
+    The unused allowance has been subtracted.
+    """
 
 
-def compute_wait_moments(settings: PrivacySettings) -> tuple[float, float]:
+def scale_slot(declared_seconds: float, answer_seconds: Sequence[float]) -> float:
+    """Double the slot until it is nearest to the median answer, for a team that is slower."""
+    ratio = max(1, median_low(answer_seconds or [0]) / declared_seconds)
+    return math.ldexp(declared_seconds, round(math.log2(ratio)))
+
+
+def count_idle_slots(
+    intervals: Sequence[tuple[float, float]], end_time: float, slot_seconds: float
+) -> float:
+    """Add up the experts' idle `intervals` until `end_time`, for a limited number at once."""
+    changes = [change for start, end in intervals for change in ((start, 1), (end, -1))]
+    seconds, expert_count, last_time = 0.0, 0, 0.0
+    for time, change in sorted(changes):
+        seconds += min(expert_count, MAX_IDLE_EXPERT_COUNT) * (min(time, end_time) - last_time)
+        expert_count, last_time = expert_count + change, min(time, end_time)
+    return seconds / slot_seconds
+
+
+def count_unused_allowance(
+    allowance: float, answer_seconds: Sequence[float], slot_seconds: float
+) -> float:
+    return max(0, allowance - sum(max(0, seconds / slot_seconds - 1) for seconds in answer_seconds))
+
+
+def compute_wait_moments(settings: PrivacySettings, release_count: int = 1) -> tuple[float, float]:
     """Return the mean and the standard deviation of the idle slots that a site waits for.
 
-    The mean makes the wait exceed one slot, except with the barrier's share of delta.
+    Except with the barrier's share of delta over all releases of a batch, the wait exceeds the
+    slots that can pass while a last frame is open.
     """
     std = NOISE_STD / math.isqrt(compute_budgets(settings)[Purpose.BARRIER])
-    return 1 - std * NormalDist().inv_cdf(0.99 * settings.delta * BARRIER_DELTA_SHARE), std
+    delta = 0.99 * settings.delta * BARRIER_DELTA_SHARE / (release_count * (release_count + 1))
+    return MAX_IDLE_EXPERT_COUNT - std * NormalDist().inv_cdf(delta), std
 
 
-def draw_wait(source: NoiseSource, settings: PrivacySettings) -> float:
-    """Return a batch's number of idle slots. The site draws all of this noise itself."""
-    mean, std = compute_wait_moments(settings)
+def draw_wait(source: NoiseSource, settings: PrivacySettings, release_count: int) -> float:
+    """Return the idle slots after a batch's latest release. The site draws all of this noise."""
+    mean, std = compute_wait_moments(settings, release_count)
     return mean + std * int(source.draw_gaussian(1, honest_site_count=1)[0]) / NOISE_STD
 
 

@@ -20,6 +20,10 @@ class Forecast(msgspec.Struct, frozen=True):
     """Of the budget day, before these picks."""
     assigned_variance: float
 
+    def compute_loads(self, shares: np.ndarray) -> np.ndarray:
+        """Return each site's picks if it has its usual share, and alone holds one defect."""
+        return np.asarray(shares * self.pick_count + (1 - shares) * self.exclusive_count)
+
 
 class ReservationQuery(msgspec.Struct, frozen=True, tag="reservation"):
     """Counts the day's assignments plus the new picks from `tails`, with non-negative noise.

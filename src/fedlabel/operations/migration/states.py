@@ -13,7 +13,7 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.core.mechanisms.sums import BOUND_SCALE
 from fedlabel.core.state import PublicState
-from fedlabel.learning.batching import UNTIMED_CLAIM_SECONDS, plan_deadline
+from fedlabel.learning.batching import plan_deadline
 from fedlabel.learning.settings import compute_learner_settings
 from fedlabel.operations.migration.learner import convert_learner_state
 from fedlabel.operations.migration.old_ledger import OldSiteState
@@ -78,7 +78,7 @@ def _open_batch(old: OldPublicState) -> Batch:
     """The queued frames and the unpublished labels form the first batch."""
     federation = old.get_federation()
     is_timed = not federation.timing.manual_rounds
-    deadline = plan_deadline(federation, old.time) if is_timed else old.time + UNTIMED_CLAIM_SECONDS
+    deadline = plan_deadline(federation, old.time) if is_timed else old.time
     release = Release(old.time, Forecast(0.0, 0.0, 0.0, 0.0))
     return Batch(0, old.time, deadline, deadline, is_timed, is_closed=False, releases=(release,))
 

@@ -28,7 +28,7 @@ class Scheduler:
 
     async def read_schedule(self) -> Schedule:
         self.is_paused = await self._rounds.is_paused()
-        return describe_schedule(self._get_federation().timing, self.is_paused, self._clock())
+        return describe_schedule(self._get_federation(), self.is_paused, self._clock())
 
     async def start_round(self, is_scheduled: bool) -> RoundSummary:
         """Start a round unless one is running. Only a replica that starts a round drives it."""

@@ -284,7 +284,7 @@ async def advance_cutoff(
 ) -> list[Assignment]:
     """Write `value` to `CUTOFF_KEY`, and return the unpublished labels that precede that write.
 
-    Imports that were committed from `import_revision` on are left out.
+    Imports and corrections that were committed from `import_revision` on are left out.
     """
     cutoff_revision = await store.commit({}, {CUTOFF_KEY: value})
     assert cutoff_revision is not None
@@ -292,7 +292,10 @@ async def advance_cutoff(
     async for item in iterate_items(store, UNPUBLISHED_PREFIX):
         record = codec.decode(item.value, Assignment)
         # A correction or a rollback after the cutoff must not hide a label that precedes it.
-        if item.revision < cutoff_revision or record.history or record.import_id is not None:
+        if record.history and record.import_id is None:
+            is_late = item.revision >= min(cutoff_revision, import_revision)
+            records.append((is_late and revert_import(record)) or record)
+        elif item.revision < cutoff_revision or record.import_id is not None:
             records.append(record)
     return [
         record

@@ -115,7 +115,7 @@ class RecordBuilder:
         batch, noise = state.public.batch, self._identity.noise
         wait = state.ledger.get_wait(state.public)
         if wait is None:
-            wait = draw_wait(noise, state.public.get_federation().privacy)
+            wait = draw_wait(noise, state.public.get_federation().privacy, len(batch.releases))
         vector = query.compute_vector(await read_progress(self._store, batch, query), wait, noise)
         return ExactSum(vector, Contribution(wait_slot_count=wait))
 

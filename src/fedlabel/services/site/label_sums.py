@@ -19,6 +19,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
+from fedlabel.services.site.cancellation import find_cancelled_batches
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.state import SiteState
@@ -104,9 +105,12 @@ class LabelReader:
         saved = [item for item in saved if (item.label or 0) < len(public.get_federation().classes)]
         saved.sort(key=lambda item: item.frame.unit)
         self._features |= {item.frame.unit: item.frame.features for item in saved}
-        return state.ledger.create_labels(
+        labels = state.ledger.create_labels(
             public,
             units=np.array([item.frame.unit for item in saved], np.uint64),
             labels=np.array([item.label for item in saved], np.int64),
             is_unused=np.array([not item.was_published for item in saved], np.bool_),
         )
+        batches = await find_cancelled_batches(self._store, saved)
+        is_import = np.array([bool(item.import_id and not item.history) for item in saved], bool)
+        return state.ledger.share_training_budget(public, labels, batches, is_import)

@@ -29,7 +29,7 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.assignments import LabelingCounts as LabelingCounts
 from fedlabel.services.site.corrections import Correction
 from fedlabel.services.site.imports import LabelImporter
-from fedlabel.services.site.progress import record_idle_claim
+from fedlabel.services.site.progress import create_answer_writes, record_idle_claim
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
@@ -69,7 +69,7 @@ class LabelingQueue:
                     return assignment
             elif not is_known_idle:
                 if now is not None:
-                    await record_idle_claim(self._store, now)
+                    await record_idle_claim(self._store, expert, now)
                 return None
             is_known_idle = False
 
@@ -109,28 +109,38 @@ class LabelingQueue:
         return new
 
     async def save_label(
-        self, assignment_id: str, expert: str, label: int | None, replace: bool = False
+        self,
+        assignment_id: str,
+        expert: str,
+        label: int | None,
+        replace: bool = False,
+        now: float | None = None,
     ) -> Assignment:
         """Durably store `label`, where `None` means that the frame cannot be labeled."""
         answer = _Answer("unlabelable" if label is None else "labeled", label)
-        return await self._save_answer(assignment_id, expert, answer, replace)
+        return await self._save_answer(assignment_id, expert, answer, replace, now)
 
     async def save_other_defect(
-        self, assignment_id: str, expert: str, note: str | None, replace: bool = False
+        self,
+        assignment_id: str,
+        expert: str,
+        note: str | None,
+        replace: bool = False,
+        now: float | None = None,
     ) -> Assignment:
         """Durably store that the frame shows an unlisted defect, for an operator to review."""
         answer = _Answer("other_defect", None, note)
-        return await self._save_answer(assignment_id, expert, answer, replace)
+        return await self._save_answer(assignment_id, expert, answer, replace, now)
 
     async def _save_answer(
-        self, assignment_id: str, expert: str, answer: _Answer, replace: bool
+        self, assignment_id: str, expert: str, answer: _Answer, replace: bool, now: float | None
     ) -> Assignment:
         key = ASSIGNMENT_PREFIX + assignment_id
         claimed = self._claimed_items.pop(expert, None)
         if claimed and claimed.key == key:
             old = codec.decode(claimed.value, Assignment)
             expected = {key: claimed.revision, **WRITE_GUARDS}
-            if saved := await self._commit_answer(old, answer, expected):
+            if saved := await self._commit_answer(old, answer, expected, now):
                 self._idle_experts.add(expert)
                 return saved
         while True:
@@ -156,14 +166,15 @@ class LabelingQueue:
                 # The record's own revision changes when it is archived.
                 saved_item = await self._store.get(UNPUBLISHED_PREFIX + assignment_id) or item
                 _check_replacement(old, replace, saved_item.revision < expected[CUTOFF_KEY])
-            if saved := await self._commit_answer(old, answer, expected):
+            if saved := await self._commit_answer(old, answer, expected, now):
                 return saved
 
     async def _commit_answer(
-        self, old: Assignment, answer: _Answer, expected: Mapping[str, int]
+        self, old: Assignment, answer: _Answer, expected: Mapping[str, int], now: float | None
     ) -> Assignment | None:
         new = replace_fields(old, **answer._asdict())
-        return new if await self._store.commit(expected, create_writes(old, new)) else None
+        writes = create_writes(old, new) | create_answer_writes(old, now)
+        return new if await self._store.commit(expected, writes) else None
 
     async def import_labels(
         self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction] = ()

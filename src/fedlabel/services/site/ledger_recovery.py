@@ -74,8 +74,8 @@ async def recover_ledger(
         ledger = ledger.admit_uploads(current, sequence)
     batch, budget, picks = current.batch, current.budget, ledger.reserved
     if batch.is_late or batch.find_due_test(current.time, True, current.get_federation().timing):
-        # The batch's picks may have paid for a wait. They are cancelled, and it gets no new ones.
-        ledger = replace(ledger, wait_slot_count=(batch.first_round_index, 0.0))
+        # The batch's picks may have paid for a wait. They are cancelled, so none is drawn again.
+        ledger = replace(ledger, wait_slot_count=(batch.release_id, 0.0))
     return replace(
         ledger,
         units=ledger.units.add_step(current.round_index, picks.units, picks.charges, True),

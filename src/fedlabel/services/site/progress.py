@@ -8,26 +8,33 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.batches import Batch
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.mechanisms.barrier import BarrierQuery, QueueProgress, compute_wait_moments
+from fedlabel.core.mechanisms.barrier import (
+    BarrierQuery,
+    QueueProgress,
+    compute_wait_moments,
+    count_idle_slots,
+    count_unused_allowance,
+    scale_slot,
+)
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
 from fedlabel.learning.batching import find_delayed_deadline
-from fedlabel.learning.calendars import compute_slot_seconds
-from fedlabel.services.site.assignments import (
-    CLAIM_PREFIX,
-    QUEUE_PREFIX,
-    Assignment,
-    read_assignments,
-    update_assignments,
-)
-from fedlabel.storage.store.interface import Store, iterate_items
+from fedlabel.learning.calendars import compute_slot_seconds, get_overrun_allowance
+from fedlabel.learning.capacity import compute_site_shares
+from fedlabel.services.site.assignments import CLAIM_PREFIX, QUEUE_PREFIX, Assignment
+from fedlabel.storage.store.interface import Store, format_descending_key, iterate_items
 
-_IDLE_KEY = "labeling/idle_slots"
+WAIT_KEY = "labeling/idle_slots"
 """Without it, the site has no wait to serve."""
+_DURATION_PREFIX = "labeling/answer_seconds/"
+"""The time from claim to answer of recent picks, latest round first."""
+_RECENT_ANSWER_COUNT = 63
 _MAX_WAIT_STDS = 8
 
 
-class _IdleSlots(msgspec.Struct, frozen=True):
+class _Wait(msgspec.Struct, frozen=True):
+    """The progress since the last release."""
+
     slot_seconds: float
     max_count: int
     received_at: int
@@ -36,73 +43,95 @@ class _IdleSlots(msgspec.Struct, frozen=True):
 
     Otherwise the coordinator could measure a queue by shortening the time for it.
     """
-    times: tuple[float, ...] = ()
-    """Of the first claim of each slot that found the queue empty, since the last release."""
+    allowance: float = 0
+    release_revision: int = 0
+    """The first empty claim sets it, and scales `slot_seconds`."""
+    intervals: dict[str, list[tuple[float, float]]] = {}
+    """By expert, the times that lie within a slot after one of their empty claims."""
 
 
-def compute_max_idle_count(settings: PrivacySettings) -> int:
+def compute_max_idle_count(settings: PrivacySettings, allowance: float = 32) -> int:
     """Return the number of idle slots after which any wait has ended."""
     mean, std = compute_wait_moments(settings)
-    return math.ceil(mean + _MAX_WAIT_STDS * std)
+    return math.ceil(allowance + mean + _MAX_WAIT_STDS * std)
 
 
 async def create_release_writes(
     store: Store, public: PublicState, site_name: str, time: int
 ) -> dict[str, bytes | None]:
     """Restart the wait. Every release does that, also if this site has none of its picks."""
-    federation = public.get_federation()
+    federation, batch = public.get_federation(), public.batch
     member = federation.get_member(site_name)
-    if not member.has_experts:
-        return {_IDLE_KEY: None}
-    deadline = public.batch.is_timed and find_delayed_deadline(
-        federation, member, public.batch, time
-    )
-    delay_seconds = deadline - public.batch.deadline if deadline else 0
-    if len(public.batch.releases) > 1 and (item := await store.get(_IDLE_KEY)):
-        delay_seconds = max(delay_seconds, codec.decode(item.value, _IdleSlots).delay_seconds)
-    max_count = compute_max_idle_count(federation.privacy)
-    slots = _IdleSlots(compute_slot_seconds(member), max_count, time, delay_seconds)
-    return {_IDLE_KEY: codec.encode(slots)}
+    recent = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT + 1)
+    if len(recent) > _RECENT_ANSWER_COUNT:
+        await store.delete_range(recent[-1].key, _DURATION_PREFIX + "~")
+    if not (member.has_experts and batch.is_timed):
+        return {WAIT_KEY: None}
+    deadline = find_delayed_deadline(federation, member, batch, time)
+    delay_seconds = deadline - batch.deadline if deadline else 0
+    if len(batch.releases) > 1 and (item := await store.get(WAIT_KEY)):
+        delay_seconds = max(delay_seconds, codec.decode(item.value, _Wait).delay_seconds)
+    loads = batch.releases[-1].forecast.compute_loads(compute_site_shares(federation))
+    allowance, pick_allowance = get_overrun_allowance(member)
+    allowance += pick_allowance * loads.item(federation.staffed_members.index(member))
+    max_count = compute_max_idle_count(federation.privacy, allowance)
+    wait = _Wait(compute_slot_seconds(member), max_count, time, delay_seconds, allowance)
+    return {WAIT_KEY: codec.encode(wait)}
 
 
-async def record_idle_claim(store: Store, time: float) -> None:
-    """Note that an expert found the queue empty."""
-    if item := await store.get(_IDLE_KEY):
-        slots = codec.decode(item.value, _IdleSlots)
-        times = tuple(past for past in slots.times if past <= time + MAX_CLOCK_SKEW_SECONDS)
-        is_new = not times or time // slots.slot_seconds > times[-1] // slots.slot_seconds
-        if is_new and len(times) < slots.max_count:
-            value = codec.encode(replace(slots, times=(*times, time)))
-            await store.commit({_IDLE_KEY: item.revision}, {_IDLE_KEY: value})
+def create_answer_writes(claimed: Assignment, time: float | None) -> dict[str, bytes]:
+    """Note how long the expert took for the first answer to an assignment."""
+    if claimed.state != "claimed" or time is None or claimed.claimed_at is None:
+        return {}
+    key = format_descending_key(_DURATION_PREFIX, claimed.round_index or 0) + claimed.assignment_id
+    return {key: codec.encode(float(time - claimed.claimed_at))}
+
+
+async def record_idle_claim(store: Store, expert: str, time: float) -> None:
+    """Note that `expert` found the queue empty."""
+    while item := await store.get(WAIT_KEY):
+        wait = codec.decode(item.value, _Wait)
+        if not wait.release_revision:
+            recent = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT)
+            seconds = scale_slot(wait.slot_seconds, [codec.decode(i.value, float) for i in recent])
+            wait = replace(wait, slot_seconds=seconds, release_revision=item.revision)
+        slot_seconds, latest_time = wait.slot_seconds, time + MAX_CLOCK_SKEW_SECONDS
+        own = [pair for pair in wait.intervals.get(expert, ()) if pair[0] <= latest_time]
+        is_recent = own and own[-1][1] > time + slot_seconds / 2
+        if is_recent or _count_slots(wait, time) >= wait.max_count:
+            return
+        start_time = own.pop()[0] if own and own[-1][1] >= time else time
+        intervals = wait.intervals | {expert: [*own, (start_time, time + slot_seconds)]}
+        value = codec.encode(replace(wait, intervals=intervals))
+        if await store.commit({WAIT_KEY: item.revision}, {WAIT_KEY: value}):
+            return
+
+
+def _count_slots(wait: _Wait, time: float) -> float:
+    intervals = [pair for own in wait.intervals.values() for pair in own]
+    return count_idle_slots(intervals, time, wait.slot_seconds)
 
 
 async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> QueueProgress:
-    open_count = await store.count_keys(QUEUE_PREFIX)
-    if test.test_time < batch.deadline:
-        claims = await read_assignments(store, await list_indexed_ids(store, CLAIM_PREFIX))
-        open_count += sum((claim.round_index or 0) >= batch.first_round_index for claim in claims)
-    item = await store.get(_IDLE_KEY)
+    # A claim moves a pick from the first prefix to the second, so this order misses none.
+    open_count = await store.count_keys(QUEUE_PREFIX) + await store.count_keys(CLAIM_PREFIX)
+    item = await store.get(WAIT_KEY)
     if item is None:
         return QueueProgress(open_count, math.inf)
-    slots = codec.decode(item.value, _IdleSlots)
+    wait = codec.decode(item.value, _Wait)
     # A receipt after the test has no idle slots before it, unless a clock was wrong.
-    if slots.received_at <= test.test_time < batch.deadline + slots.delay_seconds:
+    if wait.received_at <= test.test_time < batch.deadline + wait.delay_seconds:
         return QueueProgress(open_count, -math.inf)
-    count = sum(time <= test.test_time for time in slots.times)
-    return QueueProgress(open_count, count if count < slots.max_count else math.inf)
+    if (count := _count_slots(wait, test.test_time)) >= wait.max_count:
+        return QueueProgress(open_count, math.inf)
+    answer_seconds = [
+        codec.decode(answer.value, float)
+        async for answer in iterate_items(store, _DURATION_PREFIX)
+        if answer.revision > (wait.release_revision or item.revision)
+    ]
+    unused_count = count_unused_allowance(wait.allowance, answer_seconds, wait.slot_seconds)
+    return QueueProgress(open_count, max(0, count - unused_count))
 
 
 async def list_indexed_ids(store: Store, prefix: str) -> list[str]:
     return [codec.decode(item.value, str) async for item in iterate_items(store, prefix)]
-
-
-async def cancel_unclaimed_picks(store: Store) -> int:
-    """Cancel the queued assignments for good, and end the wait. Return their number."""
-
-    def cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
-        return replace(old, state="cancelled") if old and old.state == "queued" else None
-
-    assignment_ids = await list_indexed_ids(store, QUEUE_PREFIX)
-    count = await update_assignments(store, assignment_ids, cancel_assignment)
-    await store.commit({}, {_IDLE_KEY: None})
-    return count

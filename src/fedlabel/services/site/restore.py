@@ -68,11 +68,12 @@ def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
 async def _read_unpublished(
     store: Store, label_revision: float = math.inf, import_revision: float = math.inf
 ) -> list[Assignment]:
-    records = [
-        codec.decode(item.value, Assignment)
-        async for item in iterate_items(store, UNPUBLISHED_PREFIX)
-        if item.revision < label_revision
-    ]
+    records = []
+    async for item in iterate_items(store, UNPUBLISHED_PREFIX):
+        record = codec.decode(item.value, Assignment)
+        is_correction = record.history and record.import_id is None
+        if item.revision < min(label_revision, import_revision if is_correction else math.inf):
+            records.append(record)
     return await resolve_imports(store, records, min(label_revision, import_revision))
 
 

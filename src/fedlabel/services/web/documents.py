@@ -4,7 +4,7 @@ from datetime import UTC, date, datetime, timedelta
 
 import msgspec
 
-from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.lineage import Lineage
 
 
@@ -28,13 +28,13 @@ class Schedule(msgspec.Struct, frozen=True):
     next_admission_at: datetime | None
 
 
-def describe_schedule(timing: TimingSettings, is_paused: bool, now: float) -> Schedule:
+def describe_schedule(federation: Federation, is_paused: bool, now: float) -> Schedule:
+    timing = federation.timing
     if timing.manual_rounds:
         return Schedule(is_paused, None, None)
     round_time = (now // timing.round_seconds + 1) * timing.round_seconds
-    admission_time = (
-        (timing.get_admission_period(now) + 1) * timing.admission_days * SECONDS_PER_DAY
-    )
+    period = federation.select_active().find_next_admission_period(timing.get_admission_period(now))
+    admission_time = period * timing.admission_days * SECONDS_PER_DAY
     return Schedule(
         is_paused, None if is_paused else convert_time(round_time), convert_time(admission_time)
     )

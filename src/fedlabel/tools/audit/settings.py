@@ -25,6 +25,7 @@ from fedlabel.tools.audit.alliance import (
     parse_label,
 )
 from fedlabel.tools.simulation.in_process import InProcessSite
+from fedlabel.tools.simulation.profiles import PROFILES, apply_profile
 from fedlabel.tools.simulation.scenario import Absence, Scenario, ScenarioShift
 
 SUSPECTS = "site_0", "site_1"
@@ -57,6 +58,20 @@ def add_shifts(scenario: Scenario, start_hours: Sequence[int], **changes: Any) -
     return replace(scenario, sites=tuple(sites))
 
 
+def add_absence(scenario: Scenario, expert_count: int, days: range) -> Scenario:
+    absence = Absence(days.start * ROUNDS_PER_DAY, len(days) * ROUNDS_PER_DAY, expert_count)
+    return change_site(scenario, 0, absences=(absence,))
+
+
+def _create_profile_scenario(profile: str) -> Scenario:
+    """Return nine sites with 120 experts. The suspects have the smallest and the largest team."""
+    scenario = apply_profile(create_scenario([120] + [0] * 8), profile)
+    sites = sorted(scenario.sites, key=lambda site: site.expert_count)
+    ordered = enumerate([sites[0], *sites[:0:-1]])
+    return replace(scenario, sites=tuple(replace(s, site=i, name=f"site_{i}") for i, s in ordered))
+
+
+PROFILE_SCENARIOS = {name: _create_profile_scenario(name) for name in PROFILES}
 _EQUAL, _SLOW = create_scenario([30] * 4), create_scenario([8, 52, 30, 30])
 _TIME_ZONES = add_shifts(_SLOW, [0, 8, 16, 16])
 SETTINGS = {
@@ -68,14 +83,24 @@ SETTINGS = {
     "time-zones": Setting(_TIME_ZONES),
     "undeclared": Setting(add_shifts(_SLOW, [6, 14, 6, 14], declares_calendar=False)),
     "weekend": Setting(change_site(_EQUAL, 0, closed_weekdays=("sat", "sun"))),
-    "closure": Setting(change_site(_EQUAL, 0, absences=(Absence(48, 48, 30),))),
-    "sick": Setting(change_site(_EQUAL, 0, absences=(Absence(48, 96, 15),))),
-    "sick-small": Setting(change_site(_SLOW, 0, absences=(Absence(48, 96, 4),))),
+    "closure": Setting(add_absence(_EQUAL, 30, range(1, 2))),
+    "sick": Setting(add_absence(_EQUAL, 15, range(1, 3))),
+    "sick-small": Setting(add_absence(_SLOW, 4, range(1, 3))),
     "bursts": Setting(replace(add_shifts(_SLOW, [6] * 4), work_probability=0.5)),
     "arrivals": Setting(_TIME_ZONES, has_arrivals=True),
     "import": Setting(_SLOW, has_import=True),
     "fifth": Setting(_SLOW, exclusive_share=0.2),
     "all": Setting(_SLOW, exclusive_share=1.0),
+    "one-expert": Setting(add_absence(_SLOW, 7, range(1, 3))),
+    "closed-arrivals": Setting(
+        change_site(_TIME_ZONES, 0, closed_weekdays=("tue",)), has_arrivals=True
+    ),
+    **{name: Setting(item) for name, item in PROFILE_SCENARIOS.items()},
+    **{
+        f"{name}-sick": Setting(add_absence(item, item.sites[0].expert_count // 2, range(1, 3)))
+        for name, item in PROFILE_SCENARIOS.items()
+    },
+    "false-on-call": Setting(change_site(PROFILE_SCENARIOS["on-call"], 0, works_in_sittings=True)),
 }
 
 

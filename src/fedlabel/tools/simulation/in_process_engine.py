@@ -78,7 +78,8 @@ class InProcessSiteHandle:
         return Claim(assignment.assignment_id, assignment.frame.frame_id) if assignment else None
 
     def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:
-        self._run(self._site.queue.save_label(assignment_id, f"expert_{expert_index}", label))
+        expert = f"expert_{expert_index}"
+        self._run(self._site.queue.save_label(assignment_id, expert, label, now=time))
 
     def list_assignments(self) -> list[AssignmentRow]:
         epoch = date(1970, 1, 1)

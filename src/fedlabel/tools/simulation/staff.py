@@ -6,7 +6,8 @@ import random
 from collections.abc import Callable, Iterator
 
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.learning.calendars import compute_slot_seconds
+from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT
+from fedlabel.learning.calendars import compute_slot_seconds, get_overrun_allowance
 from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.tools.simulation.engine import SiteHandle
 from fedlabel.tools.simulation.experts import ExpertTeam, Session
@@ -25,7 +26,9 @@ class SiteStaff:
         self._scenario, self._get_label, self._seed = scenario, get_label, seed
         self._member = scenario.declare_member(site)
         self._team = ExpertTeam(scenario, site, seed)
-        self._max_poll_count = compute_max_idle_count(privacy)
+        allowance, pick_allowance = get_overrun_allowance(self._member)
+        allowance += pick_allowance * scenario.daily_label_budget / len(scenario.sites)
+        self._max_poll_count = compute_max_idle_count(privacy, allowance)
         self._polling_experts: set[int] = set()
         self._is_queue_empty = True
         self._events: list[tuple[float, int, Iterator[float]]] = []
@@ -74,7 +77,8 @@ class SiteStaff:
                 self._is_queue_empty = True
                 break
         for expert_index in session.present_experts if self._is_queue_empty else ():
-            if len(self._polling_experts) < 2 and expert_index not in self._polling_experts:
+            is_new = expert_index not in self._polling_experts
+            if is_new and len(self._polling_experts) < MAX_IDLE_EXPERT_COUNT:
                 self._polling_experts.add(expert_index)
                 self._start_process(time, self._poll_queue(site, expert_index, time))
 

@@ -55,6 +55,7 @@ class LabelApi:
     def __init__(self, services: SiteServices) -> None:
         self._queue = services.queue
         self._store = services.store
+        self._clock = services.clock
         self._get_federation = services.get_federation
 
     @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT)
@@ -66,17 +67,19 @@ class LabelApi:
         A repeat succeeds. A different label gives 409, unless `replace` is sent before a round has
         used the saved one.
         """
-        federation, expert = self._get_federation(), account.name
+        federation, expert, now = self._get_federation(), account.name, self._clock()
         if body.other_defect:
             if body.label is not None:
                 raise InvalidInputError(f"other_defect needs a null label, not {body.label!r}")
             note = body.note or None
-            saved = await self._queue.save_other_defect(assignment_id, expert, note, body.replace)
+            saved = await self._queue.save_other_defect(
+                assignment_id, expert, note, body.replace, now
+            )
         elif body.note:
             raise InvalidInputError('a note is stored only with "other_defect": true')
         else:
             label = None if body.label is None else federation.get_class_index(body.label)
-            saved = await self._queue.save_label(assignment_id, expert, label, body.replace)
+            saved = await self._queue.save_label(assignment_id, expert, label, body.replace, now)
         return describe_assignment(saved, federation.classes)
 
     @endpoint("GET", "/v1/assignments", OPERATOR)

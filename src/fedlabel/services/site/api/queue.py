@@ -1,4 +1,4 @@
-"""The labeling queue as a whole: why it is empty, and the cancellation of unclaimed picks."""
+"""The labeling queue as a whole: why it is empty, and the cancellation of unanswered picks."""
 
 from datetime import UTC, datetime, time, timedelta
 from typing import Literal
@@ -8,7 +8,7 @@ import msgspec
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import QUEUE_PREFIX
-from fedlabel.services.site.progress import cancel_unclaimed_picks
+from fedlabel.services.site.cancellation import cancel_unanswered_picks, list_unanswered_ids
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoint
@@ -16,8 +16,9 @@ from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoi
 _EXPOSURE = (
     "If the batch closes right after the cancellation, the other members can infer that this site "
     "was the late one, and the labels that are missing from the batch can show which defects this "
-    "site holds. The privacy guarantee does not cover that. Cancelled frames are never assigned "
-    "again."
+    "site holds. To keep each unit's privacy cap, this site's other labels of the batch then enter "
+    "the shared model with almost no weight. Cancelled frames are never assigned again. To avoid "
+    "all of this, let the experts finish, and import labels for the frames of absent experts."
 )
 
 EmptyReason = Literal[
@@ -82,17 +83,18 @@ class QueueApi:
 
     @endpoint("GET", "/v1/queue/cancellation", OPERATOR)
     async def preview_cancellation(self) -> Cancellation:
-        """Tell how many unclaimed picks a cancellation would drop, and what it exposes."""
+        """Tell how many unanswered picks a cancellation would drop, and what it exposes."""
         index = await self._get_first_round_index()
-        return Cancellation(index, await self._services.store.count_keys(QUEUE_PREFIX))
+        return Cancellation(index, len(await list_unanswered_ids(self._services.store)))
 
     @endpoint("POST", "/v1/queue/cancellation", OPERATOR)
     async def cancel_picks(self, body: CancellationRequest) -> Cancellation:
-        """Permanently cancel the unclaimed picks, so that the batch stops waiting for them."""
+        """Permanently cancel the unanswered picks, so that the batch stops waiting for them."""
         index = await self._get_first_round_index()
         if body.first_round_index != index:
             raise ConflictError(f"the batch of round {body.first_round_index} is not open")
-        return Cancellation(index, await cancel_unclaimed_picks(self._services.store))
+        public = self._services.participant.log.state.public
+        return Cancellation(index, await cancel_unanswered_picks(self._services.store, public))
 
     async def _get_first_round_index(self) -> int:
         batch = (await self._services.participant.get_status()).batch

@@ -41,8 +41,7 @@ class SiteServices:
         return classes + (logged.classes[len(classes) :] if logged else ())
 
     def get_schedule(self) -> Schedule:
-        timing = self.get_federation().timing
-        return describe_schedule(timing, self.uplink.are_rounds_paused, self.clock())
+        return describe_schedule(self.get_federation(), self.uplink.are_rounds_paused, self.clock())
 
     def get_feature_order(self) -> FeatureOrder:
         return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)

@@ -12,7 +12,7 @@ from fedlabel.core.lineage import Lineage
 from fedlabel.errors import ConflictError, FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import QUEUE_PREFIX
+from fedlabel.services.site.cancellation import list_unanswered_ids
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.progress import compute_max_idle_count, record_idle_claim
 from fedlabel.storage.tables.frames import FrameBatch
@@ -97,10 +97,10 @@ class Workload:
             alliance.time = start_time + 3600 * hour
             for name, site in list(alliance.sites.items()):
                 if is_finished and variant.is_staffed(name, alliance.time):
-                    while await site.store.count_keys(QUEUE_PREFIX):
+                    while await list_unanswered_ids(site.store):
                         await asyncio.sleep(_POLL_SECONDS)
                     for offset in np.linspace(0, 3600 * _WORK_PERIOD_HOURS - 1, slot_count):
-                        await record_idle_claim(site.store, alliance.time + float(offset))
+                        await record_idle_claim(site.store, name, alliance.time + float(offset))
         alliance.time = start_time + variant.round_seconds
 
     async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
