@@ -6,7 +6,7 @@ import click
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import FiniteFloatRange
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import UnavailableError
 
@@ -17,10 +17,7 @@ _STAGE_DESCRIPTIONS = {
     "store": "Purging the log and the history of every store member",
 }
 
-
-@click.group()
-def frames() -> None:
-    """Erase frames from a site."""
+frames = click.Group("frames")
 
 
 def _wait_for_erasure(client: Client, erasure: JsonObject, timeout_seconds: float) -> JsonObject:
@@ -45,11 +42,8 @@ def _wait_for_erasure(client: Client, erasure: JsonObject, timeout_seconds: floa
 @click.option(
     "--timeout-seconds", type=FiniteFloatRange(0), default=600.0, help="How long to wait."
 )
-@json_option
 @client_options()
-def erase_frames(
-    client: Client, group_id: str, frame_id: str, timeout_seconds: float, as_json: bool
-) -> None:
+def erase_frames(client: Client, group_id: str, frame_id: str, timeout_seconds: float) -> None:
     """Erase a group's frames and label from every disk of its site. This cannot be undone."""
     if bool(group_id) == bool(frame_id):
         raise click.UsageError("give either --group-id or --frame-id")
@@ -64,4 +58,4 @@ def erase_frames(
         "back, but earlier backups still hold them: run `fedlabel backup` into each backup "
         "directory again, or delete it.",
     ]
-    print_result(erasure, "\n".join(lines), as_json)
+    print_result(erasure, "\n".join(lines))

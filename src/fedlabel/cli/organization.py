@@ -4,11 +4,12 @@ import contextlib
 import itertools
 import re
 from pathlib import Path
+from typing import Any
 
 import click
 
 from fedlabel.cli.options import image_directory_option, organization_option
-from fedlabel.cli.output import json_option, print_result
+from fedlabel.cli.output import print_result
 from fedlabel.core.federation import WEEKDAYS, CoordinatorSettings, Member, Shift, Weekday
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment.membership import compute_fingerprint
@@ -67,7 +68,7 @@ def _parse_shift(text: str) -> Shift:
         ) from error
 
 
-def _print_created(public_file: Path, fingerprint: str, as_json: bool) -> None:
+def _print_created(public_file: Path, fingerprint: str) -> None:
     units = sorted(public_file.parent.glob("*.service"))
     lines = [
         f"Public file:   {public_file}",
@@ -77,12 +78,10 @@ def _print_created(public_file: Path, fingerprint: str, as_json: bool) -> None:
         "`fedlabel federation install`.",
     ]
     document = {"public_file": public_file, "fingerprint": fingerprint, "systemd_units": units}
-    print_result(document, "\n".join(lines), as_json)
+    print_result(document, "\n".join(lines))
 
 
-@click.group()
-def site() -> None:
-    """Set up a site."""
+site = click.Group("site")
 
 
 @site.command("init")
@@ -91,7 +90,9 @@ def site() -> None:
 @_hosts_option
 @_port_option
 @_listen_option
-@click.option("--experts", type=int, required=True, help="The number of experts (public).")
+@click.option(
+    "--experts", "expert_count", type=int, required=True, help="The team's size (public)."
+)
 @click.option(
     "--daily-label-capacity",
     type=int,
@@ -123,51 +124,32 @@ def site() -> None:
 )
 @click.option(
     "--monthly-frames",
+    "monthly_frame_count",
     type=click.IntRange(1),
     show_default="the mean of the other sites",
     help="The approximate volume, which sets the site's usual share of the picks (public).",
 )
 @click.option("--workers", default=2, help="The number of workers.")
 @image_directory_option
-@json_option
 def initialize_site(
     directory: Path,
     name: str,
     hosts: tuple[str, ...],
     port: int,
     listen: str | None,
-    experts: int,
-    daily_label_capacity: int | None,
-    hourly_label_capacity: int | None,
-    shifts: tuple[Shift, ...],
-    time_zone: str,
-    closed_weekdays: tuple[Weekday, ...],
-    monthly_frames: int | None,
     workers: int,
     image_directory: Path | None,
-    as_json: bool,
+    **declarations: Any,
 ) -> None:
     """Generate a site's keys, node configurations and systemd units."""
     topology = Topology(name, name, hosts, itertools.count(port), workers, listen)
-    member = Member(
-        name,
-        "",
-        expert_count=experts,
-        daily_label_capacity=daily_label_capacity,
-        hourly_label_capacity=hourly_label_capacity,
-        shifts=shifts,
-        time_zone=time_zone,
-        closed_weekdays=closed_weekdays,
-        monthly_frame_count=monthly_frames,
-    )
+    member = Member(name, "", **declarations)
     validate_new_calendar(member)
     path = create_site(Organization(directory), topology, member, image_directory)
-    _print_created(path, compute_fingerprint(read_toml(path, Member)), as_json)
+    _print_created(path, compute_fingerprint(read_toml(path, Member)))
 
 
-@click.group()
-def coordinator() -> None:
-    """Set up the coordinating organization."""
+coordinator = click.Group("coordinator")
 
 
 @coordinator.command("init")
@@ -175,15 +157,14 @@ def coordinator() -> None:
 @_hosts_option
 @_port_option
 @_listen_option
-@json_option
 def initialize_coordinator(
-    directory: Path, hosts: tuple[str, ...], port: int, listen: str | None, as_json: bool
+    directory: Path, hosts: tuple[str, ...], port: int, listen: str | None
 ) -> None:
     """Generate the coordinator's keys, node configurations and systemd units."""
     ports = itertools.count(port)
     topology = Topology(COORDINATOR_PREFIX, None, hosts, ports, server_listen_host=listen)
     path = create_coordinator(Organization(directory), topology)
-    _print_created(path, compute_fingerprint(read_toml(path, CoordinatorSettings)), as_json)
+    _print_created(path, compute_fingerprint(read_toml(path, CoordinatorSettings)))
 
 
 @click.command()
@@ -197,15 +178,12 @@ def serve(directory: Path, host: str | None, without_servers: bool) -> None:
         supervise_nodes(Organization(directory), host, without_servers=without_servers)
 
 
-@click.group()
-def certificates() -> None:
-    """Renew an organization's certificates."""
+certificates = click.Group("certificates")
 
 
 @certificates.command("renew")
 @organization_option
-@json_option
-def renew_certificates(directory: Path, as_json: bool) -> None:
+def renew_certificates(directory: Path) -> None:
     """Give every node a new key and certificate. No node restarts."""
     organization = Organization(directory)
     with organization.lock_directory():
@@ -214,19 +192,16 @@ def renew_certificates(directory: Path, as_json: bool) -> None:
     expiry_time = read_expiry_time(configs[0].tls)
     document = {"nodes": [config.name for config in configs], "expires_at": expiry_time}
     text = f"Renewed {len(configs)} certificates. They expire on {expiry_time:%Y-%m-%d}."
-    print_result(document, text, as_json)
+    print_result(document, text)
 
 
-@click.group()
-def keys() -> None:
-    """Replace an organization's keys and revoke its certificates."""
+keys = click.Group("keys")
 
 
 @keys.command("rotate")
 @organization_option
 @click.option("--keep-tokens", is_flag=True, help="Confirm that no token can have been stolen.")
-@json_option
-def replace_keys(directory: Path, keep_tokens: bool, as_json: bool) -> None:
+def replace_keys(directory: Path, keep_tokens: bool) -> None:
     """Replace the certificate authority, every node's key and a site's masking key.
 
     The nodes restart and refuse all earlier certificates and tokens. The name and the data are
@@ -243,4 +218,4 @@ def replace_keys(directory: Path, keep_tokens: bool, as_json: bool) -> None:
     if not keep_tokens:
         lines.append("All tokens were revoked. client.json has a new one; add the accounts again.")
     document = {"public_file": public_file, "fingerprint": fingerprint}
-    print_result(document, "\n".join(lines), as_json)
+    print_result(document, "\n".join(lines))
