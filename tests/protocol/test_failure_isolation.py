@@ -2,6 +2,8 @@
 
 import asyncio
 import copy
+import itertools
+import random
 
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ from fedlabel.core.messages import Proposal, Snapshot, StepRequest, SyncRequest
 from fedlabel.errors import ConflictError
 from fedlabel.learning.settings import get_learner, get_versions
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.tools.simulation.in_process import InProcessSite
 from tests.support.pools import create_batch
 from tests.support.protocol import FEATURE_COUNT, create_alliance, create_member, list_assignments
 
@@ -85,6 +88,34 @@ async def test_no_version_is_published_while_only_one_site_has_installed_a_class
     await site.queue.import_labels([(create_frame(1), 2)])
     alliance.federation = site.federation
     assert (await blocked_round).model_version == await get_first_version(site, 1) == 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_copy_of_a_site_with_every_defect_replies_like_the_site_without(seed):
+    alliance, generator = create_alliance(tuple(map(create_member, "abcd"))), random.Random(seed)
+    holder, units = InProcessSite("a", alliance), itertools.count(1)
+    features = np.random.default_rng(seed).normal(6, 1, (200, FEATURE_COUNT)).astype(np.float32)
+    holder.pool.ingest(create_batch(features, [f"defect-{row}" for row in range(len(features))]))
+
+    async def intercept(site, request):
+        if site.name == "a" and generator.random() < 0.15:
+            classes = (*alliance.federation.classes, f"class-{next(units)}")
+            changes = {"classes": classes, "suspended_sites": generator.choice([(), ("d",)])}
+            alliance.federation = replace(alliance.federation, **changes)
+            await holder.queue.import_labels([(create_frame(next(units)), len(classes) - 1)])
+        reply = await site.participant.handle(request)
+        if site.name == "a":
+            other = await holder.participant.handle(request)
+            assert replace(other, vector=None, tags=None) == replace(reply, vector=None, tags=None)
+            assert len(codec.encode(other)) == len(codec.encode(reply))
+        return reply
+
+    alliance.intercept = intercept
+    for _ in range(5):
+        assert (await alliance.run_next_round()).model_version
+        state = alliance.driver.log.state
+        await alliance.finish_queues(set(state.federation.site_names) - set(state.leaving_sites))
+    assert holder.participant.log.state.ledger.labels.labels.max() > 2
 
 
 async def run_with_marked_units(monkeypatch, handle_marked_rows):
