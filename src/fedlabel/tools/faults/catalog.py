@@ -1,5 +1,6 @@
 """The kinds of fault that a run draws from."""
 
+import itertools
 import math
 import random
 from collections.abc import Callable, Sequence
@@ -145,19 +146,27 @@ OVERLAP = "overlap"
 FAULT_NAMES = (*FAULT_KINDS, OVERLAP, *PROCEDURES)
 
 
+def _get_category(name: str) -> str:
+    """Only names of one category share a step."""
+    if not (kind := FAULT_KINDS.get(name)):
+        return "procedure" if name in PROCEDURES else name
+    is_alone = kind.is_site_cut_off or kind.waiting_reason or name == "kill-everything"
+    return name if is_alone else f"requires_progress={kind.requires_progress}"
+
+
 def plan_faults(names: Sequence[str], fault_count: int | None, seed: int) -> list[list[str]]:
     """Return steps with `fault_count` names in all, or else with each of `names` at least once.
 
-    A step is one fault, or two procedures and three faults that overlap them.
+    A step has up to three faults, or two procedures and three faults that overlap them.
     """
     generator, plan = random.Random(seed), list[list[str]]()
     overlapping = [name for name in names if name in OVERLAPPING_NAMES]
     while (not plan) if fault_count is None else fault_count > 0:
-        procedures = [name for name in generator.sample(names, len(names)) if name in PROCEDURES]
-        steps = [[name] for name in names if name not in PROCEDURES] + [
-            procedures[index : index + 2] + generator.sample(overlapping, min(3, len(overlapping)))
-            for index in range(0, len(procedures), 2)
-        ]
+        steps, shuffled = [], sorted(generator.sample(names, len(names)), key=_get_category)
+        for category, group in itertools.groupby(shuffled, _get_category):
+            size, extra_count = (2, min(3, len(overlapping))) if category == "procedure" else (3, 0)
+            while step := list(itertools.islice(group, size)):
+                steps.append(step + generator.sample(overlapping, extra_count))
         for step in generator.sample(steps, len(steps)):
             plan.append(step[:fault_count])
             fault_count = fault_count and fault_count - len(plan[-1])

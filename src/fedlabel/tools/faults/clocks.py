@@ -46,7 +46,7 @@ class ClusterClocks:
 
     @contextlib.contextmanager
     def skew_clocks(self, node_names: Sequence[str], offset_seconds: float) -> Iterator[None]:
-        self._skews = dict.fromkeys(node_names, offset_seconds)
+        self._skews |= dict.fromkeys(node_names, offset_seconds)
         self.advance_time()
         yield
         self._skews = {}

@@ -19,6 +19,7 @@ from fedlabel.tools.faults.testbed import Testbed
 _MAX_EXTRA_FAULT_SECONDS = 2.0
 _MAX_PROCEDURE_DELAY_SECONDS = 8.0
 _OVERLAP_COUNT = 3
+_TARGET_ATTEMPT_COUNT = 20
 _POLL_SECONDS = 0.1
 _MAX_BACKLOG_WAIT_SECONDS = 30.0
 
@@ -71,7 +72,7 @@ class FaultRunner:
         elif FAULT_KINDS[names[0]].is_site_cut_off:
             self._cut_off_site(names[0])
         else:
-            self._run_single_fault(names[0])
+            self._run_separate_faults(names)
 
     def _draw_extra_seconds(self) -> float:
         return self._random.uniform(0, _MAX_EXTRA_FAULT_SECONDS)
@@ -80,30 +81,41 @@ class FaultRunner:
         return Target(self._testbed, FAULT_KINDS[name].choose_nodes(self._testbed))
 
     @contextlib.contextmanager
-    def _inject_fault(self, name: str, reported_name: str) -> Iterator[str | None]:
+    def _inject_fault(self, name: str, reported_name: str, target: Target) -> Iterator[None]:
         """The fault lasts for its minimum time, even if the block ends earlier."""
-        kind, target, start_time = FAULT_KINDS[name], self._choose_target(name), time.time()
+        kind, start_time = FAULT_KINDS[name], time.time()
         with kind.inject_fault(target):
             end_time = time.time() + kind.min_seconds + self._draw_extra_seconds()
             try:
-                yield target.site
+                yield
                 time.sleep(max(0.0, end_time - time.time()))
             finally:
                 self._record(
                     Fault(start_time, time.time(), reported_name, target.site, target.nodes)
                 )
 
-    def _run_single_fault(self, name: str) -> None:
-        testbed, kind = self._testbed, FAULT_KINDS[name]
+    def _run_separate_faults(self, names: Sequence[str]) -> None:
+        """Hit each organization with at most one fault. One that finds no free target waits."""
+        testbed, targets = self._testbed, dict[str | None, tuple[str, Target]]()
+        remaining = list(names)
+        for name in list(names) * _TARGET_ATTEMPT_COUNT:
+            if name in remaining and (target := self._choose_target(name)).site not in targets:
+                targets[target.site] = name, target
+                remaining.remove(name)
         testbed.wait_for_activity()
-        with self._inject_fault(name, name) as site:
-            if reason := kind.waiting_reason:
+        with contextlib.ExitStack() as stack:
+            for name, target in targets.values():
+                stack.enter_context(self._inject_fault(name, name, target))
+            if reason := FAULT_KINDS[name].waiting_reason:
                 testbed.wait_until(
-                    f"a round waits for {site} with {reason}",
-                    lambda: (site, reason) in testbed.fetch_waiting_reasons().items(),
+                    f"a round waits for {target.site} with {reason}",
+                    lambda: (target.site, reason) in testbed.fetch_waiting_reasons().items(),
                 )
-            for _ in range(2 * kind.requires_progress):  # The first round began before the fault.
+            for _ in range(2 * FAULT_KINDS[name].requires_progress):  # The first began earlier.
                 testbed.wait_for_commit(testbed.cluster.federation.timing.scoring_deadline_seconds)
+        if remaining:
+            testbed.wait_for_recovery()
+            self._run_separate_faults(remaining)
 
     def _cut_off_site(self, name: str) -> None:
         """The experts leave their queue for the second half, and then work outside shifts too."""
@@ -125,7 +137,7 @@ class FaultRunner:
         self._testbed.wait_for_activity()
         with contextlib.ExitStack() as stack:
             for name in self._random.choices(OVERLAPPING_NAMES, k=_OVERLAP_COUNT):
-                stack.enter_context(self._inject_fault(name, OVERLAP))
+                stack.enter_context(self._inject_fault(name, OVERLAP, self._choose_target(name)))
                 time.sleep(self._draw_extra_seconds())
 
     def _run_procedures(self, names: Sequence[str]) -> None:
@@ -140,7 +152,7 @@ class FaultRunner:
                     executor.submit(self._run_procedure, name)
                 else:
                     testbed.fault_end_time = math.inf
-                    with self._inject_fault(name, "during-procedures"):
+                    with self._inject_fault(name, "during-procedures", self._choose_target(name)):
                         pass
                     testbed.fault_end_time = time.time()
                 time.sleep(self._random.uniform(0, _MAX_PROCEDURE_DELAY_SECONDS) / len(names))
