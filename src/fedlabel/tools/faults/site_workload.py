@@ -75,7 +75,8 @@ class SiteWorkload:
         self.clients.start_loop(self.label_changes.change_label, _IDLE_SECONDS)
 
     def was_idle_since(self, start_time: float) -> bool:
-        return not self._is_staffed() or (self._idle_time > start_time and not self._busy_experts)
+        is_idle = self._idle_time > start_time and not self._busy_experts
+        return is_idle or not self._is_staffed() or self.clients.stop_event.is_set()
 
     def fetch_queued_count(self) -> int:
         return int(self.clients.call(Client.get_queue)[2]["queued_count"])
