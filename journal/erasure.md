@@ -38,3 +38,12 @@ The assignment becomes a tombstone instead of being deleted. That keeps P2, and 
 import of the same label, which would get a new budget.
 
 An unknown id is an error. Reporting success for a typing mistake would leave the data in place.
+
+## Overlaps
+
+| Failure | Options | Chosen |
+|---|---|---|
+| The erasure waited for the open round, and so for any other organization that was down. | Abort the round, which shows the erasure to the alliance. Log only the hashes of picks, which loses picks when workers fail before the commit. | Each server waits for its running step and drops its caches. No snapshot is written while picks are reserved, so the copy in memory cannot reach a disk again. |
+| A later upload stored the group again. | A marker in the segments needs the workers, which may be down. A list in the manifest grows with every erasure and is rewritten by every upload. | The manifest holds only the number of erasures. It fences uploads in progress, and invalidates each server's cached list. |
+| A restore brought the group back. | Rewrite all backups, whose locations the site does not know. | Servers and workers keep the hashes beside their keys, and the restore erases them again before it writes the store. |
+| With a worker down, nothing was recorded. | | The other replicas can tell whether the id exists. With two workers down they cannot, and the erasure starts without that check. |

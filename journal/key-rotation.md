@@ -25,3 +25,13 @@ So one command covers every kind of theft, and nobody has to judge which keys we
 - The old masking key must stay. An open round was planned under it, and its masks must still cancel.
   The key file is now a list, and the site uses the key that the round's federation pins.
 - A site had no reason to close its link to a coordinator whose pin had changed. It does now.
+
+## Tokens
+
+`client.json` lies beside the keys, so a rotation that kept the tokens left a thief with operator access.
+
+| Design | Outcome |
+|---|---|
+| Revoke them through the API | Needs running servers, and the thief can add an account until the nodes restart. |
+| A higher generation of the account table, as after a restore | A thief with a node key can write the store, and so a still higher generation. |
+| **A random `key_id` in the servers' configuration** | Chosen. Tables with another id are ignored, whether they come from the store, a worker or an old backup. |

@@ -109,3 +109,17 @@ def test_backup_of_a_rolled_back_store_holds_every_earlier_upload(running_cluste
     site.run_command("resume-uploads", "--no-files")
     assert site.client.upload_frames(frames)["duplicate_count"] == ROW_COUNT
     assert result["frame_count"] == ROW_COUNT
+
+
+def test_rollback_of_two_of_three_workers_suspends_uploads(tmp_path):
+    with create_test_cluster(tmp_path, worker_count=3) as cluster:
+        site, backup = OperatedSite(cluster, "site_0", tmp_path), tmp_path / "backup"
+        workers = cluster.find_nodes(Role.WORKER, site.name)[1:]
+        site.client.upload_frames(site.write_frames(0))
+        site.run_command("backup", backup)
+        copy_disks(cluster, workers, "data", "copy")
+        site.client.upload_frames(site.write_frames(1))
+        site.run_until_labeled(1)
+        site.erase_nodes(Role.SITE_STORE)
+        copy_disks(cluster, workers, "copy", "data")
+        assert site.run_command("restore", backup, "--workers-intact")["are_uploads_suspended"]

@@ -1,6 +1,7 @@
 """Replaces a site's store and pool with a backup, without reusing any privacy budget."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -102,7 +103,7 @@ async def restore_site(
                 current, suspended_at=suspended_at, last_upload_at=last_upload_at
             )
         )
-        tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable())
+        tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable(), AccountTable)
         tables.append(await read_account_table(restore.other))
         token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
         await _start_generation(restore.staging, links)
@@ -124,25 +125,23 @@ async def restore_site(
     )
 
 
-async def _call_workers(links: WorkerLinks, path: str, message: T) -> list[T]:
+async def _call_workers(
+    links: WorkerLinks, path: str, message: object, reply_type: type[T]
+) -> list[T]:
     return [
-        await links.call(worker, path, message, type(message), TRANSFER_TIMEOUT_SECONDS)
+        await links.call(worker, path, message, reply_type, TRANSFER_TIMEOUT_SECONDS)
         for worker in links.list_worker_names()
     ]
 
 
 async def _read_ledger_replica(links: WorkerLinks) -> LedgerReplica | None:
-    replicas: list[LedgerReplica] = []
-    for worker in links.list_worker_names():
-        replicas += await links.call(
-            worker, LEDGER_READ_PATH, None, list[LedgerReplica], TRANSFER_TIMEOUT_SECONDS
-        )
-    return max(replicas, key=lambda replica: replica.position, default=None)
+    replies = await _call_workers(links, LEDGER_READ_PATH, None, list[LedgerReplica])
+    return max(itertools.chain(*replies), key=lambda replica: replica.position, default=None)
 
 
 async def _start_generation(staging: Store, links: WorkerLinks) -> None:
     """Supersede every watermark. The system time covers those on the servers' disks."""
-    watermarks = await _call_workers(links, WATERMARK_PATH, Watermark())
+    watermarks = await _call_workers(links, WATERMARK_PATH, Watermark(), Watermark)
     generation = max(time.time_ns(), *(watermark.generation + 1 for watermark in watermarks))
     await staging.commit({}, {GENERATION_KEY: codec.encode(generation)})
 

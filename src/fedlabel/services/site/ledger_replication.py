@@ -63,9 +63,10 @@ class LedgerReplicator:
         if base and base.position == replica.position:
             return
         send = partial(self._links.call, worker, LEDGER_WRITE_PATH)
-        if base and file_count < _MAX_FILE_COUNT:
+        if base:
             changes = await asyncio.to_thread(replica.extract_changes, base)
             file_count = await send(changes, int, _WRITE_TIMEOUT_SECONDS)
-        if not 0 < file_count < _MAX_FILE_COUNT:
+        # The limits differ, so that another worker can answer while one receives a whole ledger.
+        if not 0 < file_count < _MAX_FILE_COUNT + 9 * list(self._writers).index(worker):
             file_count = await send(replica, int, _WRITE_TIMEOUT_SECONDS)
         self._stored[worker] = replica, file_count

@@ -24,10 +24,12 @@ Table = TypeVar("Table", UnitAccounts, LabelAccounts)
 def _select_changed_rows(table: Table, base: Table) -> Table:
     if table is base:
         return type(table)()
-    rows, is_same = base.find_rows(table.units)
+    if not len(base.units):
+        return table
+    rows, is_changed = base.units.searchsorted(table.units), np.zeros(len(table.units), np.bool_)
     for column, base_column in zip(astuple(table), astuple(base), strict=True):
-        is_same[is_same] = column[is_same] == base_column[rows[is_same]]
-    return table.select_rows(~is_same)
+        is_changed |= column != base_column.take(rows, mode="clip")
+    return table.select_rows(is_changed)
 
 
 class LedgerReplica(msgspec.Struct, frozen=True):
@@ -97,7 +99,7 @@ class LedgerFiles:
                 old_path.unlink()
             return len(paths) + 1 if base else 1
 
-    def read_replicas(self) -> list[LedgerReplica]:
+    def read_replicas(self, _: None = None) -> list[LedgerReplica]:
         """Return the newest ledger, or nothing if a file is missing or corrupt."""
         with self._lock, contextlib.suppress(FormatError):
             if parts := [read_checked_file(path, LedgerReplica) for path in self._list_paths()]:

@@ -1,7 +1,11 @@
 """The worker process. It stores segments and answers the nodes of its own site."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from types import NoneType
+from typing import TypeVar
 
 import numpy as np
 from aiohttp import web
@@ -45,9 +49,33 @@ RECONCILE_INTERVAL_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 600.0
 PEER_IDLE_TIMEOUT_SECONDS = 5.0
 
+T = TypeVar("T")
+
 
 def _create_response(value: object) -> web.Response:
     return web.Response(body=codec.encode(value))
+
+
+def _create_route(
+    path: str, message_type: type[T], handle: Callable[[T], Awaitable[object]]
+) -> web.RouteDef:
+    async def handle_request(request: web.Request) -> web.Response:
+        return _create_response(await handle(codec.decode(await request.read(), message_type)))
+
+    return web.post(path, handle_request)
+
+
+def _create_recovery_routes(config: NodeConfig) -> list[web.RouteDef]:
+    """Serve the records that must outlive a loss or a rollback of the site store."""
+    watermarks, ledger = WatermarkStore(config.data_directory), LedgerFiles(config.data_directory)
+    create_threaded = partial(partial, asyncio.to_thread)
+    return [
+        _create_route(WATERMARK_PATH, Watermark, watermarks.exchange_watermark),
+        _create_route(ACCOUNT_TABLE_PATH, AccountTable, AccountFile(config).exchange_table),
+        _create_route(LEDGER_WRITE_PATH, LedgerReplica, create_threaded(ledger.write_replica)),
+        _create_route(LEDGER_READ_PATH, NoneType, create_threaded(ledger.read_replicas)),
+        _create_route(ERASED_UNITS_PATH, np.ndarray, create_threaded(merge_erased_units, config)),
+    ]
 
 
 @web.middleware
@@ -66,22 +94,17 @@ class _WorkerApi:
         encoder: BackgroundEncoder,
         queries: QueryRunner,
         replica: Replica,
-        config: NodeConfig,
     ) -> None:
         self._storage = storage
         self._encoder = encoder
         self._queries = queries
         self._replica = replica
-        self._watermarks = WatermarkStore(config.data_directory)
-        self._config = config
-        self._ledger_files = LedgerFiles(config.data_directory)
-        self._accounts = AccountFile(config)
         # Every thread that merges would retain a large malloc arena.
         self._merger = ThreadPoolExecutor(1, "merge", lower_thread_priority)
         self._writers = ThreadPoolExecutor(WRITER_THREAD_COUNT, "write")
         self._trimmer = IdleTrimmer()
 
-    def create_application(self) -> web.Application:
+    def create_application(self, config: NodeConfig) -> web.Application:
         application = web.Application(
             middlewares=[_translate_errors], client_max_size=MAX_REQUEST_BYTES
         )
@@ -89,14 +112,10 @@ class _WorkerApi:
         application.add_routes(
             [
                 web.get("/health", self._get_health),
-                web.post(messages.READ_PATH, self._read_shards),
-                web.post(messages.MERGE_PATH, self._merge_segments),
-                web.post(messages.HEARTBEAT_PATH, self._handle_heartbeat),
-                web.post(WATERMARK_PATH, self._exchange_watermark),
-                web.post(ACCOUNT_TABLE_PATH, self._exchange_accounts),
-                web.post(LEDGER_WRITE_PATH, self._write_ledger),
-                web.post(LEDGER_READ_PATH, self._read_ledger),
-                web.post(ERASED_UNITS_PATH, self._merge_erased_units),
+                _create_route(messages.READ_PATH, messages.ReadRequest, self._read_shards),
+                _create_route(messages.MERGE_PATH, messages.MergeRequest, self._merge_segments),
+                _create_route(messages.HEARTBEAT_PATH, messages.Heartbeat, self._handle_heartbeat),
+                *_create_recovery_routes(config),
                 web.get(messages.SCORER_PATH, self._get_scorer),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
                 web.get(segment_path, self._get_segment),
@@ -108,37 +127,16 @@ class _WorkerApi:
     async def _get_health(self, _: web.Request) -> web.Response:
         return web.json_response({"status": "ok"})
 
-    async def _read_shards(self, request: web.Request) -> web.Response:
-        read_request = codec.decode(await request.read(), messages.ReadRequest)
+    async def _read_shards(self, read_request: messages.ReadRequest) -> object:
         if read_request.scan and read_request.scan.request:
             self._encoder.set_scorer(read_request.scan.request.scorer)
-        return _create_response(await self._queries.run_request(read_request))
+        return await self._queries.run_request(read_request)
 
     async def _get_scorer(self, _: web.Request) -> web.Response:
         return _create_response([self._encoder.scorer] if self._encoder.scorer else [])
 
-    async def _handle_heartbeat(self, request: web.Request) -> web.Response:
-        heartbeat = codec.decode(await request.read(), messages.Heartbeat)
-        return _create_response(self._replica.handle_heartbeat(heartbeat))
-
-    async def _exchange_watermark(self, request: web.Request) -> web.Response:
-        watermark = codec.decode(await request.read(), Watermark)
-        return _create_response(await self._watermarks.exchange_watermark(watermark))
-
-    async def _exchange_accounts(self, request: web.Request) -> web.Response:
-        table = codec.decode(await request.read(), AccountTable)
-        return _create_response(await self._accounts.exchange_table(table))
-
-    async def _write_ledger(self, request: web.Request) -> web.Response:
-        replica = codec.decode(await request.read(), LedgerReplica)
-        return _create_response(await asyncio.to_thread(self._ledger_files.write_replica, replica))
-
-    async def _read_ledger(self, _: web.Request) -> web.Response:
-        return _create_response(await asyncio.to_thread(self._ledger_files.read_replicas))
-
-    async def _merge_erased_units(self, request: web.Request) -> web.Response:
-        units = codec.decode(await request.read(), np.ndarray)
-        return _create_response(await asyncio.to_thread(merge_erased_units, self._config, units))
+    async def _handle_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.WorkerReport:
+        return self._replica.handle_heartbeat(heartbeat)
 
     async def _list_segments(self, _: web.Request) -> web.Response:
         return _create_response(await asyncio.to_thread(self._storage.list_names))
@@ -158,11 +156,10 @@ class _WorkerApi:
         self._trimmer.schedule_trim()
         return _create_response(None)
 
-    async def _merge_segments(self, request: web.Request) -> web.Response:
-        merge_request = codec.decode(await request.read(), messages.MergeRequest)
+    async def _merge_segments(self, merge_request: messages.MergeRequest) -> SegmentEntry:
         entry = await asyncio.wrap_future(self._merger.submit(self._write_merged, merge_request))
         self._trimmer.schedule_trim()
-        return _create_response(entry)
+        return entry
 
     def _write_merged(self, request: messages.MergeRequest) -> SegmentEntry:
         # Without verification, a merge would give corrupt rows a valid checksum.
@@ -185,9 +182,9 @@ async def run_worker(config: NodeConfig) -> None:
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
         replica = Replica(storage, cache, encoder, session)
-        api = _WorkerApi(storage, encoder, queries, replica, config)
+        api = _WorkerApi(storage, encoder, queries, replica)
         runner = web.AppRunner(
-            api.create_application(),
+            api.create_application(config),
             access_log=None,
             handler_cancellation=True,
             keepalive_timeout=2 * transport.KEEPALIVE_SECONDS,

@@ -1,0 +1,61 @@
+# A replica of the ledger on the workers
+
+## Problem
+
+Three failures had one cause: after a restore, the site did not know what its lost rounds had done.
+
+- A restore with intact workers retired the whole pool, and compaction then deleted its frames.
+- `--workers-intact` was taken on trust, so rolled-back workers admitted lost groups a second time.
+- Labels that a second restore brought back were retired, because "no bound covers them".
+
+## Options
+
+| Option | Result |
+|---|---|
+| A public bound on tail charges, as for labels | My first plan. It cannot keep the pool: any unit may have been *picked* in a lost round, and P2 forbids a second expert. The bound also grows with every lost round, although few units pay in each. |
+| Each worker records the picks that it serves, and a public bound covers the tails | Keeps P2, but after hundreds of lost rounds no unit could pay for a tail sum. |
+| A write-ahead journal of each step's charges on the workers | Exact. But a failed write must either block the reply or drop the contribution, and one missing record voids the journal until the next backup. |
+| Copy the site's log records to the workers | The restore would need no special case. But records hold the learner's arrays and the picks' frames, so an erasure would have to redact them there too. |
+| **Copy the ledger's changed rows, best effort, and check the copy against the alliance's log** | Chosen. |
+
+Only the last was built. A copy of the state heals by itself: a worker that was down, restarted or
+emptied gets a whole ledger with the next reply. It knows nothing of query types, and does not depend
+on the age of the backup.
+
+The earlier journal said that rolled-back workers cannot be detected. That holds only inside the site.
+An upload that no round has used can be admitted again without harm, and a round that has used it is in
+the alliance's log. So the replica's position, compared with the attested head, decides exactly the
+cases that matter. The position includes the last *prepared* round, because a snapshot between two
+rounds would otherwise look like a crash before the next round's first step.
+
+## Details that mattered
+
+- **A crash within a round** leaves one logged step that the replica lacks, and the site cannot tell
+  whether it answered. Treating that as a rollback would cost the pool in ordinary crashes. The round
+  is aborted, so nothing was released, and every unit is charged that one step's public maximum.
+- **Sequences.** Recovered frames were ingested again, with new sequences. That was harmless while all
+  were retired. Now the ledger maps sequences to cohorts, so one copy path keeps them for all rows, and
+  the second path is gone. If the workers hold a later pool than the backup, their numbering wins.
+- **Some workers rolled back, and another current.** A counter of hashes in the manifest fails, because
+  later uploads to healthy shards hide the loss. But a frame and the hash of its id lie in different
+  shards, so a surviving row whose hash is missing shows it. This can miss an upload of a few frames.
+  The ledger then still excludes its picks, and only its statistics budget could be spent again.
+- **A second restore** now charges merged labels only if an earlier restore really lost label steps,
+  and then by the public bound since their backup.
+- **An interrupted upload** left the hashes of frames that had reached no disk. A restore kept them, and
+  the client's retry then counted those frames as duplicates. Hashes of uploads that no round has used
+  are now computed from the surviving rows.
+
+## Cost
+
+CPU time in one process, from comparing the tables to the written file, for one worker. A step changes
+1,000 pool rows and 10,000 labels. One run each, at a load average above 20 on 8 cores.
+
+| Pool rows in the ledger | Changes, first version | Changes, with one search and no masks | Whole ledger |
+|---|---|---|---|
+| 10,000 | 3.8 ms | 3.8 ms | 6 ms |
+| 300,000 | 22 ms | 12 ms | 47 ms |
+| 3,000,000 | 268 ms | 111 ms | 497 ms |
+
+A whole ledger is written about every 128 replies, at different times for each worker. The reply waits
+for the first acknowledgement only.
