@@ -4,7 +4,7 @@ import pytest
 
 from fedlabel.errors import ConflictError
 from fedlabel.storage.node.config import Role
-from tests.support.cluster import wait_until
+from tests.support.cluster import create_test_cluster, wait_until
 from tests.support.sites import ROW_COUNT, OperatedSite
 from tests.support.store import copy_disks
 
@@ -111,15 +111,17 @@ def test_backup_of_a_rolled_back_store_holds_every_earlier_upload(running_cluste
     assert result["frame_count"] == ROW_COUNT
 
 
-def test_rollback_of_two_of_three_workers_suspends_uploads(tmp_path):
+def test_current_ledger_replica_does_not_hide_a_rollback_of_workers(tmp_path):
     with create_test_cluster(tmp_path, worker_count=3) as cluster:
-        site, backup = OperatedSite(cluster, "site_0", tmp_path), tmp_path / "backup"
-        workers = cluster.find_nodes(Role.WORKER, site.name)[1:]
-        site.client.upload_frames(site.write_frames(0))
-        site.run_command("backup", backup)
-        copy_disks(cluster, workers, "data", "copy")
-        site.client.upload_frames(site.write_frames(1))
-        site.run_until_labeled(1)
-        site.erase_nodes(Role.SITE_STORE)
-        copy_disks(cluster, workers, "copy", "data")
-        assert site.run_command("restore", backup, "--workers-intact")["are_uploads_suspended"]
+        for name, rollback_count in ("site_0", 2), ("site_1", 3):
+            site, backup = OperatedSite(cluster, name, tmp_path), tmp_path / name
+            workers = cluster.find_nodes(Role.WORKER, name)[:rollback_count]
+            site.client.upload_frames(site.write_frames(0))
+            site.run_command("backup", backup)
+            copy_disks(cluster, workers, "data", "copy")
+            site.client.upload_frames(site.write_frames(1))
+            cluster.create_coordinator_client().run_round()
+            copy_disks(cluster, workers, "copy", "data")
+            cluster.create_coordinator_client().run_round()
+            site.erase_nodes(Role.SITE_STORE)
+            assert restore_site(site, backup, "--workers-intact")["are_uploads_suspended"]

@@ -88,8 +88,8 @@ class PoolRebuilder:
     ) -> bool:
         """Add the content of the files that `backup` does not list.
 
-        Return false if a shard has missed an upload up to `used_sequence` that others hold. That
-        shows because a frame and the hash of its id belong to different shards.
+        Return false if a shard has missed an upload up to `used_sequence`. If other shards hold
+        the upload, that shows because a frame and the hash of its id belong to different shards.
         """
         listed = {entry.digest for shard in backup.shards for entry in shard.segments}
         files = []
@@ -105,7 +105,7 @@ class PoolRebuilder:
             is_obsolete = parse_file_name(name).pool_id in backup.obsolete_pool_ids
             files.append((is_obsolete, segment.min_sequence, name))
         last_sequences = np.zeros(backup.shard_count, np.int64)
-        missed_sequences, max_sequence = last_sequences.copy(), used_sequence
+        missed_sequences, max_sequence = last_sequences.copy(), max(backup.sequence, 1)
         for is_obsolete, _, name in sorted(files):
             segment = await sources.read_segment(name)
             rows, expired = copier.select_new_rows(segment.get_rows()), segment.expired
@@ -132,9 +132,10 @@ class PoolRebuilder:
                 max(last_sequences.max(), expired.sequences.max(initial=max_sequence))
             )
         await self.manifests.update(
-            lambda current: replace(current, sequence=max(current.sequence, max_sequence))
+            lambda current: replace(current, sequence=max(used_sequence, max_sequence))
         )
-        return bool(np.all(missed_sequences <= np.maximum(last_sequences, backup.sequence)))
+        is_behind = missed_sequences > np.maximum(last_sequences, backup.sequence)
+        return used_sequence <= max_sequence and not is_behind.any()
 
     async def add_oldest_hashes(self, hashes: Probe, feature_count: int) -> None:
         """Store the unknown ones of `hashes`, as if they belonged to the site's first upload."""
