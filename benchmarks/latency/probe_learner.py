@@ -4,7 +4,7 @@ import numpy as np
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.learning.training.learner import DefaultLearner
+from fedlabel.learning.learner import DefaultLearner
 
 PROBE_QUERY = LabelQuery("probe", rho=1e-4, length=600)
 QUERIES_PER_ROUND = 30

@@ -21,9 +21,9 @@ from fedlabel.learning.interface import (
     RoundContext,
     UnitBatch,
 )
+from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.encoder import encode_features
-from fedlabel.learning.training.registry import create_learner
 
 TOTAL_RHO = 1.038
 _CHUNK_ROWS = 4096

@@ -7,12 +7,12 @@ import sys
 from pathlib import Path
 
 import numpy as np
+from fedlabel.learning.training.knowledge import read_knowledge
 
 from experiments.learning.central_run import CentralRun
 from experiments.learning.datasets import load_dataset
 from experiments.learning.harness import measure_precisions
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.training.knowledge import read_knowledge
 from fedlabel.learning.training.subspace import normalize_rows
 
 LABEL_COUNTS = (6, 15, 40)

@@ -5,7 +5,7 @@ from experiments.learning.central_run import CentralRun
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.model.metrics import compute_class_average_precision
-from fedlabel.learning.training.state import write_sections
+from fedlabel.learning.sections import write_sections
 from fedlabel.operations.migration.learner import convert_learner_state
 from tests.support.defect_data import draw_defects, measure_precisions
 

@@ -8,7 +8,7 @@ from fedlabel.core import codec
 from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.interface import LearnerSettings
-from fedlabel.learning.training.learner import DefaultLearner
+from fedlabel.learning.learner import DefaultLearner
 from fedlabel.services.coordinator.rounds import RoundRegistry, VersionReader
 from fedlabel.services.protocol import models
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes

@@ -3,8 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.learning.training.components import create_components, transfer_components
+from fedlabel.learning.model.components import create_components
 from fedlabel.learning.training.encoder_fitting import create_encoder_fit
+from fedlabel.learning.training.transfer import transfer_components
 
 
 def test_components_follow_the_width_of_an_embedding_with_the_same_projection():

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
+from fedlabel.learning.training.knowledge import read_knowledge
 
 from experiments.learning.central_run import CentralRun
 from fedlabel.learning.training import clustering
-from fedlabel.learning.training.knowledge import read_knowledge
 from tests.support.defect_data import draw_defects, measure_precisions, run_rounds
 
 

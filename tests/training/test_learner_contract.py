@@ -9,9 +9,9 @@ from experiments.learning.central_run import CentralRun, create_settings, sum_bl
 from fedlabel.core import codec
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.interface import LearnerState
+from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.training import clustering
-from fedlabel.learning.training.registry import create_learner
 from tests.support.defect_data import draw_defects, measure_precisions, run_rounds
 
 

@@ -10,9 +10,9 @@ from fedlabel.core.messages import PROTOCOL_VERSION, Versions
 from fedlabel.core.state import PublicState
 from fedlabel.learning.calendars import validate_calendar
 from fedlabel.learning.interface import Learner, LearnerSettings
+from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.pacing import validate_daily_budget
-from fedlabel.learning.training.registry import create_learner
 
 
 def compute_learner_settings(federation: Federation) -> LearnerSettings:

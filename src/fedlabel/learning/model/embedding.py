@@ -75,6 +75,10 @@ def compute_squared_norms(rows: np.ndarray) -> np.ndarray:
     return squared_norms[:, None]
 
 
+def normalize_rows(rows: np.ndarray) -> np.ndarray:
+    return np.asarray(rows / np.sqrt(compute_squared_norms(rows) + 1e-20))
+
+
 def compress_features(embedding: Embedding, raw: np.ndarray) -> np.ndarray:
     """Return `asinh((raw - centers) / scales)` as float32.
 

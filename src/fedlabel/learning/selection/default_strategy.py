@@ -1,161 +1,106 @@
-"""The default strategy: examples of each component, tests of candidate clusters, and outliers.
-
-journal/batch-learner.md has the measurements behind the constants.
-"""
+"""The default strategy: the likeliest units of each component, and a sample of the outliers."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
+from fedlabel.learning.hyperparameters import Hyperparameters, parse_hyperparameters
 from fedlabel.learning.interface import LearnerSettings
-from fedlabel.learning.selection import component_groups, strata
-from fedlabel.learning.selection.calibration import SOFTNESS, Allocation, UnitScores
+from fedlabel.learning.sections import join_columns
+from fedlabel.learning.selection import strata
+from fedlabel.learning.selection.public_model import MIN_DEFECT_LOGIT, FrameAnalysis, PublicModel
 from fedlabel.learning.selection.strata import MAX_STRATUM_COUNT, Strata
-from fedlabel.learning.training.bands import (
-    BAND_COUNT,
-    compute_typicalities,
-    estimate_defect_rates,
-    estimate_typicality_slope,
-)
-from fedlabel.learning.training.components import compute_strengths, get_projection_std
-from fedlabel.learning.training.knowledge import Knowledge
-from fedlabel.learning.training.naming import TEST_PICK_COUNT
-from fedlabel.learning.training.state import join_columns
-from fedlabel.learning.training.subspace import normalize_rows
 
-PEAK_LOGIT = -1.3
-EXCESS_SLOPE = 0.5
-"""Picks just outside a boundary teach as much as those on it, and hold fewer of the class."""
-PURITY_STRENGTHS = (0.04, 0.13, 0.35, 0.9)
-PURITIES = (0.3, 0.6, 0.85, 0.65)
-"""The share of its class among a component's picks. It peaks before the bias has been learned."""
-CHANCE_DIRECTION_COUNT = 8
-"""With this few directions, even a component of pure noise may point straight at a defect."""
-BAND_PURITIES = np.array([0.1, 0.15, 0.2, 0.3, 0.45, 0.6])
-"""The share of a band's picks that one unknown class may have, from the innermost band."""
-CLAIM_STDS = 1.8
-MAX_CLAIM_SCORE = 0.35
-"""A component claims its top 4% of the pool. The other units belong to their band's group."""
-CLASS_STDS = 3.0
-"""The assumed distance of a class from the pool, which weighs a component against the bands."""
-RATE_EXPONENT = 2
-"""Outliers are picked with this power of their rate, since information grows with the square."""
-CANDIDATE_SHARES = (0.1, 0.45)
-BAND_SHARES = (0.06, 0.12)
-"""Of the picks, when all classes are known and when none is. A changed camera fills the outer
-bands, so their share also bounds what it can capture."""
-DISMISSAL_COUNT = 40
-"""Once about one search's candidates have been dismissed, further ones are half as promising."""
-FILLER_DECAY = 0.4
-"""From band to band. In the outer ones, filler could be one site's unknown defect."""
-MIN_NEED = 0.1
-ADDITIONAL_NEED = 0.4
-IDLE_PENALTY = 0.2
-"""A class needs picks by its squared weakness. A second mode or an absent class may not exist."""
-MIN_CANDIDATE_STRATA = 8
-"""Enough for the tests of one batch."""
+SCORE_PER_STD = 8.0
+"""A score difference of 1 divides a weight by e, so ranks decide beyond an eighth of a deviation.
+"""
+FILLER_LOGIT = -4.0
+"""Exploration must not add to a class's picks, so it avoids frames with a probability over 2%."""
+OUTLIER_QUANTILE = 0.15
+OUTLIER_SHARE = 0.65
+"""Of the exploring picks. It is the outliers' share of the prior defect rate."""
+OUTLIER_PURITY = 0.1
+"""The share of one class that the outliers are assumed to hold at least."""
+_PRIOR_PICK_SHARE = 0.005
+_PRIOR_LABEL_COUNT = 20
+"""Measured purities lag, so a component with few labels counts as pure."""
 
 
-def _select_candidates(knowledge: Knowledge) -> np.ndarray:
-    """Return the indices of the likeliest candidates that have room for a stratum."""
-    count = MAX_STRATUM_COUNT - BAND_COUNT - np.count_nonzero(knowledge.components.information)
-    order = np.argsort(-knowledge.candidates.log_odds.max(axis=0), kind="stable")
-    return order[: max(int(count), MIN_CANDIDATE_STRATA)]
+def score_by_component(frames: FrameAnalysis, projections: np.ndarray) -> np.ndarray:
+    """Convert `projections`, in deviations. An explained frame belongs to its component alone."""
+    max_logits = frames.max_logits[:, None]
+    is_eligible = (max_logits < MIN_DEFECT_LOGIT) | (frames.logits == max_logits)
+    return np.where(is_eligible, SCORE_PER_STD * np.maximum(projections, 0), -np.inf)
 
 
-def _get_claim_score(knowledge: Knowledge) -> float:
-    std = get_projection_std(knowledge.embedding.direction_count)
-    return min(CLAIM_STDS * std, MAX_CLAIM_SCORE)
-
-
-def _allocate_tests(
-    knowledge: Knowledge, weakness: float, count: float, class_limit: float
+def limit_by_class(
+    model: PublicModel, weights: np.ndarray, purities: np.ndarray, count: float, class_limit: float
 ) -> np.ndarray:
-    """Return the picks of each candidate. `weakness` is the mean over the classes."""
-    candidates, class_count = knowledge.candidates, knowledge.components.classes.max()
-    promise = weakness**2 / (1 + (candidates.is_dismissed.sum() / DISMISSAL_COUNT) ** 2)
-    # Picks that the classes and the better bands have no room for cost nothing.
-    spare_count = count - class_limit / BAND_PURITIES.mean() * (class_count + BAND_COUNT / 2)
-    pick_count = max(np.interp(promise, (0, 1), CANDIDATE_SHARES) * count, spare_count)
-    # A test yields less than one frame of any given class, on average.
-    test_count = round(min(pick_count / TEST_PICK_COUNT, class_limit))
-    counts = np.zeros(len(candidates.radii))
-    counts[_select_candidates(knowledge)[:test_count]] = min(TEST_PICK_COUNT, class_limit)
-    return counts
+    """Divide up to `count` picks so that all classes expect equally many, up to `class_limit`."""
+    classes = model.components.classes
+    counts = weights / (np.bincount(classes, weights * purities)[classes] + 1e-12)
+    return np.asarray(counts * min(class_limit, count / (counts.sum() + 1e-12)))
 
 
 @dataclass(frozen=True)
 class DefaultStrategy:
-    """Its groups are the components, then the candidates, then the bands."""
+    """Its groups are the ordinary frames, the outliers, and then the components."""
 
     settings: LearnerSettings
-    uses_search = True
 
-    def create_strata(self, knowledge: Knowledge) -> Strata:
-        indices, candidates = _select_candidates(knowledge), knowledge.candidates
-        radii = candidates.radii[indices]
-        component_count = MAX_STRATUM_COUNT - BAND_COUNT - len(indices)
-        return join_columns(
-            component_groups.create_component_strata(knowledge, component_count),
-            strata.create_direction_strata(candidates.centroids[:, indices], radii, radii),
-            strata.create_band_strata(knowledge.embedding.direction_count, knowledge.bands.edges),
+    @cached_property
+    def _parameters(self) -> Hyperparameters:
+        return parse_hyperparameters(self.settings.options)
+
+    def create_strata(self, model: PublicModel) -> Strata:
+        bands = strata.create_band_strata(model.embedding.direction_count, model.pool.band_edges)
+        count, weight = MAX_STRATUM_COUNT - len(bands.biases), self._parameters.stratum_norm_weight
+        return join_columns(strata.create_component_strata(model, count, weight), bands)
+
+    def score_units(
+        self, model: PublicModel, features: np.ndarray, sample_rates: np.ndarray
+    ) -> list[np.ndarray]:
+        components, parameters = model.components, self._parameters
+        frames = model.analyze_frames(features)
+        log_rates = np.log(frames.cluster_rates)
+        log_rates -= parameters.novelty_exponent * np.log(frames.novelty_quantiles)
+        is_learned = components.label_counts > parameters.sufficient_label_count
+        logits = np.where(is_learned, -abs(frames.logits), frames.logits)
+        # By Bayes' rule, the prior rate counts for more while a component is mostly noise.
+        noise_shares = 1 - components.confidences * components.is_confirmed
+        slopes = parameters.novelty_weight * noise_shares / components.logit_stds
+        projections = components.standardize_logits(logits) + np.outer(log_rates, slopes)
+        # This keeps the top scores, and so the thresholds, about constant as a slope changes.
+        projections /= 1 + slopes / 2
+
+        is_normal = frames.max_logits < FILLER_LOGIT
+        is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE
+        scores = np.maximum(log_rates - np.log(sample_rates * model.pool.cluster_rate), 0)
+        is_member = is_normal[:, None] & np.column_stack([~is_outlier, is_outlier])
+        exploration = np.where(is_member, scores[:, None], -np.inf)
+        return [exploration, score_by_component(frames, projections)]
+
+    def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
+        components, parameters = model.components, self._parameters
+        is_confirmed, label_shares = components.is_confirmed, np.maximum(components.label_shares, 0)
+        pick_shares = model.pick_shares[2:]
+        pick_shares = np.pad(pick_shares, (0, len(label_shares) - len(pick_shares)))
+        # These count a class's labels from all groups, so a purity can exceed 1.
+        measured = (label_shares + _PRIOR_PICK_SHARE / 2) / (pick_shares + _PRIOR_PICK_SHARE)
+        anticipated = np.where(
+            is_confirmed,
+            measured + _PRIOR_LABEL_COUNT / (components.label_counts + 1),
+            (components.confidences / parameters.confirmation_confidence) ** 2,
         )
+        purities = np.maximum(measured, np.clip(anticipated, parameters.min_purity, 1))
 
-    def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
-        embedding, components, candidates, bands = knowledge
-        frames = knowledge.analyze_frames(features)
-        groups, scores, filler_weights, directions = component_groups.score_by_component(
-            knowledge, frames, PEAK_LOGIT, EXCESS_SLOPE
-        )
-        # By Bayes' rule, an outlier's log rate counts for more while a component is mostly noise.
-        std = get_projection_std(embedding.direction_count)
-        strengths = compute_strengths(components, embedding.direction_count)
-        slopes = (1 - strengths) * std / (CLASS_STDS * np.sqrt(strengths + 0.02))
-        rates = estimate_defect_rates(bands)
-        log_factors = estimate_typicality_slope(bands) * compute_typicalities(bands, frames.points)
-        scores += slopes[groups] * (np.log(rates / rates.max())[frames.band_indices] + log_factors)
-
-        min_score = _get_claim_score(knowledge)
-        rows = frames.is_unexplained & (scores < min_score)
-        groups[rows] = len(components.classes) + len(candidates.radii) + frames.band_indices[rows]
-        scores[rows] = min_score + SOFTNESS * RATE_EXPONENT * log_factors[rows]
-        directions[rows] = normalize_rows(frames.points[rows])
-
-        indices = np.flatnonzero(candidates.pick_counts)
-        projections = candidates.centroids.T[indices] @ frames.points.T
-        for index, values in zip(indices, projections, strict=True):
-            rows = frames.is_unexplained & (values > np.maximum(scores, candidates.radii[index]))
-            groups[rows], scores[rows] = len(components.classes) + index, values[rows]
-        filler_weights *= FILLER_DECAY**frames.band_indices
-        return UnitScores(groups, scores, filler_weights, directions)
-
-    def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
-        components = knowledge.components
-        strengths = compute_strengths(components, knowledge.embedding.direction_count)
-        weakness = float(np.mean(1 - strengths[~components.is_additional]))
-        test_counts = _allocate_tests(knowledge, weakness, count, class_limit)
-        other_count = count - test_counts.sum()
-
-        # Components that are mostly noise explore for each other, unless they are few.
-        share = np.interp(weakness, (0, 1), BAND_SHARES) + weakness**4 / (1 + len(strengths) ** 2)
-        band_count = other_count * (share if components.information.any() else 1)
-        weights = estimate_defect_rates(knowledge.bands) ** RATE_EXPONENT
-        max_band_counts = class_limit / BAND_PURITIES
-        band_counts = component_groups.divide_picks(band_count, weights, max_band_counts)
-
-        needs = (MIN_NEED + (1 - strengths) ** 2) / (1 + IDLE_PENALTY * components.idle_epochs)
-        needs[components.is_additional] *= ADDITIONAL_NEED
-        purities = np.interp(strengths, PURITY_STRENGTHS, PURITIES)
-        chance_purity = min(CHANCE_DIRECTION_COUNT / knowledge.embedding.direction_count, 1) ** 2
-        purities = np.maximum(purities, chance_purity * max(PURITIES))
-        examples = component_groups.allocate_by_component(
-            components, needs, other_count - band_counts.sum(), class_limit, purities
-        )
-        radii = np.pad(knowledge.candidates.radii, (len(needs), BAND_COUNT))
-        return Allocation(
-            count,
-            np.concatenate([examples.counts, test_counts, band_counts]),
-            np.concatenate([examples.max_counts, test_counts, max_band_counts]),
-            test_counts,
-            np.maximum(radii, _get_claim_score(knowledge)) - SOFTNESS,
-        )
+        weights = np.clip(1.5 * measured / parameters.min_purity, parameters.min_purity, 1)
+        weights /= 1 + (components.label_counts > parameters.sufficient_label_count)
+        weights = np.where(is_confirmed, weights, parameters.candidate_pick_weight)
+        weights *= components.precisions > 0
+        component_count = (1 - parameters.exploration_share) * count
+        counts = limit_by_class(model, weights, purities, component_count, class_limit)
+        other_count = count - counts.sum()
+        outlier_count = min(OUTLIER_SHARE * other_count, class_limit / OUTLIER_PURITY)
+        return np.concatenate([[other_count - outlier_count, outlier_count], counts])

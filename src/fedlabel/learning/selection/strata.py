@@ -6,11 +6,13 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 
-from fedlabel.learning.training.components import get_projection_std
+from fedlabel.learning.model.components import get_projection_std
+from fedlabel.learning.model.embedding import DIRECTION_GAIN
+from fedlabel.learning.selection.public_model import MIN_DEFECT_LOGIT, PublicModel
 
 MAX_STRATUM_COUNT = 32
 """Up to this many, the scan is limited by memory bandwidth and not by arithmetic."""
-DIRECTION_UNIT_COUNT = 2000
+DIRECTION_UNIT_COUNT = 5000
 """A direction claims at least about this many units, which is more than its tail needs."""
 BAND_SLOPE = 0.01
 """Bands have outputs near zero, so they get the frames that no direction claims."""
@@ -26,23 +28,32 @@ class Strata(msgspec.Struct, frozen=True):
     max_thresholds: np.ndarray
     """Each tail reaches down at least to this score. If it is too large then, it is sampled."""
 
-
-def estimate_tail_projection(direction_count: int, unit_count: float) -> float:
-    """Return the projection that `DIRECTION_UNIT_COUNT` of `unit_count` Gaussian units exceed."""
-    fraction = DIRECTION_UNIT_COUNT / (unit_count + 2 * DIRECTION_UNIT_COUNT)
-    return min(NormalDist().inv_cdf(1 - fraction) * get_projection_std(direction_count), 0.5)
+    @property
+    def is_band(self) -> np.ndarray:
+        return np.asarray(~self.weights[:-1].any(axis=0))
 
 
-def create_direction_strata(
-    directions: np.ndarray, floors: np.ndarray, max_thresholds: np.ndarray
-) -> Strata:
-    """Each unit column of `directions` claims the frames whose projection exceeds its floor."""
-    weights = np.pad(directions, ((0, 1), (0, 0)))
-    return Strata(weights, -floors, np.ones(len(floors)), floors, max_thresholds)
+def create_component_strata(model: PublicModel, max_count: int, norm_weight: float = 0) -> Strata:
+    """Return the strata of the trained components, in rotation if more than `max_count`.
+
+    A score is the projection, plus the norm score times `norm_weight` and the share of noise.
+    """
+    components, size = model.components, model.embedding.direction_count
+    norms = np.linalg.norm(components.weights[:size], axis=0)
+    rotation = model.strata_index * (max_count | 1)
+    indices = np.sort(np.roll(np.flatnonzero(norms > 1e-3), rotation)[:max_count])
+    boundaries = (MIN_DEFECT_LOGIT - components.biases[indices]) / (DIRECTION_GAIN * norms[indices])
+    boundaries = np.where(components.is_confirmed[indices], np.clip(boundaries, 0, 1), 1)
+    fraction = DIRECTION_UNIT_COUNT / (model.pool.unit_count + 2 * DIRECTION_UNIT_COUNT)
+    tail_projection = NormalDist().inv_cdf(1 - fraction) * get_projection_std(size)
+    floors = np.minimum(boundaries, min(tail_projection, 0.5))
+    gains = norm_weight * (1 - (components.confidences * components.is_confirmed)[indices])
+    weights = np.vstack([components.weights[:size, indices] / norms[indices], -(2**0.5) * gains])
+    return Strata(weights, gains - floors, np.ones(len(floors)), floors, boundaries)
 
 
 def create_band_strata(direction_count: int, edges: np.ndarray) -> Strata:
-    """Divide the pool at the norm scores `edges`, and sample each part evenly."""
+    """Divide the pool at `edges` of the norm score, which is 0 at the usual norm and at most 1."""
     slopes = BAND_SLOPE * np.arange(1, len(edges) + 2)
     intercepts = -BAND_SLOPE * np.append(0, np.cumsum(edges))
     weights = np.zeros((direction_count + 1, len(slopes)))

@@ -6,30 +6,44 @@ from typing import Protocol
 import numpy as np
 
 from fedlabel.learning.interface import LearnerSettings
-from fedlabel.learning.selection import component_groups
-from fedlabel.learning.selection.calibration import Allocation, UnitScores
-from fedlabel.learning.selection.default_strategy import DefaultStrategy
-from fedlabel.learning.selection.strata import MAX_STRATUM_COUNT, Strata, create_band_strata
-from fedlabel.learning.training.knowledge import Knowledge
-from fedlabel.learning.training.plugins import Factory, find_factory
-from fedlabel.learning.training.state import join_columns
+from fedlabel.learning.plugins import Factory, find_factory
+from fedlabel.learning.sections import join_columns
+from fedlabel.learning.selection.default_strategy import (
+    FILLER_LOGIT,
+    DefaultStrategy,
+    limit_by_class,
+    score_by_component,
+)
+from fedlabel.learning.selection.public_model import PublicModel
+from fedlabel.learning.selection.strata import (
+    MAX_STRATUM_COUNT,
+    Strata,
+    create_band_strata,
+    create_component_strata,
+)
 
 
 class Strategy(Protocol):
-    """Every site calls these with the same public arguments, and must get the same results."""
+    """Every site calls these with the same public arguments, and must get the same results.
 
-    @property
-    def uses_search(self) -> bool:
-        """Whether the learner must keep the candidates and bands of `Knowledge` up to date."""
+    A strategy picks the top units of several groups. Group 0 makes up for what the others lack.
+    A group should keep its index and the scale of its scores, because its threshold is reused.
+    """
 
-    def create_strata(self, knowledge: Knowledge) -> Strata:
+    def create_strata(self, model: PublicModel) -> Strata:
         """Return the linear strata whose tails hold the units that are worth scoring."""
 
-    def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
-        """Row i of the result may depend only on row i of the raw `features`."""
+    def score_units(
+        self, model: PublicModel, features: np.ndarray, sample_rates: np.ndarray
+    ) -> list[np.ndarray]:
+        """Return matrices with one column for each group. In each, a unit joins its best group.
 
-    def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
-        """Divide `count` picks. No defect class may expect more than `class_limit` of them."""
+        A score is a log weight: at least 0, or -inf. Row i may depend only on row i of the raw
+        `features`, and on the rate at which its tail was sampled.
+        """
+
+    def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
+        """Divide `count` picks among the groups. No class may expect more than `class_limit`."""
 
 
 @dataclass(frozen=True)
@@ -37,36 +51,42 @@ class RandomStrategy:
     """Every unit is equally likely."""
 
     settings: LearnerSettings
-    uses_search = False
 
-    def create_strata(self, knowledge: Knowledge) -> Strata:
-        return create_band_strata(knowledge.embedding.direction_count, np.zeros(0))
+    def create_strata(self, model: PublicModel) -> Strata:
+        return create_band_strata(model.embedding.direction_count, np.zeros(0))
 
-    def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
-        zeros = np.zeros(len(features), np.int64)
-        return UnitScores(zeros, zeros, np.ones(len(features)), np.zeros((len(features), 1)))
+    def score_units(
+        self, model: PublicModel, features: np.ndarray, sample_rates: np.ndarray
+    ) -> list[np.ndarray]:
+        return [np.zeros((len(features), 1))]
 
-    def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
-        return Allocation(count, np.zeros(1), np.zeros(1))
+    def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
+        return np.array([count])
 
 
 class MarginStrategy(RandomStrategy):
-    """Uncertainty sampling, evenly over the components. It is random until one is trained."""
+    """Uncertainty sampling, evenly over the components. Random normal frames fill the rest."""
 
-    def create_strata(self, knowledge: Knowledge) -> Strata:
-        components = component_groups.create_component_strata(knowledge, MAX_STRATUM_COUNT - 1)
-        return join_columns(components, super().create_strata(knowledge))
+    def create_strata(self, model: PublicModel) -> Strata:
+        components = create_component_strata(model, MAX_STRATUM_COUNT - 1)
+        return join_columns(components, super().create_strata(model))
 
-    def score_units(self, knowledge: Knowledge, features: np.ndarray) -> UnitScores:
-        frames = knowledge.analyze_frames(features)
-        return component_groups.score_by_component(knowledge, frames, peak_logit=0, excess_slope=1)
+    def transform_logits(self, logits: np.ndarray) -> np.ndarray:
+        """Return the values by which each component ranks the units."""
+        return np.asarray(-abs(logits))
 
-    def allocate_picks(self, knowledge: Knowledge, count: float, class_limit: float) -> Allocation:
-        """Up to two thirds of the frames at a class's boundary belong to it."""
-        components, weights = knowledge.components, np.ones(len(knowledge.components.classes))
-        return component_groups.allocate_by_component(
-            components, weights, count, class_limit, 2 / 3
-        )
+    def score_units(
+        self, model: PublicModel, features: np.ndarray, sample_rates: np.ndarray
+    ) -> list[np.ndarray]:
+        frames = model.analyze_frames(features)
+        projections = model.components.standardize_logits(self.transform_logits(frames.logits))
+        filler = np.where(frames.max_logits < FILLER_LOGIT, -np.log(sample_rates), -np.inf)
+        return [filler[:, None], score_by_component(frames, projections)]
+
+    def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
+        weights = 1.0 * (model.components.label_counts > 1)
+        counts = limit_by_class(model, weights, np.ones(len(weights)), count, class_limit)
+        return np.append(max(count - counts.sum(), 0), counts)
 
 
 _STRATEGIES: dict[str, Factory[Strategy]] = {

@@ -72,13 +72,13 @@ def read_histogram(
 
 
 def choose_tails(
-    strata: Strata, histogram: Histogram, unit_count: float, min_fraction: float, age_days: float
+    strata: Strata, histogram: Histogram, unit_count: float, age_days: float
 ) -> TailSample:
     """Sample about `unit_count` units from tails that each hold `min_fraction` of the pool."""
     counts, certain_counts, bin_std = histogram
     pool_count = certain_counts[:, 0].sum()
     fair_depth = compute_fair_limit(certain_counts[:, 0], _DEPTH_SHARE * unit_count)
-    depth = max(fair_depth, 2 * SIGNIFICANCE * bin_std, min_fraction * pool_count)
+    depth = max(fair_depth, 2 * SIGNIFICANCE * bin_std)
     is_deep = (certain_counts > depth) & (strata.max_thresholds[:, None] >= SCORE_EDGES)
     indices = np.maximum(is_deep.sum(axis=1) - 1, 0) * (pool_count > unit_count)
     tail_counts = np.maximum(counts[np.arange(len(indices)), indices], 1)

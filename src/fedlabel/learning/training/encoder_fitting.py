@@ -1,7 +1,7 @@
-"""Learns the embedding, and with it the encoder, from private sums over the unlabeled pool.
+"""Learns the embedding and the codebook from private sums over the unlabeled pool.
 
-A fit is a sequence of queries within one round. It reads only the units that were admitted after
-the previous fit, so each unit pays for one fit in its life.
+A fit is a sequence of queries. It reads only the units that were admitted after the previous fit,
+so each unit pays for one fit in its life.
 """
 
 import math
@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.mechanisms.sums import CountQuery, SampleQuery
 from fedlabel.learning.interface import LearnerSettings, RoundContext
+from fedlabel.learning.model.codebook import Codebook, create_codebook
 from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
-from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT
-from fedlabel.learning.training import scaling, subspace, whitening
+from fedlabel.learning.training import clustering, scaling, subspace, whitening
 
-FIT_SHARES = (0.75, 0.5)
+FIT_SHARES = (0.8, 0.7)
 """Of the statistics budget, for a small pool and for a sufficient one. Histograms need the rest."""
 COUNT_SHARE = 0.002
 """Detects a pool of 250 units. The count intervals grow, so a unit pays for about 40 counts."""
@@ -46,6 +46,8 @@ class Step(StrEnum):
     COVARIANCE = auto()
     FINAL_COVARIANCE = auto()
     NORM = auto()
+    CELLS = auto()
+    QUANTILES = auto()
 
 
 _STEPS = (
@@ -58,6 +60,11 @@ _STEPS = (
     (Step.COVARIANCE, 0.12),
     (Step.FINAL_COVARIANCE, 0.34),
     (Step.NORM, 0.015),
+    (Step.CELLS, 0.02),
+    (Step.CELLS, 0.03),
+    (Step.CELLS, 0.04),
+    (Step.CELLS, 0.07),
+    (Step.QUANTILES, 0.01),
 )
 """The steps after the range search, with their relative budgets. Later ones correct earlier."""
 _FIRST_WHITENING_INDEX = 3
@@ -67,6 +74,7 @@ class EncoderFit(msgspec.Struct, frozen=True):
     """The state of the running or last fit."""
 
     draft: Embedding
+    codebook: Codebook
     ranges: np.ndarray
     means: np.ndarray
     """Of the compressed features."""
@@ -82,6 +90,14 @@ class EncoderFit(msgspec.Struct, frozen=True):
     count_round_index: int = -1
     """The round of the last count of those units."""
     age_days: float = 0.0
+    is_pending: bool = True
+    """Whether `draft` is final and not yet in use."""
+    notice_round_count: int = 0
+    """The rounds until it is used, or -1 before a scan has announced it to the workers."""
+
+    @property
+    def is_first(self) -> bool:
+        return self.first_round_index == 0
 
     @property
     def step(self) -> Step:
@@ -94,7 +110,7 @@ def create_encoder_fit(feature_count: int) -> EncoderFit:
     projection = subspace.create_initial_projection(feature_count)
     width = projection.shape[1]
     draft = Embedding(zeros, zeros + 4, projection * width**-0.5, zeros[:width])
-    return EncoderFit(draft, np.zeros((0, 2)), zeros)
+    return EncoderFit(draft, create_codebook(width), np.zeros((0, 2)), zeros)
 
 
 def _select_range_features(features: np.ndarray) -> np.ndarray:
@@ -123,6 +139,10 @@ def _compute_unit_vectors(fit: EncoderFit, features: np.ndarray) -> list[OuterPr
             rows = whitening.compute_diagonal_rows(whitened)
         case Step.SCALE | Step.NORM:
             rows = whitening.compute_norm_rows(whitened)
+        case Step.CELLS:
+            return [clustering.compute_cell_vectors(fit.codebook, whitened)]
+        case Step.QUANTILES:
+            rows = clustering.compute_quantile_rows(fit.codebook, whitened)
         case _:
             rows = whitening.append_weight_column(whitened)
             return [OuterProduct(rows, rows)]
@@ -147,14 +167,21 @@ def _get_required_count(fit: EncoderFit, settings: LearnerSettings, age_days: fl
 
 
 def _is_count_due(fit: EncoderFit, settings: LearnerSettings, context: RoundContext) -> bool:
-    age = context.round_index - fit.first_round_index
+    age = (context.round_index - fit.first_round_index) * (context.assigned_estimate > 0)
     # Before the first fit, a late count costs more than a frequent one.
     interval = min(1 + age // (4 if fit.unit_count else 32), MAX_COUNT_INTERVAL)
     return (
-        context.admission_round_index > fit.count_round_index
+        not fit.is_pending
+        and context.admission_round_index > fit.count_round_index
         and context.round_index >= fit.count_round_index + interval
         and _get_required_count(fit, settings, context.age_days) < math.inf
     )
+
+
+def _count_sampled_units(fit: EncoderFit) -> float:
+    max_values = _MAX_SAMPLE_VALUES if fit.is_range_final else _MAX_RANGE_VALUES
+    width = min(fit.draft.feature_count, subspace.SKETCH_WIDTH)
+    return min(fit.unit_count, MAX_SAMPLE_COUNT, max_values / width)
 
 
 def plan_fit_query(
@@ -164,10 +191,7 @@ def plan_fit_query(
         if not _is_count_due(fit, settings, context):
             return None
         return CountQuery("new_units", COUNT_SHARE * settings.statistics_rho, fit.first_round_index)
-    max_values = _MAX_SAMPLE_VALUES if fit.is_range_final else _MAX_RANGE_VALUES
-    sample_count = min(
-        fit.unit_count, MAX_SAMPLE_COUNT, max_values / min(settings.feature_count, 512)
-    )
+    sample_count = _count_sampled_units(fit)
     if fit.is_range_final:
         shares = [share for _, share in _STEPS[fit.step_index :]]
         rho = fit.rho_left * shares[0] / sum(shares)
@@ -177,7 +201,7 @@ def plan_fit_query(
     return SampleQuery(fit.step.value, rho, 0, sample_rate, fit.first_round_index)
 
 
-def apply_unit_count(
+def _apply_unit_count(
     fit: EncoderFit, settings: LearnerSettings, context: RoundContext, rho: float, total: float
 ) -> EncoderFit:
     """Start a fit if enough units have been admitted."""
@@ -212,17 +236,22 @@ def _apply_range_sum(fit: EncoderFit, total: np.ndarray) -> EncoderFit:
     size = fit.draft.feature_count
     if size > MAX_RANGE_FEATURES:
         ranges, is_resolved = np.tile(ranges.mean(axis=0), (size, 1)), np.ones(size, bool)
-    # A random subspace of almost all dimensions is as good as the principal one.
-    step_index = 0 if size > 1.25 * MAX_PROJECTED_COUNT else _FIRST_WHITENING_INDEX
+    step_index = 0 if size > subspace.MIN_REDUCED_COUNT else _FIRST_WHITENING_INDEX
     draft = scaling.create_embedding(ranges, is_resolved)
     return replace(fit, draft=draft, is_range_final=True, step_index=step_index)
 
 
-def apply_fit_sum(
-    fit: EncoderFit, context: RoundContext, rho: float, total: np.ndarray
+def apply_sum(
+    fit: EncoderFit,
+    settings: LearnerSettings,
+    context: RoundContext,
+    query: CountQuery | SampleQuery,
+    total: np.ndarray,
 ) -> EncoderFit:
-    """`total` is in noise standard deviations. When the fit stops, its draft is final."""
-    fit, draft = replace(fit, rho_left=fit.rho_left - rho), fit.draft
+    if isinstance(query, CountQuery):
+        return _apply_unit_count(fit, settings, context, query.rho, total.item())
+    total = total / settings.noise_std
+    fit, draft = replace(fit, rho_left=fit.rho_left - query.rho), fit.draft
     match fit.step:
         case Step.RANGES:
             return _apply_range_sum(fit, total)
@@ -240,10 +269,17 @@ def apply_fit_sum(
         case Step.FINAL_COVARIANCE:
             draft = whitening.restore_variance(whitening.whiten_embedding(draft, total))
         case Step.NORM:
+            draft = whitening.rescale_embedding(draft, total, 1)
+            count = _count_sampled_units(fit)
+            fit = replace(fit, codebook=clustering.start_clustering(draft.direction_count, count))
+        case Step.CELLS:
+            fit = replace(fit, codebook=clustering.apply_cell_sum(fit.codebook, total))
+        case Step.QUANTILES:
             return replace(
                 fit,
-                draft=whitening.rescale_embedding(draft, total, 1),
+                codebook=clustering.apply_quantile_sum(fit.codebook, total),
                 is_running=False,
+                is_pending=True,
                 first_round_index=context.round_index + 1,
                 count_round_index=context.round_index,
                 age_days=context.age_days,

@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.training.subspace import create_initial_projection
+from fedlabel.learning.training.subspace import MIN_REDUCED_COUNT, create_initial_projection
 
 LINEAR_BIN_COUNT = 14
 MIN_RESOLVED_BINS = 3
@@ -24,6 +24,9 @@ OUTLIER_THRESHOLDS = (4.0, -4.0, 2.0, -2.0)
 """As many pairs are used as fit in `MAX_OUTLIER_COLUMNS`, so wide embeddings get none."""
 MAX_PRODUCT_FEATURES = 20
 """Wider embeddings get no product columns, whose number grows with the square of the width."""
+MAX_SHARED_SCALE_RATIO = 16
+"""Wide features whose quartiles of width differ less share one scale. Standardizing each output of
+a network would fill the principal subspace with its rarely active ones."""
 
 _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
 
@@ -87,10 +90,13 @@ def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
         widths > np.abs(centers) * np.finfo(np.float32).eps + _MAGNITUDES[1]
     )
     default_width = np.median(widths[is_varying]) if is_varying.any() else 1.0
-    projection = create_initial_projection(size)
+    scales = np.where(is_varying, widths, np.maximum(widths, default_width))
+    projection, (lower, upper) = create_initial_projection(size), np.quantile(scales, [0.25, 0.75])
+    if size > MIN_REDUCED_COUNT and upper < MAX_SHARED_SCALE_RATIO * lower:
+        scales = np.maximum(scales / MAX_SHARED_SCALE_RATIO, upper)
     return Embedding(
         centers=centers.astype(np.float32),
-        scales=np.where(is_varying, widths, np.maximum(widths, default_width)).astype(np.float32),
+        scales=scales.astype(np.float32),
         projection=projection,
         offsets=np.zeros(projection.shape[1], np.float32),
         outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],

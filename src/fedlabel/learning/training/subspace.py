@@ -7,17 +7,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
-from fedlabel.learning.model.embedding import Embedding, compute_squared_norms
+from fedlabel.learning.model.embedding import Embedding, normalize_rows
 from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT
 
+MIN_REDUCED_COUNT = 1.25 * MAX_PROJECTED_COUNT
+"""Up to this width, a random subspace is as good as the principal one."""
 SKETCH_WIDTH = 512
 """Wider features are first projected at random to this width, which bounds the vector length."""
 COMPRESSED_GAIN = 4.0
 """Gives a compressed feature, whose central 90% have a width of 1, a variance of about 1."""
-
-
-def normalize_rows(rows: np.ndarray) -> np.ndarray:
-    return np.asarray(rows / np.sqrt(compute_squared_norms(rows) + 1e-20))
 
 
 def _orthonormalize_columns(matrix: np.ndarray) -> np.ndarray:

@@ -1,7 +1,9 @@
 """Typed sections of the flat array dictionary that the protocol stores for a learner."""
 
 import functools
-from typing import Any, TypeVar, get_origin, get_type_hints
+import operator
+from collections.abc import Callable
+from typing import Any, TypeVar, cast, get_origin, get_type_hints
 
 import msgspec
 import numpy as np
@@ -10,16 +12,16 @@ from fedlabel.learning.interface import LearnerState
 
 SectionT = TypeVar("SectionT", bound=msgspec.Struct)
 
-_get_field_types = functools.cache(get_type_hints)
 
-
-def _read_value(state: LearnerState, key: str, value_type: Any) -> Any:
+@functools.cache
+def _create_reader(key: str, value_type: Any) -> Callable[[LearnerState], Any]:
     if value_type is np.ndarray:
-        return state[key]
+        return operator.itemgetter(key)
     if get_origin(value_type) is None and issubclass(value_type, msgspec.Struct):
-        fields = _get_field_types(value_type).items()
-        return value_type(*(_read_value(state, f"{key}.{name}", hint) for name, hint in fields))
-    return value_type(state[key].tolist())
+        hints = get_type_hints(value_type)
+        readers = [_create_reader(f"{key}.{name}", hint) for name, hint in hints.items()]
+        return lambda state: value_type(*[read_field(state) for read_field in readers])
+    return lambda state: value_type(state[key].tolist())
 
 
 def _write_value(key: str, value: object) -> LearnerState:
@@ -33,18 +35,16 @@ def _write_value(key: str, value: object) -> LearnerState:
 
 def read_section(state: LearnerState, section_type: type[SectionT]) -> SectionT:
     """Build a struct of arrays, numbers, tuples and structs from the arrays named `Type.field`."""
-    section: SectionT = _read_value(state, section_type.__name__, section_type)
+    section: SectionT = _create_reader(section_type.__name__, cast(Any, section_type))(state)
     return section
 
 
 def join_columns(first: SectionT, *others: SectionT) -> SectionT:
     """Concatenate structs of arrays along the last axis."""
     fields = zip(*map(msgspec.structs.astuple, (first, *others)), strict=True)
-    return type(first)(*map(np.hstack, fields))
-
-
-def select_columns(section: SectionT, indices: np.ndarray) -> SectionT:
-    return type(section)(*(array[..., indices] for array in msgspec.structs.astuple(section)))
+    return type(first)(
+        *(np.hstack(f) if isinstance(f[0], np.ndarray) else join_columns(*f) for f in fields)
+    )
 
 
 def write_sections(*sections: msgspec.Struct) -> LearnerState:

@@ -1,0 +1,198 @@
+"""The default learner, which combines encoder fitting, the optimizer and selection.
+
+An ordinary round has one step, with the label sum and the calibration of the picks.
+docs/learning.md describes the algorithm.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.mechanisms.sums import (
+    CountQuery,
+    LabelQuery,
+    LearnerQuery,
+    SampleQuery,
+    TailQuery,
+)
+from fedlabel.learning.hyperparameters import parse_hyperparameters
+from fedlabel.learning.interface import (
+    LabelBatch,
+    Learner,
+    LearnerSettings,
+    LearnerState,
+    PickPlan,
+    RoundContext,
+    UnitBatch,
+)
+from fedlabel.learning.model.classifier import Classifier
+from fedlabel.learning.model.codebook import create_codebook
+from fedlabel.learning.model.components import Components, create_components
+from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.model.encoder import create_encoder
+from fedlabel.learning.model.scorer import Scorer
+from fedlabel.learning.plugins import Factory, find_factory
+from fedlabel.learning.sections import join_columns, read_section, write_sections
+from fedlabel.learning.selection.public_model import PoolSummary
+from fedlabel.learning.selection.selector import Selector
+from fedlabel.learning.selection.strata import Strata
+from fedlabel.learning.training import encoder_fitting
+from fedlabel.learning.training.encoder_fitting import EncoderFit
+from fedlabel.learning.training.optimizer import Optimizer, Schedule, create_schedule
+from fedlabel.learning.training.statistics import Statistics, create_statistics
+from fedlabel.learning.training.subspace import reduce_embedding
+from fedlabel.learning.training.transfer import transfer_components
+
+ENCODER_NOTICE_ROUNDS = 3
+"""From the scan that announces a new encoder, workers have this long to apply it."""
+MIN_POOL_COUNT = 500
+"""A smaller pool cannot be counted through the noise."""
+
+
+class DefaultLearner:
+    """Implements `fedlabel.learning.interface.Learner`."""
+
+    version = 3
+
+    def __init__(self, settings: LearnerSettings) -> None:
+        parameters = parse_hyperparameters(settings.options)
+        self._settings = settings
+        self._optimizer = Optimizer(settings, parameters)
+        self._selector = Selector(settings, parameters)
+
+    def update_state(self, state: LearnerState) -> LearnerState:
+        current = state
+        if not current:
+            fit = encoder_fitting.create_encoder_fit(self._settings.feature_count)
+            components = create_components(fit.draft, np.arange(1, self._settings.class_count))
+            current = write_sections(fit, fit.draft, components, create_schedule())
+        fit = read_section(current, EncoderFit)
+        if fit.is_pending and fit.notice_round_count == 0:
+            current = current | self._install_embedding(current)
+        elif fit.is_pending and fit.notice_round_count > 0:
+            fit = replace(fit, notice_round_count=fit.notice_round_count - 1)
+            current = current | write_sections(fit)
+        current = current | self._add_classes(current) | self._selector.install_strata(current)
+        return _select_changes(state, current)
+
+    def plan_queries(self, state: LearnerState, context: RoundContext) -> list[LearnerQuery]:
+        fit = read_section(state, EncoderFit)
+        fit_query = encoder_fitting.plan_fit_query(fit, self._settings, context)
+        if fit_query and fit.is_first:
+            return [self._set_length(state, fit_query)]
+        schedule = self._optimizer.plan_round(state, context)
+        # After a large batch, picks wait for the new model. A later fit takes one sum in a round.
+        is_waiting = schedule.remaining_step_count and schedule.is_multistep
+        queries = (
+            None if is_waiting else self._selector.plan_query(state, context),
+            self._optimizer.plan_query(schedule) if schedule.remaining_step_count else None,
+            None if context.query_index else fit_query,
+        )
+        return [self._set_length(state, query) for query in queries if query]
+
+    def apply_sum(
+        self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
+    ) -> LearnerState:
+        fit = read_section(state, EncoderFit)
+        if isinstance(query, LabelQuery):
+            current = self._apply_label_sum(state, context, query, total)
+        elif isinstance(query, CountQuery | SampleQuery):
+            new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
+            current = state | write_sections(new_fit)
+            if fit.is_first and new_fit.is_pending:
+                current |= self._install_embedding(current)
+        else:
+            current = state | self._selector.apply_sum(state, context, query, total)
+            if fit.is_pending and fit.notice_round_count < 0:
+                current |= write_sections(
+                    replace(fit, notice_round_count=ENCODER_NOTICE_ROUNDS - 1)
+                )
+        return _select_changes(state, current)
+
+    def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
+        return self._selector.plan_picks(state, context)
+
+    def create_scorer(self, state: LearnerState) -> Scorer:
+        strata, fit = read_section(state, Strata), read_section(state, EncoderFit)
+        return Scorer(
+            create_encoder(read_section(state, Embedding)),
+            strata.weights.astype(np.float32),
+            strata.biases.astype(np.float32),
+            strata.score_gains.astype(np.float32),
+            strata.score_offsets.astype(np.float32),
+            create_encoder(fit.draft) if fit.is_pending else None,
+        )
+
+    def compute_pool_vectors(
+        self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
+    ) -> list[OuterProduct]:
+        if isinstance(query, TailQuery):
+            return self._selector.compute_vectors(state, query, batch)
+        fit = read_section(state, EncoderFit)
+        return encoder_fitting.compute_fit_vectors(fit, query.rho, batch.features)
+
+    def compute_label_vectors(
+        self, state: LearnerState, query: LabelQuery, batch: LabelBatch
+    ) -> list[OuterProduct]:
+        return self._optimizer.compute_vectors(state, query, batch)
+
+    def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        return self._selector.compute_probabilities(state, batch)
+
+    def export_classifier(self, state: LearnerState) -> Classifier:
+        embedding, components = read_section(state, Embedding), read_section(state, Components)
+        return Classifier(embedding, components.weights, components.biases, components.classes)
+
+    def _apply_label_sum(
+        self, state: LearnerState, context: RoundContext, query: LabelQuery, total: np.ndarray
+    ) -> LearnerState:
+        pool_count = max(read_section(state, PoolSummary).unit_count, MIN_POOL_COUNT)
+        pool_count = max(pool_count, read_section(state, EncoderFit).unit_count)
+        current = state | self._optimizer.apply_sum(state, context, query, total, pool_count)
+        schedule = read_section(current, Schedule)
+        current |= self._selector.record_training(current, schedule.step_size)
+        if schedule.is_multistep and not schedule.remaining_step_count:
+            current |= self._selector.install_strata(current)
+        return current
+
+    def _add_classes(self, state: LearnerState) -> LearnerState:
+        components = read_section(state, Components)
+        classes = np.arange(components.classes.max() + 1, self._settings.class_count)
+        if not len(classes):
+            return {}
+        added = create_components(read_section(state, Embedding), classes)
+        statistics = join_columns(read_section(state, Statistics), create_statistics(added))
+        return write_sections(join_columns(components, added), statistics)
+
+    def _install_embedding(self, state: LearnerState) -> LearnerState:
+        """Return all sections that depend on the embedding, for that of the last fit."""
+        fit, components = read_section(state, EncoderFit), read_section(state, Components)
+        new = reduce_embedding(fit.draft, components.weights)
+        codebook = fit.codebook if new is fit.draft else create_codebook(new.direction_count)
+        components = transfer_components(components, read_section(state, Embedding), new)
+        fit = replace(fit, draft=new, codebook=codebook, is_pending=False, notice_round_count=-1)
+        sections = write_sections(fit, new, codebook, components, create_statistics(components))
+        return sections | self._selector.create_sections(new, components, codebook, fit.unit_count)
+
+    def _set_length(self, state: LearnerState, query: LearnerQuery) -> LearnerQuery:
+        """Take the vector length of a clipped sum from the vectors of an empty batch."""
+        features, column = np.zeros((0, self._settings.feature_count), np.float32), np.zeros(0, int)
+        if isinstance(query, LabelQuery):
+            blocks = self.compute_label_vectors(state, query, LabelBatch(features, *[column] * 3))
+        elif isinstance(query, SampleQuery | TailQuery):
+            blocks = self.compute_pool_vectors(state, query, UnitBatch(features, *[column] * 3))
+        else:
+            return query
+        return replace(query, length=sum(left.shape[1] * right.shape[1] for left, right in blocks))
+
+
+def _select_changes(old: LearnerState, new: LearnerState) -> LearnerState:
+    return {name: array for name, array in new.items() if array is not old.get(name)}
+
+
+_LEARNERS: dict[str, Factory[Learner]] = {"default": DefaultLearner}
+
+
+def create_learner(name: str, settings: LearnerSettings) -> Learner:
+    """Return a built-in learner, or one from the entry point group `fedlabel.learners`."""
+    return find_factory("fedlabel.learners", _LEARNERS, name)(settings)

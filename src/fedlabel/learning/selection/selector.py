@@ -1,0 +1,228 @@
+"""Plans the sums that lead to a round's picks. An ordinary round needs only the calibration.
+
+New strata or new uploads first need a histogram, which finds the tails. A day's uploads also need
+one sum that looks for an unknown defect among the outliers.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.mechanisms.sums import HistogramQuery, LearnerQuery, TailQuery
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.interface import (
+    LearnerSettings,
+    LearnerState,
+    PickPlan,
+    RoundContext,
+    UnitBatch,
+)
+from fedlabel.learning.model.codebook import Codebook
+from fedlabel.learning.model.components import Components
+from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.sections import read_section, write_sections
+from fedlabel.learning.selection import calibration, pool_summary, tails
+from fedlabel.learning.selection.calibration import Groups
+from fedlabel.learning.selection.public_model import PoolSummary, PublicModel
+from fedlabel.learning.selection.score_cache import ScoreCache
+from fedlabel.learning.selection.strata import Strata
+from fedlabel.learning.selection.strategies import create_strategy
+from fedlabel.learning.selection.tails import TailSample
+
+MAX_CALIBRATION_COUNT = 4
+MAX_UNRESOLVED_SHARE = 0.3
+"""The calibration is repeated while more of the picks have an imprecise threshold."""
+MIN_COUNT_SHARE = 0.6
+"""While a class is being learned, a release shrinks this far if that raises the class limit."""
+INITIAL_EPOCH_COUNT = 3
+MIN_LABEL_SHARE = 0.005
+"""After those epochs, a class is being learned while a young component gets this share."""
+MIN_FIRST_PICK_COUNT = 20
+"""Twice the noise of a calibration. Until one finds more units, the pool counts as empty."""
+_RAMP_START_SHARE = 0.3
+
+
+class Selection(msgspec.Struct, frozen=True):
+    components: Components
+    """Those of the last calibration. A label sum of the same step does not change its picks."""
+    groups: Groups
+    pick_shares: np.ndarray
+    next_strata: Strata
+    class_limit: float = 0.0
+    strata_index: int = 0
+    strata_age: float = 0.0
+    """The epochs of training that `next_strata` do not reflect."""
+    are_strata_pending: bool = False
+    histogram_admission_index: int = -1
+    """`RoundContext.admission_round_index` at the last histogram of the present strata."""
+    cluster_admission_index: int = -1
+    round_index: int = -1
+    calibration_count: int = 0
+    """The number of calibrations in that round."""
+
+
+class Selector:
+    def __init__(self, settings: LearnerSettings, parameters: Hyperparameters) -> None:
+        self._settings = settings
+        self._parameters = parameters
+        self._strategy = create_strategy(settings)
+        self._score_cache = ScoreCache(self._strategy)
+
+    def create_sections(
+        self, embedding: Embedding, components: Components, codebook: Codebook, unit_count: float
+    ) -> LearnerState:
+        pool = pool_summary.create_pool_summary(embedding.direction_count)
+        pool = replace(pool, unit_count=unit_count)
+        model = PublicModel(embedding, components, codebook, pool, np.zeros(0), 0)
+        strata = self._strategy.create_strata(model)
+        selection = Selection(components, calibration.create_groups(0), np.zeros(0), strata)
+        return write_sections(pool, strata, selection, tails.create_tail_sample())
+
+    def record_training(self, state: LearnerState, epoch_count: float) -> LearnerState:
+        """Prepare new strata once the components have had enough training to turn."""
+        selection = read_section(state, Selection)
+        age = selection.strata_age + epoch_count
+        if age < self._parameters.strata_epoch_count:
+            return write_sections(replace(selection, strata_age=age))
+        selection = replace(
+            selection,
+            next_strata=self._strategy.create_strata(_read_model(state)),
+            strata_index=selection.strata_index + 1,
+            strata_age=0.0,
+            are_strata_pending=True,
+        )
+        return write_sections(selection)
+
+    def install_strata(self, state: LearnerState) -> LearnerState:
+        """Switch to the prepared strata, which voids the tails and the calibration."""
+        selection = read_section(state, Selection)
+        if not selection.are_strata_pending:
+            return {}
+        selection = replace(
+            selection, are_strata_pending=False, histogram_admission_index=-1, round_index=-1
+        )
+        return write_sections(selection, selection.next_strata)
+
+    def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
+        selection, sample = read_section(state, Selection), read_section(state, TailSample)
+        limits, tail_rho = context.pick_limits, self._settings.tail_rho
+        if not limits.max_count or _is_calibrated(selection, context):
+            return None
+        if selection.histogram_admission_index != context.admission_round_index:
+            strata = read_section(state, Strata)
+            return tails.plan_histogram(strata, sample, self._settings, context)
+        is_limited = limits.compute_exclusive_limit(limits.max_count) < limits.max_count
+        if is_limited and selection.cluster_admission_index != context.admission_round_index:
+            return TailQuery("cluster", pool_summary.CLUSTER_SHARE * tail_rho, 0, sample.tails)
+        return TailQuery("calibration", calibration.RESERVE_SHARE * tail_rho, 0, sample.tails)
+
+    def compute_vectors(
+        self, state: LearnerState, query: TailQuery, batch: UnitBatch
+    ) -> list[OuterProduct]:
+        model = _read_model(state)
+        if query.name == "cluster":
+            frames = model.analyze_frames(batch.features)
+            return [pool_summary.compute_cluster_vectors(frames, query.rho)]
+        scores = self._score_units(state, model, batch)
+        group_count = sum(matrix.shape[1] for matrix in scores)
+        groups = calibration.resize_groups(read_section(state, Selection).groups, group_count)
+        return calibration.compute_vectors(groups, self._settings, scores, batch.remaining_rho)
+
+    def apply_sum(
+        self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
+    ) -> LearnerState:
+        selection, pool = read_section(state, Selection), read_section(state, PoolSummary)
+        count = self._choose_pick_count(read_section(state, Components), context)
+        admission_index = context.admission_round_index
+        class_limit = context.pick_limits.compute_exclusive_limit(count)
+        if isinstance(query, HistogramQuery):
+            histogram = tails.read_histogram(query, self._settings, total)
+            strata = read_section(state, Strata)
+            unit_count = max(self._parameters.max_fetched_count, 10 * count)
+            return write_sections(
+                replace(selection, histogram_admission_index=admission_index),
+                pool_summary.update_bands(pool, histogram.certain_counts, strata.is_band),
+                tails.choose_tails(strata, histogram, unit_count, context.age_days),
+            )
+        if query.name == "cluster":
+            total = total / self._settings.noise_std
+            pool = pool_summary.apply_cluster_sum(pool, total, class_limit / count)
+            return write_sections(replace(selection, cluster_admission_index=admission_index), pool)
+        model = _read_model(state)
+        targets = self._strategy.allocate_picks(model, count, class_limit)
+        groups = calibration.resize_groups(selection.groups, len(targets))
+        is_repeated = selection.round_index == context.round_index
+        shares = np.pad(selection.pick_shares, (0, len(targets)))[: len(targets)]
+        window_count = min(context.assigned_estimate + 1, self._parameters.epoch_label_count)
+        gain = -math.expm1(-count / window_count) * (not is_repeated)
+        selection = replace(
+            selection,
+            components=model.components,
+            groups=calibration.apply_sum(groups, self._settings, total, targets),
+            pick_shares=shares + gain * (targets / count - shares),
+            class_limit=class_limit,
+            round_index=context.round_index,
+            calibration_count=1 + is_repeated * selection.calibration_count,
+        )
+        return write_sections(selection)
+
+    def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
+        selection, sample = read_section(state, Selection), read_section(state, TailSample)
+        count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
+        min_count = min(MIN_FIRST_PICK_COUNT, MIN_COUNT_SHARE * context.pick_limits.max_count)
+        if count < min_count and not context.assigned_estimate:
+            return None
+        return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))
+
+    def compute_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        selection = read_section(state, Selection)
+        model = _read_model(state)._replace(components=selection.components)
+        scores = self._score_units(state, model, batch)
+        return calibration.compute_probabilities(
+            selection.groups, self._settings, scores, batch.remaining_rho
+        )
+
+    def _score_units(
+        self, state: LearnerState, model: PublicModel, batch: UnitBatch
+    ) -> list[np.ndarray]:
+        rates = read_section(state, TailSample).tails.rates[batch.strata]
+        # These fields change between the calibration and the picks.
+        model = model._replace(pick_shares=np.zeros(0), strata_index=0)
+        return self._score_cache.score_units(model, batch.features, rates)
+
+    def _choose_pick_count(self, components: Components, context: RoundContext) -> float:
+        limits, parameters = context.pick_limits, self._parameters
+        ramp_days = parameters.ramp_days
+        share = _RAMP_START_SHARE + context.age_days / ramp_days if ramp_days else 1
+        counts = limits.max_count * min(share, 1) * np.linspace(1, MIN_COUNT_SHARE, 21)
+        class_limits = np.array([limits.compute_exclusive_limit(count) for count in counts])
+        is_young = components.label_counts < parameters.sufficient_label_count
+        is_learning = np.any(is_young & (components.label_shares > MIN_LABEL_SHARE))
+        is_learning |= (
+            context.assigned_estimate < INITIAL_EPOCH_COUNT * parameters.epoch_label_count
+        )
+        return float(counts[np.argmax(class_limits >= 0.95 * is_learning * class_limits.max())])
+
+
+def _read_model(state: LearnerState) -> PublicModel:
+    selection = read_section(state, Selection)
+    return PublicModel(
+        read_section(state, Embedding),
+        read_section(state, Components),
+        read_section(state, Codebook),
+        read_section(state, PoolSummary),
+        selection.pick_shares,
+        selection.strata_index,
+    )
+
+
+def _is_calibrated(selection: Selection, context: RoundContext) -> bool:
+    groups = selection.groups
+    unresolved_count = groups.target_counts[~groups.is_resolved].sum()
+    return selection.round_index == context.round_index and (
+        unresolved_count <= MAX_UNRESOLVED_SHARE * groups.pick_counts.sum()
+        or selection.calibration_count >= MAX_CALIBRATION_COUNT
+    )

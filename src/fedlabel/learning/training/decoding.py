@@ -1,0 +1,109 @@
+"""Computes the components from the running means. It is post-processing, and costs no privacy.
+
+A component's direction is the mean of its positives minus that of its hard negatives, through a
+Wiener filter. Its slope and bias are those of two Gaussians along that direction, so a component
+that holds only noise has a low slope and predicts nothing.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.model.components import Components, get_projection_std
+from fedlabel.learning.model.embedding import DIRECTION_GAIN, Embedding
+from fedlabel.learning.training.statistics import MASS_GAIN, RunningMeans, Statistics
+from fedlabel.learning.training.whitening import RESTORED_EXPONENT
+
+_SMOOTHING_STDS = 0.7
+"""Of the log variances, so that about four parts of the spectrum have their own signal power."""
+_TAIL_DIRECTION_COUNT = 16
+"""Added to the width, because a projection of a ball of few dimensions has light tails."""
+_NEGATIVE_SIGNAL_POWER = 0.125
+"""The prior squared norm of the hard negatives' mean."""
+_PRIOR_LABEL_COUNT = 3
+
+
+class _Spectrum(NamedTuple):
+    """The pool's principal axes in the embedding, without its norm column."""
+
+    axes: np.ndarray
+    variances: np.ndarray
+    """Relative to the mean over the direction columns."""
+    smoother: np.ndarray
+    """Averages over axes of similar variance, so that no result depends on the choice of axes."""
+
+
+def _compute_spectrum(embedding: Embedding) -> _Spectrum:
+    size, projection = embedding.direction_count, embedding.projection.astype(np.float64)
+    axes = np.eye(embedding.output_count - 1)
+    gains, axes[:size, :size] = np.linalg.eigh(projection.T @ projection)
+    log_gains = np.log(np.maximum(gains / gains.max(), 1e-10))
+    variances = np.exp(-log_gains * 2 * RESTORED_EXPONENT / (1 - 2 * RESTORED_EXPONENT))
+    # The product columns and the outlier columns each form one distant part of the spectrum.
+    other_positions = np.where(np.arange(len(axes) - size) < embedding.product_count, 1e3, 2e3)
+    positions = np.append(log_gains / (_SMOOTHING_STDS * (log_gains.std() + 0.1)), other_positions)
+    kernel = np.exp(-np.minimum(np.subtract.outer(positions, positions) ** 2 / 2, 50))
+    variances = np.append(variances / variances.mean(), 0 * other_positions + 2 / (size + 1))
+    return _Spectrum(axes, variances, kernel / kernel.sum(axis=1, keepdims=True))
+
+
+def _estimate_negative_means(means: RunningMeans, size: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the posterior means, and the factors by which they were shrunk."""
+    masses = np.maximum(means.values[-1] / MASS_GAIN, 0)
+    scales = masses / (masses**2 + size * means.variances / _NEGATIVE_SIGNAL_POWER)
+    return scales * means.values[:-1], scales * masses
+
+
+def decode_components(
+    components: Components,
+    statistics: Statistics,
+    embedding: Embedding,
+    pool_count: float,
+    parameters: Hyperparameters,
+) -> Components:
+    """Return `components` with the weights, biases and confidences that `statistics` give."""
+    size, (axes, variances, smoother) = embedding.direction_count, _compute_spectrum(embedding)
+    pool_std = DIRECTION_GAIN * get_projection_std(size + _TAIL_DIRECTION_COUNT)
+
+    def compute_stds(weights: np.ndarray) -> np.ndarray:
+        return np.asarray(pool_std * np.sqrt(variances @ (axes.T @ weights[:-1]) ** 2) + 1e-9)
+
+    values, noise = statistics.positives.values.astype(np.float64), statistics.positives.variances
+    powers = (axes.T @ values[:-2]) ** 2
+    energies = powers.sum(axis=0) + 1e-12
+    signals = np.maximum(energies - len(powers) * noise, 0)
+    confidences = signals / (signals + size * noise)
+    means = values[:-1] / np.maximum((values[-1] + np.sqrt(noise)) / MASS_GAIN, np.sqrt(energies))
+
+    negatives, negative_confidences = _estimate_negative_means(statistics.negatives, size)
+    weights = means - negatives * np.where(
+        components.is_confirmed, parameters.negative_weight, parameters.candidate_negative_weight
+    )
+    ratios = np.maximum(smoother @ powers / noise - 1, 0)
+    ratios += parameters.prior_signal_power * variances[:, None]
+    filters = ratios / (1 + ratios)
+    weights[:-1] = axes @ (filters / filters[:size].mean(axis=0) * (axes.T @ weights[:-1]))
+    weights[-1] *= components.is_confirmed * confidences * negative_confidences
+    weights /= compute_stds(weights)
+
+    separations = np.sum(weights[:-1] * means[:-1], axis=0) * signals / energies
+    separations = np.maximum(separations, parameters.min_separation)
+    weights *= separations
+    weights[-1] += parameters.prior_norm_weight * (1 - confidences)
+    odds = pool_count / (components.label_counts + _PRIOR_LABEL_COUNT)
+    biases = -(separations**2) / 2 - np.log1p(odds)
+
+    prior, precisions = statistics.prior, statistics.positives.precisions
+    shares = prior.precisions / (prior.precisions + precisions + 1e-9)
+    weights += shares * (prior.weights - weights)
+    biases += shares * (prior.biases - biases) + statistics.bias_offsets
+    return replace(
+        components,
+        weights=weights.astype(np.float32),
+        biases=biases.astype(np.float32),
+        logit_stds=np.maximum(compute_stds(weights), parameters.min_separation),
+        confidences=confidences + shares * (prior.confidences - confidences),
+        precisions=prior.precisions + precisions,
+    )

@@ -1,0 +1,141 @@
+"""What one label adds to a label sum.
+
+The noise of a sum does not depend on its number of labels. So a label spends its budget over many
+versions, together with later labels, and its remaining budget is all the state that it needs.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.interface import LabelBatch, LearnerSettings
+from fedlabel.learning.model.components import Components
+from fedlabel.learning.model.embedding import normalize_rows
+from fedlabel.learning.training.statistics import MASS_GAIN
+
+MAX_RATE = 3.0
+"""No label spends faster. The counts are spread over versions at this rate too."""
+SURGE_SHARE = 0.05
+"""Of the training budget, once, for a defect label that no confirmed component explains."""
+_CANDIDATE_BOUNDARY_STDS = 3.5
+_CANDIDATE_SLOPE = 3.0
+"""A candidate predicts nothing, so its negatives are weighted as if it had this boundary."""
+_ATYPICAL_STDS = 1.5
+"""A label this close to the pool's mean along all components of its class is assumed wrong."""
+_EXPOSURE_GAIN = 0.3
+_LABEL_NOISE_PROBABILITY = 0.03
+"""Below this predicted probability, a defect label says little about the bias."""
+
+
+class StepPlan(NamedTuple):
+    """The public inputs of one label sum."""
+
+    components: Components
+    step_size: float
+    """In epochs."""
+    positive_rates: np.ndarray
+    error_rate: float
+    settings: LearnerSettings
+    parameters: Hyperparameters
+
+    def compute_count_amplitude(self) -> float:
+        """Return that of a new label. It decays so that all steps cost `count_share`."""
+        share = self.parameters.count_share * -math.expm1(-MAX_RATE * self.step_size)
+        return math.sqrt(2 * self.settings.training_rho * share)
+
+    def compute_surge_amplitude(self) -> float:
+        return math.sqrt(2 * self.settings.training_rho * SURGE_SHARE)
+
+
+class LabelSum(NamedTuple):
+    """An opened sum. The first two fields are in noise standard deviations, the rest in labels."""
+
+    positives: np.ndarray
+    negatives: np.ndarray
+    label_counts: np.ndarray
+    bias_gradients: np.ndarray
+    bias_curvatures: np.ndarray
+    error_counts: np.ndarray
+    """The atypical defect labels, and their expected number if all labels were wrong."""
+    surge_count: float
+    """The new defect labels that no confirmed component explains."""
+
+
+def _mark_nearest(logits: np.ndarray, classes: np.ndarray) -> np.ndarray:
+    """Return whether each component has the highest logit of its class."""
+    is_nearest, rows = np.zeros(logits.shape, np.bool_), np.arange(len(logits))
+    for class_index in np.unique(classes):
+        columns = np.flatnonzero(classes == class_index)
+        is_nearest[rows, columns[logits[:, columns].argmax(axis=1)]] = True
+    return is_nearest
+
+
+def compute_label_vectors(
+    plan: StepPlan, batch: LabelBatch, embedded: np.ndarray, ages: np.ndarray
+) -> list[OuterProduct]:
+    """A label is a positive of its class's nearest component, and a negative of one other.
+
+    Each label also subtracts what it would add if it were mislabeled, times the probability of
+    that. So wrong labels cancel on average. `ages` are in epochs.
+    """
+    components, step_size, rates, error_rate, settings, parameters = plan
+    logits, classes = np.clip(components.compute_logits(embedded), -60, 60), components.classes
+    projections = components.standardize_logits(logits)
+    is_own, is_nearest = batch.labels[:, None] == classes, _mark_nearest(logits, classes)
+    class_error_rate = error_rate / (settings.class_count - 1)
+    targets = is_nearest * np.where(is_own, 1, -class_error_rate / (1 - class_error_rate))
+
+    usual_rho = (settings.training_rho + settings.tail_rho / 2) * np.exp(-np.outer(ages, rates))
+    rho = np.where(is_own, batch.remaining_rho[:, None], usual_rho) * -np.expm1(-rates * step_size)
+    hardness = np.exp(np.minimum(parameters.easy_positive_logit - logits, 0))
+    positives = targets * hardness * np.sqrt(2 * rho)
+
+    boundary_logits = _CANDIDATE_SLOPE * (projections - _CANDIDATE_BOUNDARY_STDS)
+    rivals = np.where(is_own, -np.inf, np.where(components.is_confirmed, logits, boundary_logits))
+    is_rival = (np.arange(len(rates)) == rivals.argmax(axis=1)[:, None]) & ~is_own
+    rho = batch.remaining_rho * -math.expm1(-parameters.negative_rate * step_size)
+    rho *= np.where(batch.labels > 0, 0.25, 1)  # A defect is worth more as a positive.
+    hardness = np.exp(np.minimum(rivals.max(axis=1) - parameters.hard_negative_logit, 0))
+    negatives = is_rival * (hardness * np.sqrt(2 * rho))[:, None]
+
+    probabilities = 1 / (1 + np.exp(-logits))
+    weights = (is_rival | is_own & is_nearest) / (1 + _LABEL_NOISE_PROBABILITY / probabilities)
+    indicators = 1.0 * (classes[:, None] == np.unique(classes[components.is_confirmed]))
+    is_atypical = (projections > _ATYPICAL_STDS) @ indicators == 0
+    counts = [
+        targets,
+        weights * (is_own - probabilities),
+        weights * 2 * probabilities * (1 - probabilities),
+        np.any(is_atypical & (is_own @ indicators > 0), axis=1),
+        is_atypical.sum(axis=1) * _EXPOSURE_GAIN / (settings.class_count - 1),
+    ]
+    amplitudes = plan.compute_count_amplitude() * np.exp(-MAX_RATE * ages[:, None] / 2)
+    is_surge = (is_own & is_nearest & ~components.is_confirmed).any(axis=1) & (ages == 0)
+    rows = np.pad(normalize_rows(embedded), ((0, 0), (0, 1)), constant_values=MASS_GAIN)
+    return [
+        OuterProduct(rows / math.hypot(1, MASS_GAIN), np.hstack([positives, negatives])),
+        OuterProduct(amplitudes, np.column_stack(counts)),
+        OuterProduct(1.0 * is_surge[:, None], plan.compute_surge_amplitude() * is_surge[:, None]),
+    ]
+
+
+def read_label_sum(plan: StepPlan, total: np.ndarray) -> LabelSum:
+    """Split the opened sum of `compute_label_vectors`."""
+    size = len(plan.components.classes)
+    vectors, counts = np.split(total[:-1], [-3 * size - 2])
+    positives, negatives = np.hsplit(vectors.reshape(-1, 2 * size) / plan.settings.noise_std, 2)
+    # A label's amplitudes form a geometric series, so it counts as 1 over all steps.
+    counts = counts * -math.expm1(-MAX_RATE * plan.step_size / 2) / plan.compute_count_amplitude()
+    label_counts, gradients, curvatures = counts[:-2].reshape(3, size)
+    return LabelSum(
+        positives,
+        negatives,
+        label_counts,
+        gradients,
+        curvatures / 2,
+        counts[-2:] / [1, _EXPOSURE_GAIN],
+        total[-1] / plan.compute_surge_amplitude(),
+    )

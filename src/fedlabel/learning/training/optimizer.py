@@ -1,0 +1,225 @@
+"""Plans the label sums of a training round, and applies them to the running means."""
+
+import math
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.mechanisms.sums import MAX_VECTOR_LENGTH, LabelQuery
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.interface import LabelBatch, LearnerSettings, LearnerState, RoundContext
+from fedlabel.learning.model.components import Components, create_components
+from fedlabel.learning.model.embedding import Embedding, embed_features, normalize_rows
+from fedlabel.learning.sections import join_columns, read_section, write_sections
+from fedlabel.learning.training import label_vectors
+from fedlabel.learning.training.decoding import decode_components
+from fedlabel.learning.training.label_vectors import MAX_RATE, SURGE_SHARE, LabelSum, StepPlan
+from fedlabel.learning.training.statistics import (
+    SMOOTHED_MASS_STD,
+    SMOOTHING_RATE,
+    Statistics,
+    create_statistics,
+    update_means,
+)
+
+MAX_STEP_COUNT = 6
+MAX_RETAINED_VERSIONS = 480
+MIN_BATCH_COUNT = 20
+"""A smaller batch trains as if it had this size, since it may hold imports and corrections."""
+SURGE_STDS = 4.5
+"""A surge of unexplained defects, as from an import, gets a whole epoch in its first version."""
+PRIOR_ERROR_COUNTS = (6.0, 300.0)
+MAX_ERROR_RATE = 0.2
+_ERROR_EPOCH_COUNT = 3.0
+_CANDIDATE_PRIOR_MASS = 13.0
+"""Noise hides about this many labels, so a candidate takes every sum."""
+_CANDIDATE_NEGATIVE_DECAY = 2.0
+"""A candidate's direction turns quickly, which outdates its negatives."""
+_LABEL_COUNT_RANGE = (10, 5000)
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    ages: np.ndarray
+    """The epochs for which each retained version's labels have been summed, oldest first."""
+    error_counts: np.ndarray
+    version: int = 0
+    round_index: int = -1
+    """Both are those of the last label sum."""
+    label_count: float = 0.0
+    """The estimate for all closed batches."""
+    remaining_step_count: int = 0
+    step_size: float = 0.0
+    """Of those steps, in epochs."""
+    is_multistep: bool = False
+
+
+def create_schedule() -> Schedule:
+    return Schedule(np.zeros(0, np.float32), np.zeros(2))
+
+
+@dataclass(frozen=True)
+class Optimizer:
+    settings: LearnerSettings
+    parameters: Hyperparameters
+
+    def plan_round(self, state: LearnerState, context: RoundContext) -> Schedule:
+        """Return the schedule with the steps that this round has left."""
+        schedule, parameters = read_section(state, Schedule), self.parameters
+        if not context.is_training_round:
+            return replace(schedule, remaining_step_count=0)
+        if schedule.round_index == context.round_index:
+            return schedule
+        schedule = replace(schedule, label_count=float(context.assigned_estimate))
+        count = max(context.new_label_estimate, MIN_BATCH_COUNT)
+        step_count = int(np.clip(round(count / parameters.step_label_count), 1, MAX_STEP_COUNT))
+        epoch_count = parameters.learning_rate * count / self._get_epoch_length(schedule)
+        return replace(
+            schedule,
+            round_index=context.round_index,
+            remaining_step_count=step_count,
+            step_size=min(epoch_count, 1.0) / step_count,
+            is_multistep=step_count > 1,
+        )
+
+    def plan_query(self, schedule: Schedule) -> LabelQuery:
+        """Sites derive the step size from `max_share`."""
+        share = 1 - (1 - SURGE_SHARE) * math.exp(-MAX_RATE * schedule.step_size)
+        rho = self.settings.training_rho + self.settings.tail_rho
+        return LabelQuery("labels", rho, 0, schedule.version + 1 - len(schedule.ages), share)
+
+    def compute_vectors(
+        self, state: LearnerState, query: LabelQuery, batch: LabelBatch
+    ) -> list[OuterProduct]:
+        schedule, plan = read_section(state, Schedule), self._create_plan(state, query)
+        indices = batch.versions + len(schedule.ages) - schedule.version - 1
+        ages = np.append(schedule.ages, 0).take(indices, mode="clip")
+        embedded = embed_features(read_section(state, Embedding), batch.features)
+        return label_vectors.compute_label_vectors(plan, batch, embedded, ages)
+
+    def apply_sum(
+        self,
+        state: LearnerState,
+        context: RoundContext,
+        query: LabelQuery,
+        total: np.ndarray,
+        pool_count: float,
+    ) -> LearnerState:
+        plan, embedding = self._create_plan(state, query), read_section(state, Embedding)
+        opened = label_vectors.read_label_sum(plan, total)
+        schedule = self.plan_round(state, context)
+        statistics = _update_statistics(read_section(state, Statistics), plan, opened)
+        components = _update_counts(plan, opened, self._get_epoch_length(schedule))
+        components = decode_components(
+            components, statistics, embedding, pool_count, self.parameters
+        )
+        if (is_promoted := self._find_promotions(components)).any():
+            added = create_components(embedding, components.classes[is_promoted])
+            components = replace(components, is_confirmed=components.is_confirmed | is_promoted)
+            statistics = join_columns(statistics, create_statistics(added))
+            components = decode_components(
+                join_columns(components, added), statistics, embedding, pool_count, self.parameters
+            )
+        schedule = self._advance_schedule(schedule, context, plan, opened)
+        return write_sections(components, statistics, schedule)
+
+    def _get_epoch_length(self, schedule: Schedule) -> float:
+        label_count = min(schedule.label_count, self.parameters.epoch_label_count)
+        return max(label_count, 1.5 * MIN_BATCH_COUNT)
+
+    def _create_plan(self, state: LearnerState, query: LabelQuery) -> StepPlan:
+        components, schedule = read_section(state, Components), read_section(state, Schedule)
+        parameters = self.parameters
+        growth_rates = components.label_shares * self._get_epoch_length(schedule)
+        growth_rates /= components.label_counts + _LABEL_COUNT_RANGE[0]
+        rates = parameters.growth_rate_factor * growth_rates
+        rates = np.clip(rates, parameters.min_positive_rate, 2 / 3 * MAX_RATE)
+        error_count, exposure = np.maximum(schedule.error_counts, 0) + PRIOR_ERROR_COUNTS
+        return StepPlan(
+            components,
+            -math.log((1 - query.max_share) / (1 - SURGE_SHARE)) / MAX_RATE,
+            np.where(components.is_confirmed, rates, parameters.candidate_rate),
+            min(error_count / exposure, MAX_ERROR_RATE),
+            self.settings,
+            parameters,
+        )
+
+    def _find_promotions(self, components: Components) -> np.ndarray:
+        """Return which candidates have found a mode, as far as the vector length allows."""
+        classes, parameters = components.classes, self.parameters
+        is_promoted = (
+            ~components.is_confirmed
+            & (components.confidences > parameters.confirmation_confidence)
+            & (components.label_counts > parameters.confirmation_label_count)
+            & (np.bincount(classes)[classes] < parameters.max_component_count)
+        )
+        max_count = MAX_VECTOR_LENGTH // (2 * len(components.weights) + 6)
+        return np.asarray(is_promoted & (len(classes) + np.cumsum(is_promoted) <= max_count))
+
+    def _advance_schedule(
+        self, schedule: Schedule, context: RoundContext, plan: StepPlan, opened: LabelSum
+    ) -> Schedule:
+        step_count, step_size = schedule.remaining_step_count - 1, schedule.step_size
+        surge_count = opened.surge_count - 2 * plan.error_rate * context.new_label_estimate
+        if surge_count > SURGE_STDS * self.settings.noise_std / plan.compute_surge_amplitude():
+            step_count, step_size = MAX_STEP_COUNT - 1, 1 / MAX_STEP_COUNT
+        added_count = min(context.version - schedule.version, MAX_RETAINED_VERSIONS)
+        ages = np.pad(schedule.ages, (0, added_count)) + np.float32(schedule.step_size)
+        retention = math.exp(-plan.step_size / _ERROR_EPOCH_COUNT)
+        return replace(
+            schedule,
+            ages=ages[ages <= self.parameters.retained_epoch_count][-MAX_RETAINED_VERSIONS:],
+            error_counts=retention * schedule.error_counts + opened.error_counts,
+            version=context.version,
+            remaining_step_count=step_count,
+            step_size=step_size,
+            is_multistep=schedule.is_multistep or step_count > 0,
+        )
+
+
+def _update_counts(plan: StepPlan, opened: LabelSum, epoch_length: float) -> Components:
+    components, gain = plan.components, -math.expm1(-SMOOTHING_RATE * plan.step_size)
+    shares = opened.label_counts / (plan.step_size * epoch_length)
+    decays = plan.parameters.candidate_decay * ~components.is_confirmed
+    counts = components.label_counts * np.exp(-decays * plan.step_size) + opened.label_counts
+    # Over years, the noise of the counts would otherwise erase a class that no longer occurs.
+    min_counts = components.is_confirmed * np.sqrt(components.precisions)
+    return replace(
+        components,
+        label_counts=np.clip(counts, min_counts, _LABEL_COUNT_RANGE[1]),
+        label_shares=components.label_shares + gain * (shares - components.label_shares),
+    )
+
+
+def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Statistics:
+    components, step_size, rates, _, _, parameters = plan
+    is_candidate = ~components.is_confirmed
+    retentions = np.exp(-parameters.candidate_decay * step_size * is_candidate)
+    positives = update_means(
+        old.positives,
+        opened.positives,
+        rates * step_size,
+        retentions,
+        _CANDIDATE_PRIOR_MASS * is_candidate,
+        parameters.recency_weight,
+    )
+    # Hard negatives lie along the component because they were chosen by it. The rest is signal.
+    axes = np.pad(normalize_rows(components.weights[:-1].T.astype(np.float64)).T, ((0, 2), (0, 0)))
+    negatives = update_means(
+        old.negatives,
+        opened.negatives - axes * np.sum(axes * opened.negatives, axis=0),
+        np.full(len(rates), parameters.negative_rate * step_size),
+        np.exp(-_CANDIDATE_NEGATIVE_DECAY * step_size * is_candidate),
+        np.zeros(len(rates)),
+        parameters.recency_weight,
+    )
+    # One Newton step. Sums without positives would only add noise to the bias.
+    masses = np.maximum(positives.masses - SMOOTHED_MASS_STD, 0)
+    weights = components.is_confirmed * masses / (masses + _CANDIDATE_PRIOR_MASS)
+    precisions = old.bias_precisions * np.exp(-weights * rates * step_size / 2)
+    precisions = np.maximum(precisions + weights * opened.bias_curvatures, 0)
+    steps = weights * opened.bias_gradients / (precisions + parameters.bias_prior_count)
+    prior = replace(old.prior, precisions=retentions * old.prior.precisions)
+    return Statistics(positives, negatives, old.bias_offsets + steps, precisions, prior)

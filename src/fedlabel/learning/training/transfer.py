@@ -1,0 +1,32 @@
+"""Carries the components over to a new embedding, without using any label."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.learning.model.components import Components, create_components
+from fedlabel.learning.model.embedding import Embedding, embed_features
+
+
+def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:
+    """Fit the same logits in the embedding `new`, by least squares on synthetic frames."""
+    if old.output_count == new.output_count and np.array_equal(old.projection, new.projection):
+        return components
+    if not components.precisions.any():
+        return create_components(new, components.classes)
+    # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
+    rng, wider = np.random.RandomState(0), old if old.direction_count > new.direction_count else new
+    size = wider.direction_count
+    row_count = 4000 + 8 * size
+    whitened = rng.normal(size=(row_count, size)) * rng.lognormal(0.3, 0.4, (row_count, 1))
+    inverse = np.linalg.pinv(wider.projection.astype(np.float64))
+    compressed = (whitened / math.sqrt(size) - wider.offsets) @ inverse
+    if new.outlier_thresholds:
+        compressed += rng.normal(0, 3, compressed.shape) * (rng.rand(row_count, size) < 0.2 / size)
+    raw = np.sinh(np.clip(compressed, -20, 20)) * wider.scales + wider.centers
+    inputs = np.column_stack([embed_features(new, raw), np.ones(row_count)])
+    covariance = inputs.T @ inputs + np.eye(new.output_count + 1)
+    mapping = np.linalg.solve(covariance, inputs.T @ embed_features(old, raw))
+    solution = (mapping @ components.weights).astype(np.float32)
+    return replace(components, weights=solution[:-1], biases=components.biases + solution[-1])
