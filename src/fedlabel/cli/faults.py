@@ -3,6 +3,7 @@
 import itertools
 import math
 import multiprocessing
+import pickle
 import shutil
 import sys
 import tempfile
@@ -77,6 +78,7 @@ def run_faults(
     report = create_report(evidence, read_history(history.path))
     print_result(report, format_report(report))
     if report.violations:
+        (cluster_directory / "evidence.pickle").write_bytes(pickle.dumps(evidence))
         print_progress(f"The history is {history.path}; node logs are under {cluster_directory}")
         sys.exit(1)
     if directory is None:

@@ -71,15 +71,19 @@ class TrainingReplay:
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
             self._active = {}
-            for record in site.iterate_records():
-                self._apply_record(name, record)
+            for generation in site.generations:
+                stored_ids = {
+                    key for key in generation.assignments if (name, key) not in self._erased
+                }
+                for record in generation.records:
+                    self._apply_record(name, record, stored_ids)
         for item in self._transitions:
             index = item.entry.index - 1
             opened = _select_label_part(item.before.pending_query, item.entry.total)
             if len(opened) and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
                 yield f"the training sum of entry {index} is not that of the recorded labels"
 
-    def _apply_record(self, name: str, record: SiteRecord) -> None:
+    def _apply_record(self, name: str, record: SiteRecord, stored_ids: set[str]) -> None:
         if isinstance(record, SnapshotRecord):
             self._active = _convert_accounts(record.ledger.labels)
         if not isinstance(record, EntryRecord):
@@ -96,8 +100,8 @@ class TrainingReplay:
         for query, paid in record.list_paid_queries():
             if isinstance(query, LabelQuery):
                 corrected_ids = self._add_labels(paid.new_labels or LabelAccounts())
-                # Only the site's record tells in which step an erasure took effect.
-                skipped_ids = {key for site, key in self._erased if site == name}
+                # Only the record tells from which step on a label was erased, or lost by a restore.
+                skipped_ids = self._active.keys() - stored_ids
                 skipped_ids -= set(map(format_assignment_id, paid.units.tolist()))
                 vector, paid_ids = self._sum_labels(name, step.during, query, skipped_ids)
                 self._paid_ids.update(paid_ids)
