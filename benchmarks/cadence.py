@@ -1,71 +1,116 @@
-"""Models a day and use of the budget for nine equal pools, in the week from day 4.
+"""Versions, use of the budget and the class limit of nine equal pools, in whole rounds.
 
-Usage: python -m benchmarks.cadence [SEED_COUNT [PROCESS_COUNT]]
+Figures are for working days, from the second on. The smallest site holds all of one defect.
+
+Usage: python -m benchmarks.cadence DAY_COUNT SEED_COUNT PROCESS_COUNT STRATEGY [STAFFING ...]
 """
 
 import asyncio
+import collections
 import functools
 import sys
 
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.learning.capacity import compute_site_days, compute_site_shares
 from fedlabel.tools.audit.alliance import (
+    CLASSES,
     ROUNDS_PER_DAY,
     StaffedAlliance,
-    create_scenario,
+    draw_frames,
     draw_ordinary_frames,
+    parse_label,
 )
-from fedlabel.tools.audit.settings import add_shifts, change_site
+from fedlabel.tools.audit.settings import PROFILE_SCENARIOS, add_absence, add_shifts, change_site
 from fedlabel.tools.audit.statistics import run_trials
 
-_FIRST_ROUND, _DAY_COUNT = 3 * ROUNDS_PER_DAY, 7
-_FRAMES_PER_SITE = 40_000
-_CONTINUOUS = create_scenario([8, 10, 11, 12, 13, 14, 15, 17, 20])
-_WEEKEND = {"closed_weekdays": ("sat", "sun")}
-SCENARIOS = {
-    "around the clock": _CONTINUOUS,
-    "one shift": add_shifts(_CONTINUOUS, [6] * 9),
-    "time zones": add_shifts(_CONTINUOUS, [0, 8, 16] * 3),
-    "fast experts": replace(_CONTINUOUS, max_labels_per_expert_per_day=720),
-    "weekend, 8 experts": change_site(_CONTINUOUS, 0, **_WEEKEND),
-    "weekend, 13 experts": change_site(_CONTINUOUS, 4, **_WEEKEND),
-    "17 labels each": replace(_CONTINUOUS, max_labels_per_expert_per_day=17),
+_FEATURE_COUNT = 48
+_FIRST_FRAME_COUNT, _DAILY_FRAME_COUNT = 8000, 600
+_RARE_SHARE = 0.1
+_ABSENT_DAYS = range(7, 12)
+_ON_CALL = PROFILE_SCENARIOS["on-call"]
+SCENARIOS = PROFILE_SCENARIOS | {
+    "around-the-clock": add_shifts(_ON_CALL, [0] * 9, duration_hours=24),
+    "overlap": add_shifts(_ON_CALL, [6, 10] * 4 + [6]),
+    "disjoint": add_shifts(_ON_CALL, [0, 8, 16] * 3),
+    "absent": add_absence(_ON_CALL, 8, _ABSENT_DAYS),
+    "false-on-call": change_site(_ON_CALL, 0, works_in_sittings=True),
 }
 
 
-def measure_week(name: str, seed: int) -> tuple[float, float, float]:
-    """Return the models a day, the labeled share of the budget and the longest gap in hours."""
-    generator, label_counts, version_rounds = np.random.default_rng(seed), [], []
+def count_excess_batches(alliance, batches):
+    """Count batches with more of one class than its limit plus the smallest site's margin."""
+    picks = collections.defaultdict(list)
+    for site in alliance.sites.values():
+        for item in alliance.run(site.queue.list_assignments(limit=10**6))[0]:
+            picks[item.round_index].append(parse_label(item.frame.frame_id))
+    shares, excess_count, totals = compute_site_shares(alliance.federation), 0, np.zeros(2)
+    for start, end in zip(batches, [*batches][1:], strict=False):
+        forecasts = [release.forecast for release in batches[start].releases]
+        labels = [label for index in range(start, end) for label in picks[index]]
+        count = np.bincount(np.array(labels, int), minlength=len(CLASSES))[1:].max()
+        limit = sum(item.exclusive_count for item in forecasts)
+        margin = 3.1 * np.sqrt(sum(item.compute_loads(shares)[0] for item in forecasts))
+        excess_count += count > limit + margin
+        totals += count, limit
+    return int(excess_count), totals
+
+
+def measure_run(name, day_count, strategy, seed):
+    generator, rows, batches = np.random.default_rng(seed), [], {}
     with asyncio.Runner() as runner:
-        alliance = StaffedAlliance(SCENARIOS[name], seed, runner)
-        for site in alliance.sites.values():
-            site.pool.ingest(draw_ordinary_frames(_FRAMES_PER_SITE, generator))
-        for round_count in _FIRST_ROUND, _DAY_COUNT * ROUNDS_PER_DAY:
-            summaries = [alliance.run_period() for _ in range(round_count)]
-            version_rounds += [item.round_index for item in summaries if item.model_version]
-            counts = [runner.run(site.queue.get_counts()) for site in alliance.sites.values()]
-            label_counts.append(sum(count.labeled_count for count in counts))
-    rounds = np.array(version_rounds)
-    return (
-        np.count_nonzero(rounds >= _FIRST_ROUND) / _DAY_COUNT,
-        (label_counts[1] - label_counts[0]) / _DAY_COUNT / alliance.federation.daily_label_budget,
-        np.diff(rounds)[rounds[1:] >= _FIRST_ROUND].max() * 24 / ROUNDS_PER_DAY,
+        scenario = replace(SCENARIOS[name], feature_count=_FEATURE_COUNT)
+        alliance = StaffedAlliance(scenario, seed, runner, strategy=strategy)
+        sites = list(alliance.sites.values())
+        for index in range(day_count * ROUNDS_PER_DAY):
+            if index % ROUNDS_PER_DAY == 0:
+                count = _DAILY_FRAME_COUNT if index else _FIRST_FRAME_COUNT
+                for site in sites:
+                    site.pool.ingest(draw_ordinary_frames(count, generator, _FEATURE_COUNT))
+                labels = np.full(int(_RARE_SHARE * count), len(CLASSES) - 1)
+                sites[0].pool.ingest(draw_frames(labels, generator, _FEATURE_COUNT))
+            is_common = compute_site_days(alliance.federation, alliance.time, [alliance.time + 1])
+            summary = alliance.run_period()
+            batch = alliance.driver.log.state.batch
+            batches[batch.first_round_index] = batch
+            flags = is_common.all(), bool(summary.model_version), summary.releases_picks
+            rows.append((*flags, alliance.label_counts[0], sum(alliance.label_counts[1:])))
+        excess_count, class_totals = count_excess_batches(alliance, batches)
+    days = np.arange(len(rows)) // ROUNDS_PER_DAY
+    is_common, has_version, has_picks, first_labels, other_labels = np.array(rows).T
+    is_counted = (days > 0) & (days % 7 < 5)
+    working_days, common = is_counted.sum() / ROUNDS_PER_DAY, is_counted & (is_common > 0)
+    result = {
+        "versions_a_day": has_version[days > 0].sum() / working_days,
+        "full_round_share": (has_version & has_picks)[common].sum() / max(1, common.sum()),
+        "budget_share": (first_labels + other_labels)[days > 0].sum() / working_days / 2000,
+        "excess_batches": excess_count,
+        "batches": len(batches) - 1,
+        "class_picks_to_limit": class_totals[0] / class_totals[1],
+    }
+    if name == "absent":
+        usual_count = other_labels[is_counted & (days < 7)].sum() / 4
+        result["others_share"] = other_labels[np.isin(days, _ABSENT_DAYS)].sum() / 5 / usual_count
+        later = np.flatnonzero((days >= _ABSENT_DAYS.stop) & (has_version > 0))
+        is_waiting = common & (days >= _ABSENT_DAYS.stop)
+        result["working_days_to_version"] = is_waiting[: later[0]].sum() / 16 if len(later) else -1
+    return result
+
+
+def _measure_job(names, day_count, seed_count, strategy, index):
+    name, seed = names[index // seed_count], index % seed_count
+    result = measure_run(name, day_count, strategy, seed)
+    print(
+        name, strategy, seed, *(f"{key}={value:.3g}" for key, value in result.items()), flush=True
     )
 
 
-def _measure_job(seed_count: int, index: int) -> tuple[float, float, float]:
-    return measure_week(list(SCENARIOS)[index // seed_count], index % seed_count)
-
-
-def main(seed_count: int = 3, process_count: int | None = None) -> None:
-    jobs = range(len(SCENARIOS) * seed_count)
-    results = run_trials(functools.partial(_measure_job, seed_count), jobs, process_count)
-    print("| Staffing | Models a day | Budget labeled | Longest gap, hours |")
-    for name, rows in zip(SCENARIOS, np.reshape(results, (-1, seed_count, 3)), strict=True):
-        models, share, _ = rows.mean(axis=0)
-        print(f"| {name} | {models:.2f} | {share:.1%} | {rows[:, 2].max():g} |")
+def main(day_count, seed_count, process_count, strategy, *names):
+    names, seed_count = names or list(SCENARIOS), int(seed_count)
+    run_job = functools.partial(_measure_job, names, int(day_count), seed_count, strategy)
+    run_trials(run_job, range(len(names) * seed_count), int(process_count))
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(*sys.argv[1:])

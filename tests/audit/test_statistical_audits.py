@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from fedlabel.tools.audit.attribution import audit_attribution
 from fedlabel.tools.audit.endurance import audit_endurance
 from fedlabel.tools.audit.location import audit_location
 from fedlabel.tools.audit.membership import (
@@ -39,14 +38,6 @@ def test_gaussian_epsilon_has_the_requested_delta():
 def test_membership_audit_detects_only_reduced_noise(noise_scale, is_detected):
     result = audit_membership(MembershipOptions(noise_scale, round_count=3), range(16), 1)
     assert (result.epsilon_lower_bound > result.declared_epsilon) == is_detected
-
-
-def test_attribution_succeeds_only_without_masks():
-    result = audit_attribution(
-        WorldOptions("equal", round_count=12, defect_count=200, frames_per_site=1000), range(24), 1
-    )
-    assert result.accuracy.lower_bound < 0.5
-    assert result.unmasked_accuracy.lower_bound > 0.65
 
 
 @pytest.mark.parametrize("setting", ["unequal", "undeclared", "closure", "arrivals", "import"])

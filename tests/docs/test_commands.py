@@ -31,7 +31,6 @@ PAGES = [
 ]
 # Appended to the documented command, so that they override its sizes.
 SIZE_OPTIONS = {
-    "audit attribution": "--trials 10 --rounds 3 --processes 2",
     "audit endurance": "--days 1",
     "audit membership": "--trials 10 --rounds 3 --processes 2",
     "audit timing": "--trials 10",

@@ -4,10 +4,14 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
+from fedlabel.core.batches import Batch, Budget, Release
 from fedlabel.core.federation import WEEKDAYS, Federation, Member, Shift
+from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.cadence import forecast_cadence
+from fedlabel.learning import batching
+from fedlabel.learning.cadence import find_rota, forecast_cadence
 from fedlabel.learning.calendars import compute_working_days, validate_calendar
 
 MONDAY = int(datetime(2027, 3, 1, tzinfo=UTC).timestamp())
@@ -79,3 +83,77 @@ def test_cadence_of_nine_unequal_teams(federation, min_models_per_day, min_budge
     assert cadence.models_per_day >= min_models_per_day
     assert cadence.budget_share >= min_budget_share
     assert cadence.limiting_site == "0"
+
+
+def plan_batch(federation, time, previous=None):
+    previous = previous or Batch()
+    deadline = batching.plan_deadline(federation, time, previous.count_next_doublings(time))
+    return previous.create_next(0, time, deadline, is_timed=True)
+
+
+def compute_limits(federation, batch, time):
+    return batching.compute_pick_limits(federation, batch, Budget(day=time // 86_400), time, True)
+
+
+def test_advised_rota_gives_a_full_batch_in_every_round():
+    federation = create_federation([6], 8, labels_per_expert=17)
+    rotas = tuple(find_rota(federation, member) for member in federation.members)
+    federation, time = replace(federation, members=rotas), MONDAY + 6 * 3600
+    cadence = forecast_cadence(federation, MONDAY)
+    assert cadence.models_per_day == 16 and cadence.budget_share > 0.95
+    limits = compute_limits(federation, plan_batch(federation, time), time)
+    assert limits.compute_exclusive_limit(limits.max_count) >= 60 * limits.day_share
+
+
+@pytest.mark.parametrize(("hour", "has_picks"), [(0, False), (6, True), (15, False), (126, False)])
+def test_picks_are_released_only_while_somebody_works(hour, has_picks):
+    federation, time = create_federation([6], 8, **ON_CALL), MONDAY + 3600 * hour
+    assert (
+        bool(compute_limits(federation, plan_batch(federation, time), time).max_count) == has_picks
+    )
+
+
+def test_late_batch_explores_for_five_working_days_and_is_tested_coarsely():
+    federation = create_federation([6], 8, **ON_CALL)
+    batch, counts = plan_batch(federation, MONDAY + 6 * 3600), np.zeros(14)
+    for time in range(batch.deadline, MONDAY + 14 * 86_400, 1800):
+        if test := batch.find_due_test(time, True, federation.timing):
+            batch = batch.apply_test(test, 1, batching.plan_next_test(federation, batch, test))
+        bound = int(counts[day := (time - MONDAY) // 86_400])
+        budget = Budget(day=time // 86_400, carried_bound=bound, upper_bound=bound)
+        limits = batching.compute_pick_limits(federation, batch, budget, time, True)
+        if count := limits.max_count:
+            assert limits.compute_exclusive_limit(count) == 0
+            release = Release(time, Forecast(count, 0, 0, 0))
+            batch, counts[day] = replace(batch, releases=(*batch.releases, release)), bound + count
+    assert counts[:5].min() >= 1600 and not counts[5:].any()
+    assert batch.failed_test_count == 5 + 9
+
+
+def test_only_repeated_lateness_lengthens_batches_and_punctuality_shortens_them():
+    federation, hours = create_federation([0], 24, hourly_label_capacity=240), []
+    batch = plan_batch(federation, MONDAY)
+    for failed_test_count in [3, 0, 0, 0, 1, 2] + [0] * 24:
+        closed = replace(batch, failed_test_count=failed_test_count)
+        batch = plan_batch(federation, batch.deadline, closed)
+        hours.append((batch.deadline - batch.opened_at) / 3600)
+    assert hours == [0.5] * 5 + [2] * 12 + [1] * 12 + [0.5]
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.sets(st.sampled_from(WEEKDAYS), max_size=2), min_size=1, max_size=2))
+def test_each_cohort_holds_the_same_share_of_every_sites_week(closed_days):
+    members = tuple(
+        Member(name, name, closed_weekdays=tuple(days))
+        for name, days in zip("abc", closed_days * 3, strict=False)
+    )
+    federation, start = Federation(("a", "b"), 4, members), MONDAY // 86_400 + 3
+    for _ in range(7):
+        end = federation.find_next_admission_period(start)
+        weekdays = [WEEKDAYS[(day + 3) % 7] for day in range(start, end)]
+        shares = {
+            sum(day not in days for day in weekdays) / (7 - len(days)) for days in closed_days
+        }
+        assert len(shares) == 1
+        assert max(shares) <= 1 / 5 or len(closed_days) > 1
+        start = end

@@ -16,11 +16,10 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.masking_keys import read_masking_keys
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.tools.audit.attribution import audit_attribution
 from fedlabel.tools.audit.endurance import audit_endurance
 from fedlabel.tools.audit.location import audit_location
 from fedlabel.tools.audit.membership import MembershipOptions, audit_membership
-from fedlabel.tools.audit.removal import MAX_RATIO, audit_removal
+from fedlabel.tools.audit.removal import audit_removal
 from fedlabel.tools.audit.settings import SETTINGS, WorldOptions
 from fedlabel.tools.audit.site import SiteAudit, audit_site, read_outbound_records
 from fedlabel.tools.audit.timing import audit_timing
@@ -113,6 +112,8 @@ def _world_options(trial_count: int, round_count: int) -> Callable[[_WorldAudit]
             default=0.0,
             help="The difference of one feature between the two sites, in standard deviations.",
         )
+        @click.option("--features", "feature_count", type=click.IntRange(8, 4096), default=48)
+        @click.option("--strategy", type=click.Choice(["default", "margin"]), default="default")
         @click.option("--trials", type=click.IntRange(1), default=trial_count)
         @_seed_option
         @_processes_option
@@ -141,26 +142,16 @@ def run_location_audit(options: WorldOptions, seeds: range, process_count: int |
 @audit.command("removal")
 @_world_options(trial_count=8, round_count=192)
 def run_removal_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
-    """Remove one labeled unit at a time, and compare the change of the sums with its charges."""
+    """Remove one labeled unit at a time, and compare all that changes with its charges."""
     result = audit_removal(options, seeds, process_count)
     summary = (
         f"In {result.replay_count} replays, the largest change was rho {result.max_rho:.3f}, and "
-        f"at most {result.max_ratio:.1%} of the unit's charges."
+        f"at most {result.max_ratio:.1%} of the unit's charges for sums and "
+        f"{result.max_barrier_ratio:.1%} of its charge for the barrier."
     )
-    is_exceeded = result.max_ratio > MAX_RATIO or result.max_count_change > 1
-    violations = ["a unit changed the sums by more than it paid for"] if is_exceeded else []
+    count = result.violation_count
+    violations = [f"{count} units changed more than they paid for"] if count else []
     _print_verdict(result, summary, violations)
-
-
-@audit.command("attribution")
-@_world_options(trial_count=400, round_count=144)
-def run_attribution_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
-    """Guess which of two simulated sites holds a rare defect. Chance is 50%."""
-    if len(seeds) < _MIN_TRIAL_COUNT:
-        raise click.UsageError(f"a classifier needs --trials of at least {_MIN_TRIAL_COUNT}")
-    result = audit_attribution(options, seeds, process_count)
-    rows = [["Coalition's view", result.accuracy], ["Without masks", result.unmasked_accuracy]]
-    print_result(result, format_table(rows))
 
 
 @audit.command("timing")
@@ -215,7 +206,8 @@ def run_endurance_audit(day_count: int, retry_rate: float, seed: int) -> None:
     """Simulate a year with retried rounds, and audit every site's log."""
     result = audit_endurance(day_count, retry_rate, seed)
     summary = (
-        f"{result.round_count:,} rounds, {result.retried_round_count:,} retried. Epsilon "
+        f"{result.round_count:,} rounds, {result.retried_round_count:,} retried, "
+        f"{result.version_count:,} versions. Epsilon "
         f"{result.epsilon_spent:.2f}. Assigned in the last days: "
         f"{result.daily_assignment_counts[-7:]}."
     )

@@ -45,17 +45,23 @@ def create_scenario(expert_counts: Sequence[int]) -> Scenario:
     )
 
 
-def draw_frames(labels: np.ndarray, generator: np.random.Generator) -> FrameBatch:
+def draw_frames(
+    labels: np.ndarray, generator: np.random.Generator, feature_count: int = FEATURE_COUNT
+) -> FrameBatch:
     """Return one frame for each class index in `labels`. Its id ends with that index."""
     prefix = generator.bytes(8).hex()
     frame_ids = [f"{prefix}-{row}-{label}" for row, label in enumerate(labels.tolist())]
-    noise = generator.standard_normal((len(labels), FEATURE_COUNT), np.float32)
-    return FrameBatch(pa.array(frame_ids, pa.string()), CLASS_CENTERS[labels] + noise)
+    features = generator.standard_normal((len(labels), feature_count), np.float32)
+    features[:, :FEATURE_COUNT] += CLASS_CENTERS[labels]
+    return FrameBatch(pa.array(frame_ids, pa.string()), features)
 
 
-def draw_ordinary_frames(count: int, generator: np.random.Generator) -> FrameBatch:
+def draw_ordinary_frames(
+    count: int, generator: np.random.Generator, feature_count: int = FEATURE_COUNT
+) -> FrameBatch:
     """Return frames of which 1% have the common defect."""
-    return draw_frames(np.where(generator.random(count) < 0.01, COMMON_DEFECT, NORMAL), generator)
+    labels = np.where(generator.random(count) < 0.01, COMMON_DEFECT, NORMAL)
+    return draw_frames(labels, generator, feature_count)
 
 
 def parse_label(frame_id: str) -> int:
@@ -106,9 +112,14 @@ class StaffedAlliance(InProcessAlliance):
     """
 
     def __init__(
-        self, scenario: Scenario, seed: int, runner: asyncio.Runner, faults: Faults = NO_FAULTS
+        self,
+        scenario: Scenario,
+        seed: int,
+        runner: asyncio.Runner,
+        faults: Faults = NO_FAULTS,
+        strategy: str = "default",
     ) -> None:
-        federation = create_federation(scenario, SimulationOptions())
+        federation = create_federation(scenario, SimulationOptions(strategy=strategy))
         if not faults.has_barrier:
             unlimited = {"shifts": (Shift(0.0, 24.0, 1),), "daily_label_capacity": 10**6}
             members = tuple(replace(member, **unlimited) for member in federation.members)
@@ -129,19 +140,24 @@ class StaffedAlliance(InProcessAlliance):
         self._staff[shadow] = self._create_staff(shadow)
         return shadow
 
-    def observe_step(self, observation: Observation) -> None:
+    async def observe_step(self, observation: Observation) -> None:
         """Called for each query once all sites have answered its step, before its sum is opened."""
 
     def run_period(self) -> RoundSummary:
-        """Run a round, let the experts work, and advance to the time of the next round."""
         summary = self.run(self.run_round())
-        for handle, staff in self._staff.values():
-            staff.work_period(handle, self.round_index, summary.releases_picks)
+        self.work_period(summary)
+        return summary
+
+    def work_period(self, summary: RoundSummary) -> None:
+        """Let the experts work after a round, and advance to the time of the next one."""
+        self.label_counts = [
+            len(staff.work_period(handle, self.round_index, summary.releases_picks))
+            for handle, staff in self._staff.values()
+        ]
         self.round_index += 1
         self.run(self.set_time(self._scenario.get_round_time(self.round_index)))
         for shadow in self._shadows:
             self.run(shadow.participant.follow_log())
-        return summary
 
     async def call(self, site_name: str, request: Request) -> Reply:
         shadows = [shadow for shadow in self._shadows if shadow.name == site_name]
@@ -158,7 +174,7 @@ class StaffedAlliance(InProcessAlliance):
             for index, query in enumerate(list_queries(step.query)):
                 parts = {site: split_vector(step.query, vectors[site])[index] for site in vectors}
                 real = {name: parts.pop(site) for name, site in self.sites.items()}
-                self.observe_step(Observation(query, real, parts))
+                await self.observe_step(Observation(query, real, parts))
         return reply
 
     def _create_staff(self, site: InProcessSite) -> tuple[InProcessSiteHandle, SiteStaff]:

@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from tqdm import trange
 
 from fedlabel.core.accounting import compute_epsilon
@@ -27,6 +28,7 @@ _MEAN_REPLIES_BEFORE_CRASH = 5
 class EnduranceResult(msgspec.Struct, frozen=True):
     round_count: int
     retried_round_count: int
+    version_count: int
     epsilon_spent: float
     """Recomputed from the logs: the largest spend on each purpose, added up, at the worst site."""
     daily_assignment_counts: list[int]
@@ -41,7 +43,9 @@ class _RetryingAlliance(StaffedAlliance):
     """Its coordinator can crash after a site has answered, and then sends the step again."""
 
     def __init__(self, seed: int, runner: asyncio.Runner) -> None:
-        super().__init__(create_scenario([40, 60, 80]), seed, runner)
+        scenario = create_scenario([40, 60, 80])
+        sites = tuple(replace(site, hourly_label_capacity=480) for site in scenario.sites)
+        super().__init__(replace(scenario, sites=sites), seed, runner)
         self.replies_before_crash = self.retried_round_count = 0
         self.violations: list[str] = []
         self._last_messages: dict[str, tuple[int, bytes]] = {}
@@ -99,6 +103,7 @@ def _run_days(alliance: _RetryingAlliance, day_count: int, retry_rate: float) ->
     return EnduranceResult(
         day_count * ROUNDS_PER_DAY,
         alliance.retried_round_count,
+        alliance.driver.log.state.lineage.version,
         compute_epsilon(charge, alliance.federation.privacy),
         daily_counts,
         alliance.violations + [text for auditor in auditors for text in auditor.list_violations()],

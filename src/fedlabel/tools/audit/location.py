@@ -15,8 +15,8 @@ import numpy as np
 from fedlabel.core.accounting import NOISE_STD
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.tools.audit.alliance import Faults, Observation, StaffedAlliance
-from fedlabel.tools.audit.settings import COLLUDERS, SETTINGS, SUSPECTS, World, WorldOptions
+from fedlabel.tools.audit.alliance import Observation, StaffedAlliance
+from fedlabel.tools.audit.settings import SUSPECTS, World, WorldOptions
 from fedlabel.tools.audit.statistics import run_trials
 
 MAX_RHO = 0.02
@@ -57,10 +57,11 @@ class _PairedAlliance(StaffedAlliance):
     has_diverged = False
     test_count = late_test_count = 0
 
-    def observe_step(self, observation: Observation) -> None:
+    async def observe_step(self, observation: Observation) -> None:
         query, vectors, shadow_vectors = observation
         total = np.sum(list(vectors.values()), axis=0)
-        other = np.sum([*shadow_vectors.values(), *map(vectors.__getitem__, COLLUDERS)], axis=0)
+        colluders = [vector for name, vector in vectors.items() if name not in SUSPECTS]
+        other = np.sum([*shadow_vectors.values(), *colluders], axis=0)
         if isinstance(query, BarrierQuery):
             self.test_count += 1
             self.late_test_count += bool(total)
@@ -81,9 +82,8 @@ def audit_location(
 
 def run_trial(options: WorldOptions, seed: int) -> Trial:
     """The suspects take turns at holding the defect in the world that writes the log."""
-    scenario, faults = SETTINGS[options.setting].scenario, Faults(has_barrier=options.has_barrier)
     with asyncio.Runner() as runner:
-        alliance = _PairedAlliance(scenario, seed, runner, faults)
+        alliance = options.create_alliance(_PairedAlliance, seed, runner)
         shadows = {name: alliance.add_shadow(name) for name in SUSPECTS}
         worlds = [
             World(options, alliance.sites, SUSPECTS[seed % 2], seed),

@@ -121,7 +121,7 @@ class _ObservedAlliance(StaffedAlliance):
     is_present = False
     log_likelihood_ratio = canary_rho = 0.0
 
-    def observe_step(self, observation: Observation) -> None:
+    async def observe_step(self, observation: Observation) -> None:
         query, vectors, shadow_vectors = observation
         (shadow_vector,) = shadow_vectors.values()
         canary = (vectors[_CANARY_SITE] - shadow_vector) * (1 if self.is_present else -1)

@@ -1,29 +1,36 @@
-"""The paired replay for one unit: does its removal change the sums by more than it was charged?"""
+"""The paired replay for one unit: does its removal change more than it was charged for?"""
 
 import asyncio
+import dataclasses
 import functools
-from collections import defaultdict
-from typing import NamedTuple
+from statistics import NormalDist
 
 import msgspec
 import numpy as np
 
-from fedlabel.core.accounting import charge_to_rho
-from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core import accounting
+from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.ledger import Contribution
+from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LearnerQuery
+from fedlabel.services.site.assignments import CLAIM_PREFIX
+from fedlabel.services.site.cancellation import cancel_unanswered_picks
+from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.tools.audit.alliance import Faults, Observation, StaffedAlliance
+from fedlabel.tools.audit.alliance import Observation, StaffedAlliance, parse_label
 from fedlabel.tools.audit.location import compute_rho
-from fedlabel.tools.audit.settings import SETTINGS, SUSPECTS, World, WorldOptions
+from fedlabel.tools.audit.settings import SETTINGS, SUSPECTS, Setting, World, WorldOptions
 from fedlabel.tools.audit.statistics import run_trials
 from fedlabel.tools.simulation.in_process import InProcessSite
 
 MAX_RATIO = 1.001
 """Above 1 by the rounding of other units' vectors, which depends on their row in a matrix."""
 _SITE_NAME = SUSPECTS[0]
-_UNITS_PER_TRIAL = 4
+_UNITS_PER_TRIAL = 6
+_RETURN_RATE = 0.03
+"""The chance in each round that the expert who left a frame open answers it."""
 
 
 class RemovalResult(msgspec.Struct, frozen=True):
@@ -32,47 +39,91 @@ class RemovalResult(msgspec.Struct, frozen=True):
     max_rho: float
     max_ratio: float
     """Of the change of the Gaussian sums to the unit's charges for them."""
+    max_barrier_ratio: float
+    """Of the divergence of the site's answers to the barrier, to a pick's charge for it."""
     max_count_change: int
-    differing_test_count: int
-    """Tests of the barrier in which the site's answer changed. Each pick pays for this chance."""
+    violation_count: int
 
 
-class _Replay(NamedTuple):
-    rho: float
-    charged_rho: float
-    max_count_change: int
-    differing_test_count: int
+@dataclasses.dataclass
+class _Replay:
+    unit: int
+    rho: float = 0
+    charge: int = 0
+    barrier_ratio: float = 0
+    count_change: int = 0
+
+    @property
+    def ratio(self) -> float:
+        return self.rho / accounting.charge_to_rho(self.charge)
+
+
+def compute_barrier_ratio(probabilities: list[float], settings: PrivacySettings) -> float:
+    """Return the Renyi divergence of two chances to pass a test, in units of a pick's charge."""
+    order, _ = accounting.compute_renyi_cap(settings)
+    delta = settings.delta * accounting.BARRIER_DELTA_SHARE
+    passes = np.clip(probabilities, delta, 1 - 1e-12)
+    outcomes = np.array([passes, 1 - passes])
+    moment = (outcomes**order * outcomes[:, ::-1] ** (1 - order)).sum(axis=0).max()
+    charge = accounting.compute_budgets(settings)[accounting.Purpose.BARRIER]
+    return float(np.log(moment) / (order - 1) / order / accounting.charge_to_rho(charge))
 
 
 class _PairedAlliance(StaffedAlliance):
-    rhos: dict[InProcessSite, float]
-    count_changes: dict[InProcessSite, int]
-    test_changes: dict[InProcessSite, int]
+    replays: dict[InProcessSite, _Replay]
 
-    def observe_step(self, observation: Observation) -> None:
-        vector = observation.vectors[_SITE_NAME]
+    async def observe_step(self, observation: Observation) -> None:
+        query, vector = observation.query, observation.vectors[_SITE_NAME]
         for shadow, other in observation.shadow_vectors.items():
-            if isinstance(observation.query, BarrierQuery):
-                self.test_changes[shadow] += bool(vector) != bool(other)
-            elif isinstance(observation.query, ReservationQuery):
-                change = abs((vector - other).item())
-                self.count_changes[shadow] = max(self.count_changes[shadow], change)
+            replay, sites = self.replays[shadow], (self.sites[_SITE_NAME], shadow)
+            if isinstance(query, BarrierQuery):
+                chances = [await self._compute_pass_probability(site, query) for site in sites]
+                replay.barrier_ratio += compute_barrier_ratio(chances, self.federation.privacy)
+            elif isinstance(query, ReservationQuery):
+                replay.count_change = max(replay.count_change, abs((vector - other).item()))
             else:
-                self.rhos[shadow] += compute_rho(vector - other)
+                replay.rho += compute_rho(vector - other)
+
+    async def _compute_pass_probability(self, site: InProcessSite, test: BarrierQuery) -> float:
+        batch = site.participant.log.state.public.batch
+        progress = await read_progress(site.store, batch, test)
+        wait = NormalDist(*compute_wait_moments(self.federation.privacy, len(batch.releases)))
+        return 0 if progress.open_count else wait.cdf(progress.idle_slot_count)
+
+    async def disturb_queue(self, site: InProcessSite, setting: Setting) -> None:
+        """Leave or answer an open frame, or cancel picks, in the same rounds at every copy."""
+        leave, answer, cancel = np.random.default_rng([self.seed, 4, self.round_index]).random(3)
+        if answer < _RETURN_RATE and await site.store.get(CLAIM_PREFIX + "absent"):
+            claim = await site.queue.claim("absent")
+            assert claim
+            label = parse_label(claim.frame.frame_id)
+            await site.queue.save_label(claim.assignment_id, "absent", label, now=self.time)
+        if leave < setting.open_frame_rate:
+            await site.queue.claim("absent", self.time)
+        if cancel < setting.cancellation_rate:
+            await cancel_unanswered_picks(site.store, site.participant.log.state.public)
+
+    async def add_charges(self, start_index: int) -> None:
+        """Add what the site's records from `start_index` on charge each unit for Gaussian sums."""
+        log = self.sites[_SITE_NAME].participant.log
+        async for record in log.read_records(start_index, log.record_count):
+            assert isinstance(record, EntryRecord)
+            for query, paid in record.list_paid_queries():
+                for replay in self.replays.values() if isinstance(query, LearnerQuery) else ():
+                    replay.charge += query.charge if isinstance(query, CohortQuery) else 0
+                    for table in paid, paid.new_labels or Contribution():
+                        replay.charge += int(table.charges[table.units == replay.unit].sum())
 
 
 def audit_removal(
     options: WorldOptions, seeds: range, process_count: int | None = None
 ) -> RemovalResult:
     trials = run_trials(functools.partial(run_trial, options), seeds, process_count)
-    replays = [replay for trial in trials for replay in trial]
+    rows = [(r.rho, r.ratio, r.barrier_ratio, r.count_change) for trial in trials for r in trial]
+    rho, ratio, barrier_ratio, change = np.max([(0, 0, 0, 0), *rows], axis=0).tolist()
+    violation_count = sum(max(row[1:]) > MAX_RATIO for row in rows)
     return RemovalResult(
-        options,
-        len(replays),
-        max((replay.rho for replay in replays), default=0),
-        max((replay.rho / replay.charged_rho for replay in replays), default=0),
-        max((replay.max_count_change for replay in replays), default=0),
-        sum(replay.differing_test_count for replay in replays),
+        options, len(rows), rho, ratio, barrier_ratio, int(change), violation_count
     )
 
 
@@ -86,45 +137,23 @@ def run_trial(options: WorldOptions, seed: int) -> list[_Replay]:
 def _replay(
     options: WorldOptions, seed: int, removed_frames: list[Frame]
 ) -> tuple[list[_Replay], list[Frame]]:
-    scenario, faults = SETTINGS[options.setting].scenario, Faults(has_barrier=options.has_barrier)
     with asyncio.Runner() as runner:
-        alliance = _PairedAlliance(scenario, seed, runner, faults)
-        alliance.rhos, alliance.count_changes = defaultdict(float), defaultdict(int)
-        alliance.test_changes = defaultdict(int)
-        worlds, site = (
-            [World(options, alliance.sites, _SITE_NAME, seed)],
-            alliance.sites[_SITE_NAME],
-        )
-        shadows = [alliance.add_shadow(_SITE_NAME) for _ in removed_frames]
-        for shadow, frame in zip(shadows, removed_frames, strict=True):
+        alliance = options.create_alliance(_PairedAlliance, seed, runner)
+        alliance.replays, site = {}, alliance.sites[_SITE_NAME]
+        worlds = [World(options, alliance.sites, _SITE_NAME, seed)]
+        for frame in removed_frames:
+            shadow = alliance.add_shadow(_SITE_NAME)
+            alliance.replays[shadow] = _Replay(frame.unit)
             worlds.append(World(options, {_SITE_NAME: shadow}, _SITE_NAME, seed))
             worlds[-1].omitted_frame_id = frame.frame_id
-        charges = dict.fromkeys((frame.unit for frame in removed_frames), 0)
         for _ in range(options.round_count):
             for world in worlds:
                 world.upload_frames(alliance)
             start_index = site.participant.log.record_count
-            alliance.run_period()
-            runner.run(_add_charges(site, start_index, charges))
+            summary = runner.run(alliance.run_round())
+            runner.run(alliance.add_charges(start_index))
+            for copy in site, *alliance.replays:
+                runner.run(alliance.disturb_queue(copy, SETTINGS[options.setting]))
+            alliance.work_period(summary)
         labels, _ = runner.run(site.queue.list_assignments())
-    replays = [
-        _Replay(
-            alliance.rhos[shadow],
-            charge_to_rho(charge),
-            alliance.count_changes[shadow],
-            alliance.test_changes[shadow],
-        )
-        for shadow, charge in zip(shadows, charges.values(), strict=True)
-    ]
-    return replays, [item.frame for item in labels if item.first_model_version]
-
-
-async def _add_charges(site: InProcessSite, start_index: int, charges: dict[int, int]) -> None:
-    """Add what the site's records from `start_index` on charge each unit for Gaussian sums."""
-    log = site.participant.log
-    async for record in log.read_records(start_index, log.record_count):
-        assert isinstance(record, EntryRecord)
-        for query, paid in record.list_paid_queries():
-            for unit in charges if isinstance(query, LearnerQuery) else ():
-                charges[unit] += query.charge if isinstance(query, CohortQuery) else 0
-                charges[unit] += int(paid.charges[paid.units == unit].sum())
+    return [*alliance.replays.values()], [item.frame for item in labels if item.first_model_version]

@@ -1,23 +1,25 @@
 """The staffing and the data of the audits that ask which of two sites holds a defect.
 
-`site_0` and `site_1` are the suspects, and the other two sites collude with the coordinator.
+`site_0` and `site_1` are the suspects, and the other sites collude with the coordinator.
 """
 
+import asyncio
 import dataclasses
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.core.federation import WEEKDAYS
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.tools.audit.alliance import (
-    FEATURE_COUNT,
     NORMAL,
     RARE_DEFECT,
     ROUNDS_PER_DAY,
+    Faults,
     StaffedAlliance,
     create_scenario,
     draw_frames,
@@ -29,7 +31,7 @@ from fedlabel.tools.simulation.profiles import PROFILES, apply_profile
 from fedlabel.tools.simulation.scenario import Absence, Scenario, ScenarioShift
 
 SUSPECTS = "site_0", "site_1"
-COLLUDERS = "site_2", "site_3"
+_Alliance = TypeVar("_Alliance", bound=StaffedAlliance)
 _ARRIVAL_DAY_COUNT = 4
 _IMPORT_ROUND = 60
 _IMPORT_LABELS = np.repeat([NORMAL, RARE_DEFECT], [900, 100])
@@ -39,10 +41,13 @@ _IMPORT_LABELS = np.repeat([NORMAL, RARE_DEFECT], [900, 100])
 class Setting:
     scenario: Scenario
     has_arrivals: bool = False
-    """Half of the defect's frames arrive on the first days, during their site's shift."""
+    """Half of the defect's frames arrive on the first days, in their site's next shift."""
     has_import: bool = False
     exclusive_share: float = 0.0
     """Of all ordinary frames. They move with the defect."""
+    open_frame_rate: float = 0.0
+    cancellation_rate: float = 0.0
+    """Both are chances in each round, at the site from which the removal audit takes a unit."""
 
 
 def change_site(scenario: Scenario, index: int, **changes: Any) -> Scenario:
@@ -50,9 +55,11 @@ def change_site(scenario: Scenario, index: int, **changes: Any) -> Scenario:
     return replace(scenario, sites=tuple(sites))
 
 
-def add_shifts(scenario: Scenario, start_hours: Sequence[int], **changes: Any) -> Scenario:
+def add_shifts(
+    scenario: Scenario, start_hours: Sequence[int], duration_hours: int = 8, **changes: Any
+) -> Scenario:
     sites = [
-        replace(site, shifts=(ScenarioShift(hour, 8, site.expert_count),), **changes)
+        replace(site, shifts=(ScenarioShift(hour, duration_hours, site.expert_count),), **changes)
         for site, hour in zip(scenario.sites, start_hours, strict=True)
     ]
     return replace(scenario, sites=tuple(sites))
@@ -92,6 +99,8 @@ SETTINGS = {
     "fifth": Setting(_SLOW, exclusive_share=0.2),
     "all": Setting(_SLOW, exclusive_share=1.0),
     "one-expert": Setting(add_absence(_SLOW, 7, range(1, 3))),
+    "open-frames": Setting(_SLOW, open_frame_rate=0.1),
+    "cancellations": Setting(_SLOW, open_frame_rate=0.1, cancellation_rate=0.04),
     "closed-arrivals": Setting(
         change_site(_TIME_ZONES, 0, closed_weekdays=("tue",)), has_arrivals=True
     ),
@@ -110,9 +119,17 @@ class WorldOptions:
     has_barrier: bool = True
     round_count: int = 7 * ROUNDS_PER_DAY
     defect_count: int = 40
-    frames_per_site: int = 40_000
+    frames_per_site: int = 10_000
     camera_offset: float = 0.0
     """Added to the last feature of every frame of `site_1`, in standard deviations."""
+    feature_count: int = 48
+    strategy: str = "default"
+
+    def create_alliance(
+        self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
+    ) -> _Alliance:
+        scenario = replace(SETTINGS[self.setting].scenario, feature_count=self.feature_count)
+        return kind(scenario, seed, runner, Faults(has_barrier=self.has_barrier), self.strategy)
 
 
 class World:
@@ -126,27 +143,32 @@ class World:
         self._sites = sites
         self._holder = holder
         self._seed = seed
+        self._upload_count = 0
         self.omitted_frame_id: str | None = None
 
     def upload_frames(self, alliance: StaffedAlliance) -> None:
         """Upload and import what is due before the alliance's next round."""
         setting, options, round_index = self._setting, self._options, alliance.round_index
-        day, round_of_day = divmod(round_index, ROUNDS_PER_DAY)
+        width, (day, round_of_day) = options.feature_count, divmod(round_index, ROUNDS_PER_DAY)
         daily_count = setting.has_arrivals * options.defect_count // (2 * _ARRIVAL_DAY_COUNT)
         if round_index == 0:
             generator = np.random.default_rng(self._seed)
             moved_count = round(setting.exclusive_share * options.frames_per_site)
-            for name in *SUSPECTS, *COLLUDERS:
+            for name in alliance.sites:
                 own_count = options.frames_per_site - moved_count
-                self._ingest(name, draw_ordinary_frames(own_count, generator))
-                self._ingest(self._holder, draw_ordinary_frames(moved_count, generator))
+                self._ingest(name, draw_ordinary_frames(own_count, generator, width))
+                self._ingest(self._holder, draw_ordinary_frames(moved_count, generator, width))
             self._ingest_defects(options.defect_count - _ARRIVAL_DAY_COUNT * daily_count, 0)
         if daily_count and day < _ARRIVAL_DAY_COUNT:
-            shift = setting.scenario.sites[SUSPECTS.index(self._holder)].shifts[0]
-            if round_of_day == 2 * shift.start_hour_utc + shift.duration_hours:
-                self._ingest_defects(daily_count, day + 1)
+            site = setting.scenario.sites[SUSPECTS.index(self._holder)]
+            is_due = round_of_day == 2 * site.shifts[0].start_hour_utc + 8
+            while (
+                is_due and WEEKDAYS[day] not in site.closed_weekdays and self._upload_count <= day
+            ):
+                self._upload_count += 1
+                self._ingest_defects(daily_count, self._upload_count)
         if setting.has_import and round_index == _IMPORT_ROUND and self._holder in self._sites:
-            frames = draw_frames(_IMPORT_LABELS, np.random.default_rng([self._seed, 2]))
+            frames = draw_frames(_IMPORT_LABELS, np.random.default_rng([self._seed, 2]), width)
             rows = zip(frames.frame_ids.to_pylist(), frames.features, strict=True)
             labeled = [
                 (Frame(hash_unit(id_, None), id_, row), parse_label(id_)) for id_, row in rows
@@ -155,12 +177,13 @@ class World:
 
     def _ingest_defects(self, count: int, upload_index: int) -> None:
         generator = np.random.default_rng([self._seed, 1, upload_index])
-        self._ingest(self._holder, draw_frames(np.full(count, RARE_DEFECT), generator))
+        frames = draw_frames(np.full(count, RARE_DEFECT), generator, self._options.feature_count)
+        self._ingest(self._holder, frames)
 
     def _ingest(self, site_name: str, frames: FrameBatch) -> None:
         if site_name in self._sites and len(frames.features):
-            offsets = np.eye(FEATURE_COUNT, dtype=np.float32)[-1] * (site_name == SUSPECTS[1])
-            features = frames.features + self._options.camera_offset * offsets
+            features = frames.features.copy()
+            features[:, -1] += self._options.camera_offset * (site_name == SUSPECTS[1])
             is_kept = frames.frame_ids.to_numpy(zero_copy_only=False) != self.omitted_frame_id
             batch = FrameBatch(frames.frame_ids.filter(is_kept), features[is_kept])
             self._sites[site_name].pool.ingest(batch)

@@ -1,0 +1,82 @@
+"""One pick changes the count of the barrier by at most a slot, on the real queue."""
+
+import asyncio
+import heapq
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedlabel.core.batches import Batch, Release
+from fedlabel.core.federation import Federation, Member, Shift
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.reservation import Forecast
+from fedlabel.core.state import PublicState
+from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.services.site.progress import create_release_writes, read_progress
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.memory import MemoryStore
+from tests.support.protocol import MIDNIGHT
+
+MAX_WAIT = 42
+RELEASES = (Release(MIDNIGHT, Forecast(45, 4, 0, 0)),)
+BATCH = Batch(0, MIDNIGHT, MIDNIGHT, MIDNIGHT, is_timed=True, is_closed=False, releases=RELEASES)
+
+
+async def trace_counts(fields, answer_seconds, start_seconds, poll_seconds, test_seconds):
+    """Return the count at each test. Experts label without a pause, and then poll."""
+    members = tuple(Member(name, name, shifts=(Shift(0, 8, 13),), **fields) for name in "abc")
+    public = PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
+    store = MemoryStore()
+    queue, counts = LabelingQueue(store), []
+    frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in answer_seconds]
+    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
+    await create_assignments(store, picks)
+    await store.commit({}, await create_release_writes(store, public, "a", MIDNIGHT))
+    events = [
+        (MIDNIGHT + start, f"expert_{index}", "") for index, start in enumerate(start_seconds)
+    ]
+    events = sorted(events + [(MIDNIGHT + seconds, "test", "") for seconds in test_seconds])
+    while len(counts) < len(test_seconds):
+        time, name, open_id = heapq.heappop(events)
+        if name == "test":
+            open_count, count = await read_progress(store, BATCH, BarrierQuery(time, True))
+            counts.append(0 if open_count else count)
+            continue
+        if open_id:
+            await queue.save_label(open_id, name, 0, now=time)
+        claim = await queue.claim(name, time)
+        delay = answer_seconds[claim.frame.unit] if claim else poll_seconds
+        heapq.heappush(events, (time + delay, name, claim.assignment_id if claim else ""))
+    # No wait is shorter than 2 slots or longer than MAX_WAIT, except with probability delta.
+    return np.clip(counts, 2, MAX_WAIT)
+
+
+def check_removal(fields, answer_seconds, *schedule):
+    present, absent = (
+        asyncio.run(trace_counts(fields, dict(list(enumerate(answer_seconds))[start:]), *schedule))
+        for start in (0, 1)
+    )
+    assert (present[0], present[-1]) == (2, MAX_WAIT)
+    assert np.abs(absent - present).max() <= 1.001
+
+
+@pytest.mark.parametrize("frame_seconds", [30, 720, 1700])
+def test_one_of_13_experts_works_at_any_constant_pace(frame_seconds):
+    test_seconds = range(0, 50 * frame_seconds + 120 * max(120, frame_seconds), frame_seconds // 2)
+    poll_seconds = frame_seconds // 30
+    check_removal({"expert_count": 13}, [frame_seconds] * 40, [0], poll_seconds, test_seconds)
+
+
+@settings(derandomize=True, deadline=None, max_examples=30)
+@given(
+    st.integers(1, 240),
+    st.lists(st.integers(1, 40), min_size=4, max_size=20),
+    st.lists(st.integers(30, 90), max_size=2),
+    st.lists(st.integers(0, 600), min_size=1, max_size=6),
+)
+def test_experts_on_call_take_long_for_some_frames(removed, usual, long, start_seconds):
+    fields = {"expert_count": 13, "hourly_label_capacity": 240}
+    check_removal(fields, [removed, *usual, *long], start_seconds, 5, range(0, 4800, 40))
