@@ -46,6 +46,9 @@ async def test_no_label_is_read_until_every_site_has_finished(is_scheduled):
     assert "not every site has finished" in summary.note
     assert await count_queries(alliance, LabelQuery) == label_query_count
     assert (await alliance.sites["c"].participant.get_status()).is_blocking_batch
+    assert not (
+        is_scheduled and (await alliance.sites["a"].participant.get_status()).is_blocking_batch
+    )
     await alliance.finish_queues()
     assert not (await alliance.sites["c"].participant.get_status()).is_blocking_batch
     assert (await alliance.run_next_round()).model_version == 2

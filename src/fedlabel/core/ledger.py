@@ -23,6 +23,7 @@ class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):
     charges: np.ndarray = np.zeros(0, np.int64)
     new_labels: LabelAccounts | None = None
     wait_slot_count: float | None = None
+    is_finished: bool = False
     parts: tuple["Contribution", ...] = ()
     """For a `QueryGroup`, which has no other field: that of each query."""
 
@@ -53,6 +54,7 @@ class Ledger(msgspec.Struct, frozen=True):
     """The index of a budget period, and the picks released in it."""
     wait_slot_count: tuple[int, float] = (-1, 0.0)
     """A `Batch.release_id`, and the barrier's noise for it."""
+    has_passed_test: bool = False
     max_charges: dict[Purpose, int] = {}
     """For each purpose, an upper bound on what any unit has ever spent."""
 
@@ -141,7 +143,7 @@ class Ledger(msgspec.Struct, frozen=True):
             return ledger._exclude_imports(paid.new_labels.units) if paid.new_labels else ledger
         if isinstance(query, BarrierQuery) and paid.wait_slot_count is not None:
             wait = public.batch.release_id, paid.wait_slot_count
-            return replace(self, wait_slot_count=wait)
+            return replace(self, wait_slot_count=wait, has_passed_test=paid.is_finished)
         if not isinstance(query, ReservationQuery):
             return self._charge_tails(public, paid)
         charge = public.budget.spent_charge + query.compute_charge(public.get_federation())

@@ -24,7 +24,7 @@ MIN_PICK_COUNT = 30
 """The size of a plan is only known to about 10, so small budgets pick in fewer rounds."""
 _MIN_LAST_PICK_COUNT = 8
 _PLAN_ERROR_COUNT = 6
-_PLAN_RELATIVE_ERROR = 0.02
+_PLAN_RELATIVE_ERROR = 0.05
 _MAX_CONSECUTIVE_REFUSALS = 4
 """A refused pick pays for its count, so this many refusals end the day's selection."""
 _MARGIN_STDS = 1.5

@@ -117,7 +117,7 @@ class RecordBuilder:
         if wait is None:
             wait = draw_wait(noise, state.public.get_federation().privacy, len(batch.releases))
         vector = query.compute_vector(await read_progress(self._store, batch, query), wait, noise)
-        return ExactSum(vector, Contribution(wait_slot_count=wait))
+        return ExactSum(vector, Contribution(wait_slot_count=wait, is_finished=not vector.any()))
 
     async def _compute_group_sum(self, state: SiteState, group: QueryGroup) -> ExactSum:
         sums = []

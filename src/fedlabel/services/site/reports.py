@@ -6,7 +6,7 @@ import numpy as np
 from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets, compute_epsilon
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.ledger import Ledger
-from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.messages import Versions
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
 from fedlabel.services.site.progress import read_progress
@@ -69,9 +69,11 @@ async def read_status(
     store: Store, state: SiteState, time: float, versions: Versions, last_refusal: str | None
 ) -> ParticipantStatus:
     public, batch, is_blocking = state.public, describe_batch(state.public), False
-    if batch and batch.is_late:
+    # A punctual site is not to blame for the picks that have joined the late batch since.
+    if batch and batch.is_late and not (public.batch.is_timed and state.ledger.has_passed_test):
         test = BarrierQuery(int(time), public.batch.is_timed)
-        wait = state.ledger.get_wait(public) or 0
+        if (wait := state.ledger.get_wait(public)) is None:
+            wait, _ = compute_wait_moments(public.get_federation().privacy)
         is_blocking = not test.is_finished(await read_progress(store, public.batch, test), wait)
     return ParticipantStatus(
         log_length=public.next_index,
