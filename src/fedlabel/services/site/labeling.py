@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-import xxhash
 from msgspec.structs import replace as replace_fields
 
 from fedlabel.core import codec
@@ -33,7 +32,6 @@ from fedlabel.services.site.progress import create_answer_writes, record_idle_cl
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
-# Experts spread over the oldest entries of the queue, so that concurrent claims rarely collide.
 _CLAIM_WINDOW_SIZE = 32
 
 AssignmentPage = tuple[list[Assignment], str | None]
@@ -208,17 +206,14 @@ class LabelingQueue:
         return await self.importer.get_counts()
 
     async def _take_queued_item(self, expert: str) -> Item | None:
-        """Return a queued assignment that may be stale, or `None` if the queue is empty now.
+        """Return the first queued assignment, which may be stale, or `None` if there is none now.
 
-        etcd 3.4 visits every key of a range whatever the limit, so claims share one listing.
+        The order is fixed, so that one more pick only delays the others. Claims share one listing.
         """
         async with self._window_lock:
             if not self._window:
                 self._window = await self._read_window()
-            self._window.sort(
-                key=lambda item: xxhash.xxh3_64_intdigest((item.key + expert).encode())
-            )
-            return self._window.pop() if self._window else None
+            return self._window.pop(0) if self._window else None
 
     async def _read_window(self) -> list[Item]:
         """Return the oldest queued assignments, preferably those that are not being claimed."""
