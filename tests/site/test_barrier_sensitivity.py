@@ -50,8 +50,8 @@ async def trace_counts(fields, answer_seconds, start_seconds, poll_seconds, test
         claim = await queue.claim(name, time)
         delay = answer_seconds[claim.frame.unit] if claim else poll_seconds
         heapq.heappush(events, (time + delay, name, claim.assignment_id if claim else ""))
-    # No wait is shorter than 2 slots or longer than MAX_WAIT, except with probability delta.
-    return np.clip(counts, 2, MAX_WAIT)
+    # No wait is shorter than a slot or longer than MAX_WAIT, except with probability delta.
+    return np.clip(counts, 1, MAX_WAIT)
 
 
 def check_removal(fields, answer_seconds, *schedule):
@@ -59,7 +59,7 @@ def check_removal(fields, answer_seconds, *schedule):
         asyncio.run(trace_counts(fields, dict(list(enumerate(answer_seconds))[start:]), *schedule))
         for start in (0, 1)
     )
-    assert (present[0], present[-1]) == (2, MAX_WAIT)
+    assert (present[0], present[-1]) == (1, MAX_WAIT)
     assert np.abs(absent - present).max() <= 1.001
 
 
@@ -72,11 +72,13 @@ def test_one_of_13_experts_works_at_any_constant_pace(frame_seconds):
 
 @settings(derandomize=True, deadline=None, max_examples=30)
 @given(
-    st.integers(1, 240),
-    st.lists(st.integers(1, 40), min_size=4, max_size=20),
-    st.lists(st.integers(30, 90), max_size=2),
-    st.lists(st.integers(0, 600), min_size=1, max_size=6),
+    st.floats(0.01, 1),
+    st.lists(st.integers(1, 40), min_size=8, max_size=20),
+    st.lists(st.integers(30, 60), max_size=2),
+    st.lists(st.integers(0, 600), min_size=1, max_size=13),
 )
-def test_experts_on_call_take_long_for_some_frames(removed, usual, long, start_seconds):
+def test_experts_on_call_take_long_for_some_frames(share, usual, long, start_seconds):
+    # The allowance also has to cover the other experts' idle time during the longest frame.
+    removed = round(share * (60 + 700 / len(start_seconds)))
     fields = {"expert_count": 13, "hourly_label_capacity": 240}
     check_removal(fields, [removed, *usual, *long], start_seconds, 5, range(0, 4800, 40))

@@ -7,10 +7,11 @@ import zoneinfo
 import numpy as np
 
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member
-from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT
 from fedlabel.errors import InvalidInputError
 
 DEFAULT_LABELS_PER_EXPERT = 40
+OPEN_PAGE_COUNT = 2
+"""The experts who are assumed to be on duty, or to leave the labeling page open."""
 _UNDECLARED_SHIFT_SECONDS = 8 * 3600
 _SHORT_SLOT_SECONDS = 30.0
 """The mean time for a frame. It keeps the wait of a fast site within one round."""
@@ -84,13 +85,13 @@ def compute_slot_seconds(member: Member) -> float:
     frame_seconds = compute_frame_seconds(member)
     seconds = max(_LONG_SLOT_SECONDS, frame_seconds)
     if _has_short_slots(member):
-        seconds = max(_SHORT_SLOT_SECONDS, MAX_IDLE_EXPERT_COUNT * frame_seconds)
+        seconds = max(_SHORT_SLOT_SECONDS, OPEN_PAGE_COUNT * frame_seconds)
     return min(seconds, member.expert_count * frame_seconds)
 
 
 def get_overrun_allowance(member: Member) -> tuple[float, float]:
     """Return the slots that cover answers longer than a slot: for a release, and for each pick."""
-    return (20, 0.5) if _has_short_slots(member) else (8, 0)
+    return (18, 0.5) if _has_short_slots(member) else (8, 0)
 
 
 def compute_working_days(member: Member, start_time: float, end_times: np.ndarray) -> np.ndarray:

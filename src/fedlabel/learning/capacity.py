@@ -7,8 +7,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedlabel.core.federation import Federation, Member
-from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT, compute_wait_moments
+from fedlabel.core.mechanisms.barrier import UNCOUNTED_SLOT_COUNT, compute_wait_moments
 from fedlabel.learning.calendars import (
+    OPEN_PAGE_COUNT,
     compute_frame_seconds,
     compute_slot_seconds,
     compute_staffed_seconds,
@@ -74,12 +75,13 @@ def compute_capacity(federation: Federation, member: Member, days: np.ndarray) -
     """Return the expected picks that `member` can take in a batch of `days` working days."""
     frame_seconds, slot_seconds = compute_frame_seconds(member), compute_slot_seconds(member)
     seconds = days * compute_staffed_seconds(member) - get_release_delay(federation)
-    idle_count, start_seconds = min(MAX_IDLE_EXPERT_COUNT, member.expert_count), 0.0
+    idle_count, start_seconds = min(OPEN_PAGE_COUNT, member.expert_count), 0.0
     if member.hourly_label_capacity:
         start_seconds = min(_MAX_START_SECONDS, _MAX_START_SLOTS * slot_seconds)
     slot_frames = slot_seconds / idle_count / frame_seconds
     wait_mean, wait_std = compute_wait_moments(federation.privacy)
     allowance, pick_allowance = get_overrun_allowance(member)
+    allowance += idle_count * UNCOUNTED_SLOT_COUNT
     capacity = _subtract_margin(
         (seconds - start_seconds / 2) / frame_seconds - (wait_mean + allowance) * slot_frames,
         _BATCH_MARGIN_STDS,

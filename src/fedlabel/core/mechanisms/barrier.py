@@ -20,8 +20,8 @@ from fedlabel.core.accounting import BARRIER_DELTA_SHARE, NOISE_STD, Purpose, co
 from fedlabel.core.federation import Federation, PrivacySettings
 from fedlabel.core.noise import NoiseSource
 
-MAX_IDLE_EXPERT_COUNT = 2
-"""More experts could serve a whole wait while one of them is still on the last frame."""
+UNCOUNTED_SLOT_COUNT = 2
+"""Of each expert. Otherwise a large team could serve the wait while a last frame is still open."""
 
 
 class QueueProgress(NamedTuple):
@@ -43,13 +43,9 @@ def scale_slot(declared_seconds: float, answer_seconds: Sequence[float]) -> floa
 def count_idle_slots(
     intervals: Sequence[tuple[float, float]], end_time: float, slot_seconds: float
 ) -> float:
-    """Add up the experts' idle `intervals` until `end_time`, for a limited number at once."""
-    changes = [change for start, end in intervals for change in ((start, 1), (end, -1))]
-    seconds, expert_count, last_time = 0.0, 0, 0.0
-    for time, change in sorted(changes):
-        seconds += min(expert_count, MAX_IDLE_EXPERT_COUNT) * (min(time, end_time) - last_time)
-        expert_count, last_time = expert_count + change, min(time, end_time)
-    return seconds / slot_seconds
+    """Return the slots that one expert's disjoint idle `intervals` count for until `end_time`."""
+    seconds = sum(max(0, min(end, end_time) - start) for start, end in intervals)
+    return max(0, seconds / slot_seconds - UNCOUNTED_SLOT_COUNT)
 
 
 def count_unused_allowance(
@@ -61,12 +57,11 @@ def count_unused_allowance(
 def compute_wait_moments(settings: PrivacySettings, release_count: int = 1) -> tuple[float, float]:
     """Return the mean and the standard deviation of the idle slots that a site waits for.
 
-    Except with the barrier's share of delta over all releases of a batch, the wait exceeds the
-    slots that can pass while a last frame is open.
+    Except with the barrier's share of delta for the whole batch, each wait exceeds one slot.
     """
     std = NOISE_STD / math.isqrt(compute_budgets(settings)[Purpose.BARRIER])
     delta = 0.99 * settings.delta * BARRIER_DELTA_SHARE / (release_count * (release_count + 1))
-    return MAX_IDLE_EXPERT_COUNT - std * NormalDist().inv_cdf(delta), std
+    return 1 - std * NormalDist().inv_cdf(delta), std
 
 
 def draw_wait(source: NoiseSource, settings: PrivacySettings, release_count: int) -> float:

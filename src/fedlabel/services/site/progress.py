@@ -108,8 +108,7 @@ async def record_idle_claim(store: Store, expert: str, time: float) -> None:
 
 
 def _count_slots(wait: _Wait, time: float) -> float:
-    intervals = [pair for own in wait.intervals.values() for pair in own]
-    return count_idle_slots(intervals, time, wait.slot_seconds)
+    return sum(count_idle_slots(own, time, wait.slot_seconds) for own in wait.intervals.values())
 
 
 async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> QueueProgress:

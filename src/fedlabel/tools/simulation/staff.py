@@ -6,8 +6,7 @@ import random
 from collections.abc import Callable, Iterator
 
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT
-from fedlabel.learning.calendars import compute_slot_seconds, get_overrun_allowance
+from fedlabel.learning.calendars import OPEN_PAGE_COUNT, compute_slot_seconds, get_overrun_allowance
 from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.tools.simulation.engine import SiteHandle
 from fedlabel.tools.simulation.experts import ExpertTeam, Session
@@ -78,12 +77,12 @@ class SiteStaff:
                 break
         for expert_index in session.present_experts if self._is_queue_empty else ():
             is_new = expert_index not in self._polling_experts
-            if is_new and len(self._polling_experts) < MAX_IDLE_EXPERT_COUNT:
+            if is_new and len(self._polling_experts) < OPEN_PAGE_COUNT:
                 self._polling_experts.add(expert_index)
                 self._start_process(time, self._poll_queue(site, expert_index, time))
 
     def _poll_queue(self, site: SiteHandle, expert_index: int, time: float) -> Iterator[float]:
-        """Leave a page open until the next release. A third page or more polls would not count."""
+        """Leave a page open until the next release. Further polls would not count."""
         polling_experts = self._polling_experts
         for _ in range(self._max_poll_count):
             if expert_index not in polling_experts:
