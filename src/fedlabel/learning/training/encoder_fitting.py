@@ -33,7 +33,7 @@ MAX_RANGE_FEATURES = 512
 """Wider features come from a neural network. They share one range, which a subset determines."""
 _RANGE_SIGNAL = 100
 """A range histogram needs no larger total than this, in noise standard deviations."""
-_MAX_SAMPLE_VALUES = 128 * MAX_SAMPLE_COUNT
+_MAX_SAMPLE_VALUES = 256 * MAX_SAMPLE_COUNT
 _MAX_RANGE_VALUES = 64 * 50_000
 
 
@@ -52,6 +52,7 @@ class Step(StrEnum):
 
 _STEPS = (
     (Step.MEANS, 0.03),
+    (Step.SUBSPACE, 0.07),
     (Step.SUBSPACE, 0.15),
     (Step.SUBSPACE, 0.3),
     (Step.SCALE, 0.01),
@@ -67,7 +68,7 @@ _STEPS = (
     (Step.QUANTILES, 0.01),
 )
 """The steps after the range search, with their relative budgets. Later ones correct earlier."""
-_FIRST_WHITENING_INDEX = 3
+_FIRST_WHITENING_INDEX = 4
 
 
 class EncoderFit(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.training.subspace import MIN_REDUCED_COUNT, create_initial_projection
+from fedlabel.learning.training.subspace import create_initial_projection
 
 LINEAR_BIN_COUNT = 14
 MIN_RESOLVED_BINS = 3
@@ -24,9 +24,9 @@ OUTLIER_THRESHOLDS = (4.0, -4.0, 2.0, -2.0)
 """As many pairs are used as fit in `MAX_OUTLIER_COLUMNS`, so wide embeddings get none."""
 MAX_PRODUCT_FEATURES = 20
 """Wider embeddings get no product columns, whose number grows with the square of the width."""
-MAX_SHARED_SCALE_RATIO = 16
-"""Wide features whose quartiles of width differ less share one scale. Standardizing each output of
-a network would fill the principal subspace with its rarely active ones."""
+MIN_SHARED_SCALE_COUNT = 256
+"""This many features, mostly near zero, are a network's outputs and share one scale. Standardizing
+each would fill the principal subspace with the rarely active ones."""
 
 _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
 
@@ -91,9 +91,9 @@ def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
     )
     default_width = np.median(widths[is_varying]) if is_varying.any() else 1.0
     scales = np.where(is_varying, widths, np.maximum(widths, default_width))
-    projection, (lower, upper) = create_initial_projection(size), np.quantile(scales, [0.25, 0.75])
-    if size > MIN_REDUCED_COUNT and upper < MAX_SHARED_SCALE_RATIO * lower:
-        scales = np.maximum(scales / MAX_SHARED_SCALE_RATIO, upper)
+    if size >= MIN_SHARED_SCALE_COUNT and np.mean(np.abs(centers) <= 2 * scales) > 0.5:
+        scales = np.full(size, np.quantile(scales, 0.9))
+    projection = create_initial_projection(size)
     return Embedding(
         centers=centers.astype(np.float32),
         scales=scales.astype(np.float32),
