@@ -18,6 +18,7 @@ from tests.support.protocol import (
     create_alliance,
     create_member,
     get_label_versions,
+    includes_query,
     label_queue,
     read_site_records,
     upload_frames,
@@ -32,7 +33,7 @@ async def list_entries(alliance):
 
 async def count_queries(alliance, query_type):
     actions = [entry.action for entry in await list_entries(alliance)]
-    return sum(isinstance(getattr(action, "query", None), query_type) for action in actions)
+    return sum(includes_query(getattr(action, "query", None), query_type) for action in actions)
 
 
 @pytest.mark.parametrize("is_scheduled", [False, True])

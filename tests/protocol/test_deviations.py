@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.batches import Batch
-from fedlabel.core.entries import Abort, Commit, Entry, Opening, Step
+from fedlabel.core.entries import Abort, Commit, Entry, Opening, QueryGroup, Step
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ConfirmationQuery, ReservationQuery
@@ -18,7 +18,14 @@ from fedlabel.core.validation import MAX_LEARNER_QUERY_COUNT, validate_entry
 from fedlabel.learning.settings import get_versions
 from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
-from tests.support.protocol import create_alliance, create_member, has_query, read_site_records
+from tests.support.protocol import (
+    create_alliance,
+    create_member,
+    has_query,
+    includes_query,
+    list_contributions,
+    read_site_records,
+)
 
 
 def change_entry(request, **changes):
@@ -31,7 +38,19 @@ def set_query(request, query):
 
 
 def change_query(request, **changes):
-    return set_query(request, replace(request.proposal.entry.action.query, **changes))
+    """In a group, change only the label query."""
+    query = request.proposal.entry.action.query
+    if not isinstance(query, QueryGroup):
+        return set_query(request, replace(query, **changes))
+    queries = [
+        replace(item, **changes) if isinstance(item, LabelQuery) else item for item in query.queries
+    ]
+    return set_query(request, QueryGroup(tuple(queries)))
+
+
+def change_group(request, change_queries):
+    queries = change_queries(request.proposal.entry.action.query.queries)
+    return set_query(request, QueryGroup(queries))
 
 
 def change_replies(request, **replies):
@@ -68,7 +87,7 @@ def plans(query_type):
 
 def opens(query_type):
     return lambda state, request: (
-        isinstance(request, StepRequest) and isinstance(state.pending_query, query_type)
+        isinstance(request, StepRequest) and includes_query(state.pending_query, query_type)
     )
 
 
@@ -149,6 +168,8 @@ DEVIATIONS = {
         plans(ReservationQuery),
         lambda r: change_query(r, tails=Tails(np.zeros(1, np.float32), np.ones(1))),
     ),
+    "the public state": (plans(LabelQuery), lambda r: change_group(r, lambda items: items[::-1])),
+    "only one label query": (plans(LabelQuery), lambda r: change_group(r, lambda items: 2 * items)),
 }
 """By a part of the expected message: the request to precede, and its deviating form."""
 
@@ -218,7 +239,8 @@ async def test_step_delivered_to_one_site_and_aborted_is_charged_at_all():
     assert (await blocked_round).state == "aborted"
     for name, site in alliance.sites.items():
         step = (await read_site_records(site))[-2]
-        assert len(step.contribution.units) == len(labeled[name]) > 0
+        [paid] = list_contributions([step], LabelQuery)
+        assert len(paid.units) == len(labeled[name]) > 0
         assert (step.message is not None) == (name == "a")
 
 
@@ -318,7 +340,7 @@ async def test_round_has_a_limited_number_of_queries():
         index=state.next_index,
         previous_digest=state.head_digest,
         opening=None,
-        total=np.zeros(state.pending_query.length, np.int64),
+        total=np.zeros(state.pending_query.get_length(), np.int64),
         action=Step(CountQuery("x", 1e-9)),
     )
     with pytest.raises(RefusalError, match="too many queries"):

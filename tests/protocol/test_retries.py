@@ -1,6 +1,7 @@
 """Retries and restarts resend the same bytes and add no charge."""
 
 from fedlabel.core import codec
+from fedlabel.core.entries import list_queries
 from fedlabel.core.messages import StepRequest
 from tests.support.protocol import (
     create_alliance,
@@ -20,7 +21,8 @@ async def test_site_restarted_after_each_step_resends_its_message_despite_new_da
         records = codec.encode(await read_site_records(site))
         upload_frames(site, 5, seed=1000 + first.next_index)
         if isinstance(request, StepRequest):
-            query_types.add(type(request.proposal.entry.action.query).__name__)
+            queries = list_queries(request.proposal.entry.action.query)
+            query_types.update(type(query).__name__ for query in queries)
             await label_queue(site)
         site.participant = site.create_participant()
         second = await site.participant.handle(request)

@@ -17,6 +17,7 @@ from tests.support.protocol import (
     get_label_versions,
     label_queue,
     list_assignments,
+    list_contributions,
     read_site_records,
     upload_frames,
 )
@@ -131,11 +132,8 @@ async def test_evicting_a_dead_site_unblocks_training_and_loses_no_other_label()
     assert (await blocked_round).state == "aborted"
     record_count = len(await read_site_records(site))
     assert (await alliance.run_next_round()).model_version == 2
-    charged_counts = [
-        len(record.contribution.units)
-        for record in (await read_site_records(site))[record_count:]
-        if record.contribution and isinstance(record.proposal.entry.action.query, LabelQuery)
-    ]
+    records = (await read_site_records(site))[record_count:]
+    charged_counts = [len(paid.units) for paid in list_contributions(records, LabelQuery)]
     assert max(charged_counts) == len(labeled) > 0
 
 

@@ -17,6 +17,7 @@ from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
     get_label_versions,
+    includes_query,
     list_assignments,
     upload_frames,
 )
@@ -102,7 +103,7 @@ async def test_planning_error_in_training_waits_for_an_abort(monkeypatch):
 
 async def test_step_that_the_sites_cannot_reproduce_can_be_aborted(monkeypatch):
     def verify_other_plan(previous, current, entry):
-        if isinstance(previous.pending_query, LabelQuery):
+        if includes_query(previous.pending_query, LabelQuery):
             entry = replace(entry, learner_changes={"other": entry.total})
         planner.verify_plan(previous, current, entry)
 
