@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from experiments.learning.central_run import CentralRun
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.metrics import compute_class_average_precision
+from tests.support.learner_run import LearnerRun
 
 
 def draw_defects(
@@ -27,12 +27,7 @@ def draw_defects(
     return features.astype(np.float32), labels
 
 
-def run_rounds(run: CentralRun, round_count: int, pick_count: int = 42) -> None:
-    for _ in range(round_count):
-        run.run_round(len(run.features), pick_count)
-
-
-def measure_precisions(run: CentralRun, labels: np.ndarray) -> np.ndarray:
+def measure_precisions(run: LearnerRun, labels: np.ndarray) -> np.ndarray:
     """Return each defect class's average precision over the whole pool."""
     probabilities = predict_probabilities(run.get_classifier(), run.features)
     return compute_class_average_precision(labels, probabilities)[1:]

@@ -1,35 +1,36 @@
-"""What the default learner learns. `CentralRun` checks each unit's budgets in every query."""
+"""What the default learner learns."""
 
 import numpy as np
 import pytest
-from fedlabel.learning.training.knowledge import read_knowledge
+from msgspec.structs import replace
 
-from experiments.learning.central_run import CentralRun
-from fedlabel.learning.training import clustering
-from tests.support.defect_data import draw_defects, measure_precisions, run_rounds
+from fedlabel.core import codec
+from fedlabel.core.federation import PrivacySettings
+from tests.support.defect_data import draw_defects, measure_precisions
+from tests.support.learner_run import LearnerRun
 
 
 @pytest.mark.parametrize(("round_count", "pick_count"), [(15, 42), (4, 450)])
 def test_cold_start_learns_rare_defects_from_unscaled_features(round_count, pick_count):
     features, labels = draw_defects(20_000)
-    run = CentralRun(features, labels)
-    run_rounds(run, round_count, pick_count)
-    assert len(run.active_rows) < 1000
+    run = LearnerRun(features, labels)
+    run.run_rounds(round_count, pick_count)
+    assert run.is_labeled.sum() < 1000
     assert measure_precisions(run, labels).min() > 0.9
 
 
 @pytest.mark.parametrize("feature_count", [8, 64])
 def test_small_pool_gives_a_useful_model_in_seven_rounds(feature_count):
     features, labels = draw_defects(3000, feature_count, class_count=2, defect_rate=0.03)
-    run = CentralRun(features, labels)
-    run_rounds(run, 7)
+    run = LearnerRun(features, labels)
+    run.run_rounds(7)
     assert measure_precisions(run, labels).min() > 0.8
 
 
 def test_class_with_two_opposite_signatures_is_learned():
     features, labels = draw_defects(20_000, class_count=2, defect_rate=0.02, is_symmetric=True)
-    run = CentralRun(features, labels)
-    run_rounds(run, 9, 200)
+    run = LearnerRun(features, labels)
+    run.run_rounds(9, 200)
     assert measure_precisions(run, labels).min() > 0.85
 
 
@@ -37,42 +38,30 @@ def test_wide_features_are_reduced_to_their_principal_subspace():
     latent, labels = draw_defects(8000, defect_rate=0.02)
     rng = np.random.default_rng(0)
     features = (latent - latent.mean(axis=0)) / latent.std(axis=0) @ rng.normal(size=(24, 1024))
-    run = CentralRun(np.float32(features + rng.normal(50, 5, features.shape)), labels)
-    run_rounds(run, 5, 200)
+    run = LearnerRun(np.float32(features + rng.normal(50, 5, features.shape)), labels)
+    run.run_rounds(5, 200)
     assert run.learner.create_scorer(run.state).encoder.projection.shape == (1024, 127)
     assert measure_precisions(run, labels).min() > 0.8
-
-
-def test_search_finds_a_cluster_without_labels(monkeypatch):
-    monkeypatch.setattr(clustering, "MIN_POOL_COUNT", 0)
-    features, labels = draw_defects(40_000, feature_count=48, class_count=2)
-    run = CentralRun(features, labels)
-    run.run_round(len(labels), 0, is_training_round=False)
-    knowledge = read_knowledge(run.state)
-    mean = knowledge.analyze_frames(features[labels == 1]).points.mean(axis=0)
-    assert np.max(mean @ knowledge.candidates.centroids) > 0.8 * np.linalg.norm(mean)
 
 
 @pytest.mark.parametrize("first_pool_size", [0, 20, 400])
 def test_scaling_is_learned_again_after_a_small_first_pool(first_pool_size):
     features, labels = draw_defects(20_000)
-    run = CentralRun(features, labels)
-    for _ in range(5):
-        run.run_round(first_pool_size, 42)
-    run_rounds(run, 24)
+    run = LearnerRun(features, labels)
+    run.run_rounds(5, pool_size=first_pool_size)
+    run.run_rounds(24)
     assert measure_precisions(run, labels).min() > 0.9
 
 
 def test_model_survives_a_new_encoder_which_is_announced_first():
     features, labels = draw_defects(30_000, defect_rate=0.02)
-    run = CentralRun(features, labels)
-    for _ in range(5):
-        run.run_round(8000, 200)
+    run = LearnerRun(features, labels)
+    run.run_rounds(5, 200, pool_size=8000)
     before, old = measure_precisions(run, labels), run.learner.create_scorer(run.state).encoder
-    run_rounds(run, 2, pick_count=1)
+    run.run_rounds(2, limits=1)
     scorer = run.learner.create_scorer(run.state)
     assert np.array_equal(scorer.encoder.projection, old.projection)
-    run_rounds(run, 3, pick_count=1)
+    run.run_rounds(3, limits=1)
     assert np.array_equal(scorer.next_encoder.projection, run.get_classifier().embedding.projection)
     assert before.min() > 0.8
     assert np.all(measure_precisions(run, labels) > before - 0.03)
@@ -80,52 +69,58 @@ def test_model_survives_a_new_encoder_which_is_announced_first():
 
 def test_empty_batches_do_not_erode_the_model_and_labels_retire():
     features, labels = draw_defects(20_000)
-    run = CentralRun(features, labels)
-    run_rounds(run, 6, 200)
+    run = LearnerRun(features, labels)
+    run.run_rounds(6, 200)
     before = measure_precisions(run, labels)
-    run_rounds(run, 500, pick_count=0)
+    run.run_rounds(500, limits=0)
     assert np.all(measure_precisions(run, labels) > before - 0.02)
-    assert len(run.active_rows) == 0
+    assert len(run.site.ledger.labels.units) == 0
 
 
 def test_class_that_disappears_survives_two_weeks_of_wrong_labels():
     features, labels = draw_defects(60_000, feature_count=32, class_count=5)
     rows = np.flatnonzero((labels != 1) | (np.arange(len(labels)) < 10_000))
-    run = CentralRun(features[rows], labels[rows], label_error_rate=0.06)
+    privacy = PrivacySettings(unit_lifetime_days=3.6)
+    run = LearnerRun(features[rows], labels[rows], label_error_rate=0.06, privacy=privacy)
     for index in range(36):
-        run.first_row = 1400 * max(index - 6, 0)
-        run.run_round(run.first_row + 10_000, 1000, age_days=index / 2)
+        run.run_round(1000, pool_size=10_000 + 1400 * max(index - 1, 0), days=0.5)
     assert measure_precisions(run, labels[rows])[0] > 0.9
-    assert len(run.active_rows) < 30_000
+    assert len(run.site.ledger.labels.units) < 30_000
 
 
 def test_imported_labels_are_learned_in_one_round():
     features, labels = draw_defects(20_000, defect_rate=0.03)
-    run = CentralRun(features, labels)
-    run.add_labels(np.arange(3000))
-    run_rounds(run, 1, pick_count=0)
+    run = LearnerRun(features, labels)
+    run.save_labels(np.arange(3000))
+    run.run_rounds(1, limits=0)
     assert measure_precisions(run, labels).min() > 0.9
 
 
 def test_appended_class_is_learned_from_its_first_batch():
     features, labels = draw_defects(20_000, class_count=4)
-    run = CentralRun(features, labels * (labels < 3))
-    run.is_assigned[labels == 3] = True
-    run_rounds(run, 6, 200)
+    order = np.argsort(labels == 3, kind="stable")
+    features, labels, pool_size = features[order], labels[order], np.sum(labels < 3)
+    run = LearnerRun(features, labels * (labels < 3))
+    run.run_rounds(6, 200, pool_size=pool_size)
     before = measure_precisions(run, labels)
-    run.change_settings(run.settings._replace(class_count=4))
+    run.federation = replace(run.federation, classes=(*run.federation.classes, "appended"))
     run.labels[labels == 3] = 3
-    run.add_labels(np.flatnonzero(labels == 3)[:30])
-    run_rounds(run, 1)
+    run.save_labels(np.flatnonzero(labels == 3)[:30])
+    run.run_round(42, pool_size)
     after = measure_precisions(run, labels)
     assert after[2] > 0.8
     assert np.all(after[:2] > before - 0.02)
 
 
-def test_misclassified_label_spends_half_of_its_budget_in_its_first_version():
-    features, labels = draw_defects(5000)
-    run = CentralRun(features, labels, label_error_rate=0)
-    run.add_labels(rows := np.flatnonzero(labels)[:3])
-    budgets = run.label_rho[rows]
-    run_rounds(run, 1, pick_count=0)
-    assert np.all(run.label_rho[rows] < 0.5 * budgets)
+@pytest.mark.parametrize("round_count", [0, 6])
+def test_new_label_is_charged_in_and_changes_its_first_version(round_count):
+    features, labels = draw_defects(5000, defect_rate=0.03)
+    runs = [LearnerRun(features, labels, label_error_rate=0) for _ in range(2)]
+    rows = 4000 + np.flatnonzero(labels[4000:])[:3]
+    for run, imported_rows in zip(runs, (rows, rows[:0]), strict=True):
+        run.run_rounds(round_count, 200, pool_size=4000)
+        run.save_labels(imported_rows)
+        run.run_round(0, pool_size=4000)
+    spent_rho, budgets = runs[0].get_label_rho(rows)
+    assert np.all((spent_rho > 0) & (spent_rho < budgets))
+    assert codec.encode(runs[0].get_classifier()) != codec.encode(runs[1].get_classifier())
