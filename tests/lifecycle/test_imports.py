@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site import imports
 from fedlabel.services.site.assignments import (
@@ -18,6 +19,7 @@ from fedlabel.services.site.assignments import (
     mark_labels_published,
 )
 from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -176,3 +178,21 @@ async def test_rolled_back_import_leaves_its_picks_cancelled_and_can_be_repeated
     assert await queue.claim("expert") is None
     assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
     assert (await queue.get_counts()).unpublished_count == 3
+
+
+async def test_correction_by_another_frame_changes_only_the_features_of_its_class():
+    store, queue = await create_site()
+    zeros, sibling = np.zeros(1, np.int64), Frame(1, "sibling", np.full(2, 9, np.float32))
+    normal, defect = (
+        LabelAccounts(np.ones(1, np.uint64), labels=zeros + label) for label in (0, 1)
+    )
+    cached = await read_features(store, normal, {})
+    correction = create_correction(1, 1)._replace(frame=sibling)
+    store.remaining_commit_count = 3
+    with pytest.raises(UnavailableError):
+        await queue.import_labels([], [correction])
+    assert (await queue.get_assignment(correction.assignment_id)).frame.frame_id == "frame-1"
+    store.remaining_commit_count = math.inf
+    await queue.import_labels([], [correction])
+    assert (await read_features(store, defect, cached))[1, 1].tolist() == [9, 9]
+    assert (await read_features(store, normal, {}))[1, 0].tolist() == [1, 1]

@@ -67,6 +67,16 @@ def test_import_stores_the_labels_of_queued_claimed_and_cancelled_picks(sites):
     assert version
 
 
+def test_defect_in_another_frame_replaces_the_normal_frame_of_its_group(sites):
+    site = sites[0]
+    site.client.import_labels(site.write_frames(20, row_count=1, label="normal"))
+    path = site.write_frames(21, group_seed=20, row_count=1, label="hot_spot")
+    assert "group '20-0'" in site.run_failing_command("labels", "import", path)
+    assert site.run_command("labels", "import", path, "--replace")["replaced_count"] == 1
+    stored = site.client.find_label(group_id="20-0")
+    assert (stored["frame_id"], stored["label"]) == ("20-0/21", "hot_spot")
+
+
 def test_suspended_site_may_stop_once_no_federation_is_pending(sites):
     site, leaving = sites
     cluster, coordinator = site.cluster, open_batch(sites, 1)

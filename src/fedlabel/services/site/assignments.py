@@ -78,6 +78,8 @@ class FormerAnswer(msgspec.Struct, frozen=True):
     first_model_version: int | None
     replaced_by: str
     replaced_at: float
+    frame: Frame | None = None
+    """Set if the correction also replaced the frame by another one of its group."""
 
 
 class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -109,6 +111,14 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     def was_published(self) -> bool:
         """Whether a model version includes this label or a former one."""
         return self.get_earliest_version() is not None
+
+    def find_frame(self, label: int | None) -> Frame:
+        """Return the first frame that had `label`. No later correction changes the result."""
+        frame = first_frame = self.frame
+        for former in reversed(self.history):
+            frame = former.frame or frame
+            first_frame = frame if former.label == label else first_frame
+        return first_frame
 
     def get_earliest_version(self) -> int | None:
         versions = [answer.first_model_version for answer in self.history]
@@ -194,6 +204,7 @@ def revert_import(assignment: Assignment) -> Assignment | None:
     former = assignment.history[-1]
     return replace(
         assignment,
+        frame=former.frame or assignment.frame,
         state=former.state,
         label=former.label,
         note=former.note,

@@ -24,6 +24,7 @@ from fedlabel.services.site.assignments import (
     resolve_imports,
 )
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.text import TextColumn
 from fedlabel.storage.store.interface import Store
 
@@ -39,6 +40,8 @@ class Correction(NamedTuple):
     label: int
     operator: str
     time: float
+    frame: Frame | None = None
+    """The frame of the group that shows `label`. The default is the stored one."""
 
 
 def classify_training(assignment: Assignment, accounts: LabelAccounts) -> Training:
@@ -65,8 +68,10 @@ def apply_correction(old: Assignment, correction: Correction) -> Assignment | No
             f"frame_id {old.frame.frame_id!r} has reached the limit of "
             f"{MAX_CORRECTION_COUNT} corrections"
         )
-    _, label, operator, time = correction
+    _, label, operator, time, frame = correction
     former = FormerAnswer(old.state, old.label, old.note, old.first_model_version, operator, time)
+    if frame and frame.frame_id != old.frame.frame_id:
+        old, former = replace(old, frame=frame), replace(former, frame=old.frame)
     return replace(
         old,
         state="labeled",

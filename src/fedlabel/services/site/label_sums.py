@@ -25,24 +25,31 @@ from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Item, Store
 
+Features = dict[tuple[int, int | None], np.ndarray]
+"""By unit and class, because a correction can bring another frame of the unit."""
 
-async def read_features(
-    store: Store, units: list[int], cached: dict[int, np.ndarray]
-) -> dict[int, np.ndarray]:
-    features = {unit: cached[unit] for unit in units if unit in cached}
-    missing_ids = [format_assignment_id(unit) for unit in units if unit not in cached]
-    for assignment in await read_assignments(store, missing_ids):
-        features[assignment.frame.unit] = assignment.frame.features
+
+def _list_keys(labels: LabelAccounts) -> list[tuple[int, int]]:
+    return list(zip(labels.units.tolist(), labels.labels.tolist(), strict=True))
+
+
+async def read_features(store: Store, labels: LabelAccounts, cached: Features) -> Features:
+    keys = _list_keys(labels)
+    features: Features = {key: cached[key] for key in keys if key in cached}
+    missing = dict(key for key in keys if key not in cached)
+    for item in await read_assignments(store, list(map(format_assignment_id, missing))):
+        label = missing[item.frame.unit]
+        features[item.frame.unit, label] = item.find_frame(label).features
     return features
 
 
 def sum_labels(
-    public: PublicState, query: LabelQuery, labels: LabelAccounts, features: dict[int, np.ndarray]
+    public: PublicState, query: LabelQuery, labels: LabelAccounts, features: Features
 ) -> tuple[np.ndarray, Contribution]:
     """Sum over those of `labels` that have `features`. An erased unit has none."""
     federation = public.get_federation()
     learner = get_learner(federation)
-    rows = [features.get(unit, ()) for unit in labels.units.tolist()]
+    rows = [features.get(key, ()) for key in _list_keys(labels)]
     labels = labels.select_rows(np.array([len(row) > 0 for row in rows], np.bool_))
     matrix = np.concatenate([np.zeros(0, np.float32), *filter(len, rows)])
     remaining = np.maximum(0, labels.limits - labels.charges)
@@ -66,7 +73,7 @@ class LabelReader:
         self._site_name = site_name
         self._store = store
         self._run_blocking = run_blocking
-        self._features: dict[int, np.ndarray] = {}
+        self._features: Features = {}
         """Of the active labels, by unit."""
         self._last_erasure: Item | None = None
 
@@ -76,7 +83,7 @@ class LabelReader:
         if not state.public.get_round().has_label_step:
             new_labels = await self._read_new_labels(state)
             labels = labels.add_labels(new_labels)
-        features = await read_features(self._store, labels.units.tolist(), self._features)
+        features = await read_features(self._store, labels, self._features)
         self._features = features
         vector, paid = await self._run_blocking(
             lambda: sum_labels(state.public, query, labels, features)
@@ -85,8 +92,7 @@ class LabelReader:
 
     async def load_features(self, state: SiteState) -> None:
         await self._drop_erased_features()
-        units = state.ledger.labels.units.tolist()
-        self._features = await read_features(self._store, units, self._features)
+        self._features = await read_features(self._store, state.ledger.labels, self._features)
 
     async def _drop_erased_features(self) -> None:
         if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
@@ -104,7 +110,8 @@ class LabelReader:
         # A class that was installed during this round is in force from the next one.
         saved = [item for item in saved if (item.label or 0) < len(public.get_federation().classes)]
         saved.sort(key=lambda item: item.frame.unit)
-        self._features |= {item.frame.unit: item.frame.features for item in saved}
+        for item in saved:
+            self._features[item.frame.unit, item.label] = item.find_frame(item.label).features
         labels = state.ledger.create_labels(
             public,
             units=np.array([item.frame.unit for item in saved], np.uint64),

@@ -19,7 +19,7 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
 )
 from fedlabel.core.noise import compute_share_std
-from fedlabel.services.site.label_sums import read_features, sum_labels
+from fedlabel.services.site.label_sums import Features, read_features, sum_labels
 from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
 from fedlabel.storage.store.interface import Store
@@ -52,7 +52,7 @@ class LogAuditor:
         self.lost_indexes: set[int] = set()
         """The entries whose records a restore has discarded."""
         self._masking_keys = masking_keys
-        self._features: dict[int, np.ndarray] = {}
+        self._features: Features = {}
         self._violations: list[str] = []
         self._noise_count, self._noise_square_sum = 0, 0.0
 
@@ -61,8 +61,8 @@ class LogAuditor:
         async for record in records:
             for _, paid in record.list_paid_queries() if isinstance(record, EntryRecord) else ():
                 if paid.new_labels:
-                    units = self.state.ledger.labels.add_labels(paid.new_labels).units.tolist()
-                    self._features = await read_features(store, units, self._features)
+                    labels = self.state.ledger.labels.add_labels(paid.new_labels)
+                    self._features = await read_features(store, labels, self._features)
             self.check_record(record)
 
     def check_record(self, record: SiteRecord) -> None:
@@ -124,13 +124,13 @@ class LogAuditor:
             return bool(is_paid and counts.min() >= 0 and not remainders.any())
         if not isinstance(query, TailQuery | LabelQuery):
             return True
-        units = paid.units.tolist()
-        if isinstance(query, TailQuery) or not all(len(self._features.get(u, ())) for u in units):
+        units = set(paid.units.tolist())
+        features = {key: row for key, row in self._features.items() if key[0] in units and len(row)}
+        if isinstance(query, TailQuery) or len(features) < len(units):
             # Without the features, only the triangle inequality can be checked.
             return bool(np.linalg.norm(vector) <= (1 + 1e-9) * np.sqrt(paid.charges).sum())
         labels = state.ledger.labels
         labels = labels.add_labels(paid.new_labels) if paid.new_labels else labels
-        features = {unit: self._features[unit] for unit in units}
         expected_vector, expected = sum_labels(state.public, query, labels, features)
         max_error = _RECOMPUTATION_TOLERANCE * math.sqrt(expected.charges.sum(dtype=float))
         return bool(

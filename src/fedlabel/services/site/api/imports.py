@@ -34,7 +34,7 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """`duplicate_count` counts the rows whose unit already has an answer, or was erased.
 
     The other counts are present if the request had `replace`. `untrainable_count` counts the
-    replaced labels whose unit has no privacy budget left.
+    stored labels whose unit has no privacy budget left.
     """
 
     imported_count: int
@@ -70,7 +70,7 @@ class ImportApi:
         rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
         stored = await read_assignments(services.store, list(rows_by_id))
         changed = [
-            (item, rows_by_id[item.assignment_id][1])
+            (item, *rows_by_id[item.assignment_id])
             for item in stored
             if is_contradicted(item, *rows_by_id[item.assignment_id])
         ]
@@ -79,22 +79,26 @@ class ImportApi:
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         if not confirm:
-            rows = new_rows + [(item.frame, label) for item, label in changed]
+            rows = new_rows + [(frame, label) for _, frame, label in changed]
             await check_against_model(services.models, services.queue, classes, rows)
         await register_import(services, [frame for frame, _ in new_rows])
         accounts = (await services.participant.log.refresh()).ledger.labels
         now = services.clock()
         corrections = [
-            Correction(item.assignment_id, label, account.name, now) for item, label in changed
+            Correction(item.assignment_id, label, account.name, now, frame)
+            for item, frame, label in changed
         ]
         imported_count = await services.queue.import_labels(new_rows, corrections)
         duplicate_count = len(batch) - imported_count - len(changed)
-        untrainable_count = sum(classify_training(item, accounts) == "none" for item, _ in changed)
+        labeled = [row[0] for row in changed] + [
+            item for item in stored if item.state == "cancelled"
+        ]
+        untrainable_count = sum(classify_training(item, accounts) == "none" for item in labeled)
         return LabelImportResult(
             imported_count,
             duplicate_count,
             len(changed) if replace else None,
-            untrainable_count if replace else None,
+            untrainable_count if replace or untrainable_count else None,
             list(batch.ignored_columns),
         )
 
@@ -133,8 +137,10 @@ async def read_label_file(
     return await asyncio.to_thread(order.align_batch, batch), labels.tolist()
 
 
-def _describe_conflicts(changed: Sequence[tuple[Assignment, int]], classes: Sequence[str]) -> str:
-    first, label = changed[0]
+def _describe_conflicts(
+    changed: Sequence[tuple[Assignment, Frame, int]], classes: Sequence[str]
+) -> str:
+    first, _, label = changed[0]
     answer = first.state if first.label is None else repr(classes[first.label])
     group = f" of group {first.frame.group_id!r}" if first.frame.group_id else ""
     return (
