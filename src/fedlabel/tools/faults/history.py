@@ -3,11 +3,13 @@
 An operation spans all its retries. Times may come from any clock that orders the operations.
 """
 
+import functools
 import hashlib
+import operator
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -15,7 +17,11 @@ import numpy as np
 from fedlabel.errors import FormatError
 
 
-class Operation(msgspec.Struct, frozen=True, tag=True):
+class Event(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Operation(Event, frozen=True):
     start_time: float
     end_time: float
 
@@ -124,7 +130,7 @@ class Fault(Operation, frozen=True):
     """The frames in the queue of a site that is cut off, in the middle of the fault."""
 
 
-class RosterChange(msgspec.Struct, frozen=True, tag=True):
+class RosterChange(Event, frozen=True):
     """Operators installed a federation of `sites`. The initial one is recorded too."""
 
     sites: tuple[str, ...]
@@ -136,7 +142,7 @@ class SiteRestore(Operation, frozen=True):
     site: str
 
 
-class SentMessage(msgspec.Struct, frozen=True, tag=True):
+class SentMessage(Event, frozen=True):
     """A masked vector that left its site."""
 
     site: str
@@ -148,7 +154,7 @@ class SentMessage(msgspec.Struct, frozen=True, tag=True):
         return cls(site, next_index - 1, hashlib.sha256(vector.tobytes()).hexdigest())
 
 
-class SentReply(msgspec.Struct, frozen=True, tag=True):
+class SentReply(Event, frozen=True):
     """What the coordinator sees of a reply, apart from its masked values."""
 
     site: str
@@ -158,30 +164,10 @@ class SentReply(msgspec.Struct, frozen=True, tag=True):
     byte_count: int
 
 
-class Header(msgspec.Struct, frozen=True, tag=True):
+class Header(Event, frozen=True):
     format_version: Literal[1] = 1
 
 
-Event = (
-    Header
-    | Upload
-    | Claim
-    | LabelSave
-    | Erasure
-    | ModelRead
-    | PrivacyRead
-    | RoundRead
-    | Stall
-    | UnexpectedError
-    | Refusal
-    | RefusalPeriod
-    | Command
-    | Fault
-    | RosterChange
-    | SiteRestore
-    | SentMessage
-    | SentReply
-)
 E = TypeVar("E")
 Read = TypeVar("Read", bound=Operation)
 
@@ -209,8 +195,11 @@ def find_regressions(
 
 
 def read_history(path: Path) -> list[Event]:
+    event_types: Any = functools.reduce(
+        operator.or_, Event.__subclasses__() + Operation.__subclasses__()
+    )
     try:
-        return msgspec.json.Decoder(Event).decode_lines(path.read_bytes())
+        return msgspec.json.Decoder(event_types).decode_lines(path.read_bytes())
     except msgspec.DecodeError as error:
         raise FormatError(f"{path} is not a history file: {error}") from error
 

@@ -39,16 +39,15 @@ class UnitCharges:
         }
         self._charges = {purpose: Counter[int]() for purpose in Purpose}
         self._picks_by_period = defaultdict[int, list[int]](list)
-        self._picks_by_batch = defaultdict[int, list[int]](list)
-        self._waits_by_batch = defaultdict[int, set[float]](set)
+        self._picks_by_release = defaultdict[int, list[int]](list)
+        self._waits_by_release = defaultdict[int, set[float]](set)
         self._state = SiteState()
         for generation in site.generations:
             self._add_generation(generation)
         barrier_charge = compute_budgets(self._privacy)[Purpose.BARRIER]
-        for batch, waits in self._waits_by_batch.items():
-            self._charge_all(
-                Purpose.BARRIER, self._picks_by_batch[batch], len(waits) * barrier_charge
-            )
+        for release_id, units in self._picks_by_release.items():
+            wait_count = len(self._waits_by_release[release_id])
+            self._charge_all(Purpose.BARRIER, units, wait_count * barrier_charge)
 
     def compute_max_epsilon(self) -> float:
         return compute_epsilon(self._find_max_charge(tuple(Purpose))[1], self._privacy)
@@ -102,14 +101,14 @@ class UnitCharges:
         public, units = step.during, paid.units.tolist()
         if isinstance(query, BarrierQuery):
             if query.is_timed and paid.wait_slot_count:
-                self._waits_by_batch[public.batch.first_round_index].add(paid.wait_slot_count)
+                self._waits_by_release[public.batch.release_id].add(paid.wait_slot_count)
         elif isinstance(query, ReservationQuery):
             counted = self._picks_by_period[public.budget.period_index]
             charge = query.compute_charge(public.get_federation())
             self._charge_all(Purpose.BUDGET, counted + units, charge)
             if release := self._releases.get(step.after.head_digest):
                 counted += units
-                self._picks_by_batch[release.after.batch.first_round_index] += units
+                self._picks_by_release[release.after.batch.release_id] += units
         else:
             purpose = Purpose.TRAINING if isinstance(query, LabelQuery) else Purpose.TAILS
             self._charges[purpose].update(dict(zip(units, paid.charges.tolist(), strict=True)))
