@@ -60,3 +60,19 @@ replicas again on the remaining hosts. Only the first host was replaced, and not
 `benchmarks.hosts.host_loss` then failed to read the alliance store, which listens only on loopback when
 the coordinator has one host. **Run it on the coordinator's host.** The check was instead made with one
 site's copy of the public log in place of the coordinator's, and found no violation.
+
+# 360M float32 frames on 28 machines
+
+## Questions
+
+Written before the cluster was started.
+
+1. 360M float32 frames need 260 GB with their replicas and codes, which no single machine here holds.
+   Does a scheduled round stay within 5 s at p50 and 10 s at p99 when each host has only its own cores,
+   memory and disk, and the links are real TCP with 100 ms and 0.1% loss?
+2. A destroyed host takes a third of a site's cached scores. How long is the next round, and how long do
+   uploads and experts wait?
+
+The smallest cluster that answers them has three hosts of 4 cores for each site, because a host's disk has
+32 GB, and one for the coordinator. The timing audit needs 1,500 rounds of about 6 s, so it runs a dozen
+small alliances on one machine of 32 cores.

@@ -111,3 +111,26 @@ A float32 scan of 360M frames takes 241 s of CPU, too long for every round. The 
 That finds picks which float32 would drop, but not those that it would add. The first measure of the
 score error was wrong: it reported 0.39, because a frame near a boundary changes its stratum, and strata
 have different offsets. It now compares within the stratum.
+
+# A deployed round
+
+The figures above time rounds that no deployment runs. A scheduled round held each of its 12 to 21
+exchanges for at least 5 s, so the first one took 132 s on 24,000 frames. From here on the figure is a
+scheduled round that trains and picks, from the tick until the last site has confirmed its picks.
+
+## Roofline
+
+Written before the changes were measured, for nine sites, 360M frames of 64 features and 32 cores.
+
+| Part | Least cost | Reason |
+|---|---|---|
+| Round trips | 5 × 0.1 s | Prepare, barrier, learner step, reservation and commit each need the previous result. |
+| Bytes | 0.3 s | The opened learner sum and its proof are about 350 KB a site. TCP needs three to five more round trips for that after an idle period (`sum-traffic.md`). |
+| Store requests | About 35 × 4 ms = 0.14 s | Each exchange appends at the coordinator and at the site, exchanges watermarks and syncs the mask guard. A read costs etcd nearly as much as a write. |
+| One scan | 10 s of CPU, or 0.3 s on 32 cores | 26 GB of codes at 37M frames a core-second. It is zero inside the round if the scorer is known before the tick. |
+| Exact noise | 18 µs a value, or 0.18 s for 10,000 | It depends on no data, so it can be drawn before the tick. |
+| The label sum | About 0.03 s | 10,000 labels at the largest site. The newest are known only at the cutoff. |
+| Holds | One for each exchange | Each must outlast the slowest honest site's work on a busy machine (`reply-holds.md`). |
+
+So the floor is about 0.2 s without holds or network, and 1.0 s with the network. The target of 5 s leaves
+4 s for five holds. One hold for the whole round would not do: the coordinator times each reply.

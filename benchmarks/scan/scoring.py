@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
+from benchmarks.support.scorers import create_random_encoder, create_random_scorer
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.storage.pool import simd
 from fedlabel.storage.pool.cache import EncodedCache
@@ -24,7 +25,6 @@ from fedlabel.storage.pool.container import allocate_aligned
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.pool.scoring import compile_scorer, score_runs
 from fedlabel.storage.pool.segment import Segment
-from fedlabel.tools.benchmark.scorers import create_random_encoder, create_random_scorer
 from fedlabel.tools.benchmark.workload import Workload, generate_batch
 
 FEATURE_COUNT = 64

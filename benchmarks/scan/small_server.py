@@ -58,8 +58,7 @@ def main(gigabytes: float, cores: int, frames: int, feature_count: int, rounds: 
         rounds,
         warmup_round_count=1,
         workers_per_site=2,
-        has_reply_delays=False,
-        has_arrivals=True,
+        gap_seconds=3,
         defers_checks=True,
         restrict_cluster=functools.partial(confine_site, cores, gigabytes * 1e9, []),
     )

@@ -28,7 +28,7 @@ def record_scans():
         scans.append((verifier.scorer, log.reservations[0].query.tails))
         return await check_picks(verifier, log)
 
-    settings = BenchmarkSettings(60, is_scheduled=True, has_reply_delays=False)
+    settings = BenchmarkSettings(60, has_reply_delays=False)
     with mock.patch.object(RoundVerifier, "check_picks", record_and_check):
         run_benchmark(WORKLOAD, settings, lambda _: None)
     return scans

@@ -1,4 +1,5 @@
 import json
+import statistics
 import subprocess
 import sys
 
@@ -29,22 +30,16 @@ def run_benchmark(options, directory):
     arguments = f"{common} --no-reply-delays --json {options}".split()
     command = [sys.executable, "-m", "fedlabel", *arguments, "--directory", directory]
     result = json.loads(subprocess.check_output(command))
-    assert result["frames_per_core_second"] > 0
-    assert result["min_top_k_recall"] == 1
-    assert result["float_recall"] > 0.7
-    assert 0 < result["max_score_error"] < 0.015
+    checks = result["checks"]
+    assert {check["top_k_recall"] for check in checks} == {1}
+    assert statistics.fmean(check["float_recall"] for check in checks) > 0.7
+    assert 0 < max(check["max_score_error"] for check in checks) < 0.015
     assert not list(directory.iterdir())
-    return result
+    return result["rounds"]
 
 
 def test_picks_are_exact_with_arrivals_an_encoder_change_and_a_killed_worker(tmp_path):
-    options = "--rounds 6 --arrivals --encoder-change --kill worker --kill-interval 6"
-    result = run_benchmark(options, tmp_path)
-    assert len(result["round_seconds"]) == 6
-    assert set(result["round_kinds"]) == {"encoder_fit", "encoder_change", "training"}
-    assert all(result["pick_counts"])
-
-
-def test_scheduled_batches_close_and_train(tmp_path):
-    result = run_benchmark("--rounds 12 --scheduled", tmp_path)
-    assert {"idle", "training"} <= set(result["round_kinds"])
+    rounds = run_benchmark("--rounds 6 --encoder-change --kill worker --kill-interval 6", tmp_path)
+    assert len(rounds) == 6
+    assert {item["kind"] for item in rounds} == {"encoder_fit", "encoder_change", "training"}
+    assert all(item["pick_count"] for item in rounds)

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from benchmarks.support.scorers import create_random_encoder
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model.encoder import MAX_PROJECTED_COUNT, encode_features
 from fedlabel.storage.pool.encoding import quantize_frames
-from fedlabel.tools.benchmark.scorers import create_random_encoder
 
 
 def draw_frames(row_count, feature_count):

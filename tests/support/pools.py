@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from benchmarks.support.scorers import create_random_encoder, create_random_scorer
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.storage.pool.interface import PoolView, ScanRequest
 from fedlabel.storage.tables.frames import FrameBatch
-from fedlabel.tools.benchmark.scorers import create_random_encoder, create_random_scorer
 
 STRATUM_COUNT = 9
 SALT = 2**64 - 7

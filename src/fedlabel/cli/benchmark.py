@@ -81,11 +81,6 @@ def benchmark() -> None:
     "--kill-interval", type=click.IntRange(1), default=1, help="Kill in one of this many rounds."
 )
 @click.option(
-    "--kill-fraction",
-    type=FiniteFloatRange(0, 0.5, min_open=True),
-    help="Kill this fraction of all nodes of the --kill role instead of one.",
-)
-@click.option(
     "--workers",
     "workers_per_site",
     type=click.IntRange(2),
@@ -98,16 +93,16 @@ def benchmark() -> None:
     help="The delays that hide each site's workload.",
 )
 @click.option(
-    "--arrivals",
-    "has_arrivals",
-    is_flag=True,
-    help="Upload 1/1440 of the frames before each round, and let old ones expire.",
+    "--prefetch/--no-prefetch",
+    "prefetches",
+    default=True,
+    help="Without it, rounds run on request, and each scans inside the timed span.",
 )
 @click.option(
-    "--scheduled",
-    "is_scheduled",
-    is_flag=True,
-    help="Close batches at their deadlines, as in a deployment. By default every round trains.",
+    "--gap-seconds",
+    type=FiniteFloatRange(0.6, 60),
+    default=BenchmarkSettings.gap_seconds,
+    help="Real time between the last upload and the tick.",
 )
 @click.option(
     "--encoder-change",
@@ -115,7 +110,6 @@ def benchmark() -> None:
     is_flag=True,
     help="Warm up on a small pool, so that the timed rounds include a new encoder.",
 )
-@click.option("--step-times", "records_steps", is_flag=True, help="Time each kind of private sum.")
 @click.option(
     "--round-trip-ms",
     type=FiniteFloatRange(0, 2000),
@@ -126,7 +120,7 @@ def benchmark() -> None:
 @click.option("--cache-directory", type=_DIRECTORY, help="Holds the workers' encoded features.")
 @json_option
 def time_rounds(kill: tuple[str, ...], as_json: bool, **values: Any) -> None:
-    """Time real rounds over synthetic frames, and check each round's picks.
+    """Time scheduled rounds over synthetic frames, and check each round's picks.
 
     With 64 features, a frame and its replica need about 240 bytes of disk space.
     """

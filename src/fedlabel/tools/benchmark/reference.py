@@ -1,7 +1,6 @@
 """A site's pool in the benchmark's own process, with no worker, failover or reused score."""
 
 import os
-import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
@@ -42,10 +41,7 @@ class ReferenceScan:
         ]
         self._request = request
         self._compiled = compile_scorer(request.scorer)
-        results = _map_in_threads(self._score_shard, self._shards)
-        self._scans = [scan for scan, _ in results]
-        self.cpu_seconds = sum(seconds for _, seconds in results)
-        self.frame_count = sum(item.row_count for segments, _ in self._shards for item in segments)
+        self._scans = _map_in_threads(self._score_shard, self._shards)
 
     def list_candidates(self, tails: Tails, salt: int) -> Candidates:
         parts = _map_in_threads(lambda scan: scan.list_candidates(tails, salt, True), self._scans)
@@ -74,15 +70,12 @@ class ReferenceScan:
         best = order[np.unique(all_units[order], return_index=True)[1]]
         return Candidates(all_units[best], strata[best], scores[best], raw[best])
 
-    def _score_shard(self, shard: ReferenceShard) -> tuple[ShardScan, float]:
-        frames = {
-            item: shard.cache.get_frames(item, self._request.scorer) for item in shard.segments
-        }
-        start_time = time.thread_time()
-        scores = {
-            item: score_runs(self._compiled, frames[item], item.run_offsets) for item in frames
-        }
-        return ShardScan(scores, self._request), time.thread_time() - start_time
+    def _score_shard(self, shard: ReferenceShard) -> ShardScan:
+        scores = {}
+        for segment in shard.segments:
+            frames = shard.cache.get_frames(segment, self._request.scorer)
+            scores[segment] = score_runs(self._compiled, frames, segment.run_offsets)
+        return ShardScan(scores, self._request)
 
 
 def mask_tail_units(candidates: Candidates, tails: Tails, salt: int) -> np.ndarray:

@@ -2,8 +2,8 @@
 
 import contextlib
 import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Iterator
 
 import msgspec
 import psutil
@@ -12,10 +12,9 @@ from fedlabel.client import Client
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import STORE_ROLES, Role
-from fedlabel.storage.store.interface import Store, iterate_items
 
 _STATUS_DELAY_SECONDS = 2.5
-"""A site server announces an encoder within a second, and a later heartbeat reports the backlog."""
+"""A site server prefetches within a second, and a later heartbeat reports the backlog."""
 _POLL_SECONDS = 0.5
 _IDLE_TIMEOUT_SECONDS = 1800.0
 
@@ -32,22 +31,6 @@ class RoleUsage(msgspec.Struct):
     cpu_seconds: float = 0.0
     max_database_bytes: int = 0
     """The largest etcd database file, which is what the store's quota limits."""
-
-
-class KeyUsage(msgspec.Struct):
-    key_count: int = 0
-    byte_count: int = 0
-    """Keys and values, without the store's own overhead."""
-
-
-async def measure_store_contents(store: Store) -> dict[str, KeyUsage]:
-    """Return the live contents of `store`, by the first two parts of their keys."""
-    contents: defaultdict[str, KeyUsage] = defaultdict(KeyUsage)
-    async for item in iterate_items(store, "", page_size=128):
-        usage = contents["/".join(item.key.split("/")[:2])]
-        usage.key_count += 1
-        usage.byte_count += len(item.key) + len(item.value)
-    return contents
 
 
 def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Process]]:
@@ -87,25 +70,21 @@ def format_usage(usage: dict[Role, RoleUsage]) -> str:
     )
 
 
-def start_cpu_timer(cluster: LocalCluster) -> Callable[[], dict[Role, float]]:
-    """Return a function that gives the CPU seconds since now, of the processes that still run."""
-    processes = list(_iterate_processes(cluster))
+class CpuTimer:
+    """Covers the processes that run at its creation."""
 
-    def read_times() -> dict[tuple[Role, int], float]:
-        times = {}
-        for role, process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                times[role, process.pid] = sum(process.cpu_times()[:2])
-        return times
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._totals = dict.fromkeys(_iterate_processes(cluster), 0.0)
+        self.read_interval()
 
-    def read_elapsed_seconds() -> dict[Role, float]:
+    def read_interval(self) -> dict[Role, float]:
+        """Return the CPU seconds since the last call."""
         elapsed = dict.fromkeys(Role, 0.0)
-        for key, seconds in read_times().items():
-            elapsed[key[0]] += seconds - start_times[key]
+        for (role, process), previous in self._totals.items():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._totals[role, process] = sum(process.cpu_times()[:2])
+                elapsed[role] += self._totals[role, process] - previous
         return elapsed
-
-    start_times = read_times()
-    return read_elapsed_seconds
 
 
 def is_pool_idle(operator: Client) -> bool:

@@ -9,22 +9,20 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.federation import SECONDS_PER_DAY, Member, PrivacySettings, Shift, TimingSettings
+from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store.interface import Store
+from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, create_calendar
 from fedlabel.tools.benchmark.workload import CLASSES, Workload
 from fedlabel.tools.faults.network import Network, move_listeners
 from fedlabel.tools.faults.proxy import Rule
 
-_FIRST_TIMED_ROUND_TIME = 20_000 * SECONDS_PER_DAY
 _FRAMES_PER_WORKER = 11_000_000
 _EXPERT_COUNT_RANGE = 8, 26
-_SHIFT_START_HOUR = 22
-"""The first rounds, just before midnight, fall into the shift."""
 
 
 @dataclass(frozen=True)
@@ -35,18 +33,14 @@ class BenchmarkSettings:
     kill_roles: tuple[Role, ...] = ()
     kill_interval: int = 1
     """One in this many timed rounds loses a node of the next of `kill_roles`."""
-    kill_fraction: float | None = None
-    """Of all nodes of `kill_role`, drawn anew in each round. By default one node is killed."""
     workers_per_site: int | None = None
     has_reply_delays: bool = True
-    has_arrivals: bool = False
-    """Frames are uploaded before each round, at the rate that replaces the pool in its lifetime."""
-    is_scheduled: bool = False
-    """Batches close at their deadlines. By default every round admits, trains, scans and picks."""
+    prefetches: bool = True
+    """If false, the federation has `manual_rounds`, so that all work falls inside the round."""
+    gap_seconds: float = 1.5
+    """The real time between the last upload and the tick, which sites use for their prefetch."""
     changes_encoder: bool = False
-    """The warm-up rounds see a small pool, so the first timed rounds fit and use a new encoder."""
-    records_steps: bool = False
-    """Times each kind of sum. It is off because the coordinator then writes a slow transcript."""
+    """The first round sees a small pool, so the first timed rounds fit and use a new encoder."""
     defers_checks: bool = False
     """Checks picks after the last round, so that no check uses the nodes' memory or page cache."""
     restrict_cluster: Callable[[LocalCluster], None] | None = None
@@ -56,15 +50,9 @@ class BenchmarkSettings:
     directory: Path | None = None
     cache_directory: Path | None = None
 
-    @property
-    def lifetime_round_count(self) -> float:
-        lifetime_seconds = PrivacySettings().unit_lifetime_days * SECONDS_PER_DAY
-        return lifetime_seconds / TimingSettings().round_seconds
-
     def get_round_time(self, index: int) -> int:
         """The first timed round is at midnight, so it admits uploads."""
-        offset_seconds = (index - self.warmup_round_count) * TimingSettings().round_seconds
-        return _FIRST_TIMED_ROUND_TIME + offset_seconds
+        return MIDNIGHT + (index - self.warmup_round_count) * ROUND_SECONDS
 
 
 def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) -> SiteSpec:
@@ -73,30 +61,16 @@ def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) ->
     frames_per_worker = _FRAMES_PER_WORKER * 64 / max(64, workload.feature_count)
     worker_count = settings.workers_per_site or max(2, round(frame_count / frames_per_worker))
     expert_count = round(float(np.interp(frame_count, (0, frame_counts[0]), _EXPERT_COUNT_RANGE)))
-    shift = Shift(_SHIFT_START_HOUR, expert_count=expert_count)
-    calendar = Member("", "", shifts=(shift,), monthly_frame_count=frame_count)
+    calendar = create_calendar(expert_count, frame_count)
     return SiteSpec(f"site_{index}", worker_count, expert_count, calendar)
 
 
 def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
     sites = [_create_site(workload, settings, index) for index in range(workload.site_count)]
-    # A generous deadline makes a slow scan show as time, not as partial coverage.
-    timing = TimingSettings(manual_rounds=True, scoring_deadline_seconds=500)
+    timing = TimingSettings(manual_rounds=not settings.prefetches)
     if not settings.has_reply_delays:
         timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
-    privacy = PrivacySettings()
-    if not settings.has_arrivals:
-        # The pool must not expire before the end of the run.
-        round_count = settings.warmup_round_count + settings.round_count
-        run_days = round_count * timing.round_seconds / SECONDS_PER_DAY
-        privacy = replace(privacy, unit_lifetime_days=max(privacy.unit_lifetime_days, run_days))
-    return ClusterSpec(
-        CLASSES,
-        workload.feature_count,
-        sites,
-        {"timing": timing, "privacy": privacy},
-        record_transcript=settings.records_steps,
-    )
+    return ClusterSpec(CLASSES, workload.feature_count, sites, {"timing": timing})
 
 
 @contextlib.contextmanager
@@ -126,7 +100,7 @@ def open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[Lo
             link.symlink_to(create_directory(settings.cache_directory))
         if settings.round_trip_ms:
             stack.enter_context(_delay_site_links(cluster, settings.round_trip_ms / 2000))
-        cluster.set_clock(ClockSetting(fixed_time=settings.get_round_time(0)))
+        cluster.set_clock(ClockSetting(fixed_time=settings.get_round_time(0) - 1))
         yield stack.enter_context(cluster)
 
 

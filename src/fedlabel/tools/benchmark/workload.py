@@ -12,6 +12,8 @@ import pyarrow as pa
 from fedlabel.storage.tables.frames import FrameBatch
 
 CLASSES = ("normal", *(f"defect_{index}" for index in range(1, 8)))
+ARRIVAL_SHARE = 1 / 1440
+"""Of the pool, in each round. That replaces it in 30 days."""
 
 _DEFECT_RATES = np.geomspace(3e-3, 1e-4, len(CLASSES) - 1)
 _LATENT_DIMENSION = 24

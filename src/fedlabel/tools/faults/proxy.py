@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import sys
+import time
 
 import msgspec
 import uvloop
@@ -16,6 +17,9 @@ from fedlabel.operations.deployment.topology import LOOPBACK_HOST
 from fedlabel.tools.faults.sockets import find_socket_inode, is_socket_owner
 
 _CHUNK_BYTES = 256 * 1024
+_MAX_IN_FLIGHT_CHUNK_COUNT = 32
+
+_ChunkQueue = asyncio.Queue[tuple[float, bytes] | None]
 
 
 class Rule(msgspec.Struct, frozen=True):
@@ -62,7 +66,7 @@ class _Proxy:
         self._next_setting.set_result(setting)
         self._setting, self._next_setting = setting, asyncio.Future()
 
-    async def _apply_rules(self, connection: _Connection, is_reply: bool) -> None:
+    async def _apply_rules(self, connection: _Connection, is_reply: bool, read_time: float) -> None:
         """Return when a chunk may pass, or raise `ConnectionResetError`."""
         while True:
             rules = list(filter(connection.is_affected, self._setting.rules))
@@ -71,7 +75,7 @@ class _Proxy:
             if (await asyncio.shield(self._next_setting)).discards_held_data:
                 raise ConnectionResetError
         if delay_seconds := sum(rule.delay_seconds for rule in rules):
-            await asyncio.sleep(delay_seconds)
+            await asyncio.sleep(read_time + delay_seconds - time.monotonic())
 
     def accept_connection(
         self, target_port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -83,9 +87,15 @@ class _Proxy:
     async def _forward_connection(
         self, target_port: int, client_reader: asyncio.StreamReader, client: asyncio.StreamWriter
     ) -> None:
-        async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async def read_chunks(reader: asyncio.StreamReader, chunks: _ChunkQueue) -> None:
             while chunk := await reader.read(_CHUNK_BYTES):
-                await self._apply_rules(connection, is_reply=writer is client)
+                await chunks.put((time.monotonic(), chunk))
+            await chunks.put(None)
+
+        async def write_chunks(chunks: _ChunkQueue, writer: asyncio.StreamWriter) -> None:
+            while item := await chunks.get():
+                read_time, chunk = item
+                await self._apply_rules(connection, writer is client, read_time)
                 writer.write(chunk)
                 await writer.drain()
             writer.write_eof()
@@ -98,8 +108,10 @@ class _Proxy:
                 server_reader, server = await asyncio.open_connection(LOOPBACK_HOST, target_port)
                 with contextlib.closing(server):
                     async with asyncio.TaskGroup() as group:
-                        group.create_task(copy_stream(client_reader, server))
-                        group.create_task(copy_stream(server_reader, client))
+                        for reader, writer in (client_reader, server), (server_reader, client):
+                            chunks = _ChunkQueue(_MAX_IN_FLIGHT_CHUNK_COUNT)
+                            group.create_task(read_chunks(reader, chunks))
+                            group.create_task(write_chunks(chunks, writer))
             except* (OSError, RuntimeError):  # uvloop raises the latter for a closed transport.
                 pass
 

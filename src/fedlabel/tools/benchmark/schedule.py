@@ -1,0 +1,95 @@
+"""Scheduled rounds on a simulated clock, which runs at real speed from shortly before each tick."""
+
+import contextlib
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from fedlabel.client import Client
+from fedlabel.core.federation import SECONDS_PER_DAY, Member, Shift, TimingSettings
+from fedlabel.errors import FedlabelError, NotFoundError
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.site.prefetch import REFRESH_LEAD_SECONDS
+from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.config import Role
+
+MIDNIGHT = 20_000 * SECONDS_PER_DAY
+ROUND_SECONDS = TimingSettings().round_seconds
+LABEL_SECONDS = 30
+_ACTIVE_EXPERT_COUNT = 2
+_START_POLL_SECONDS = 0.02
+
+
+def create_calendar(expert_count: int, frame_count: int | None = None) -> Member:
+    """Return the declaration of a team that is on call around the clock."""
+    return Member(
+        "",
+        "",
+        shifts=(Shift(0.0, 24.0, expert_count),),
+        monthly_frame_count=frame_count,
+        hourly_label_capacity=expert_count * 3600 // LABEL_SECONDS,
+    )
+
+
+def _wait_for_delivery(coordinator: Client, round_index: int) -> float:
+    while True:
+        with contextlib.suppress(NotFoundError):
+            summary = coordinator.get_round(round_index, wait_seconds=2)
+            if summary["state"] == "aborted":
+                raise FedlabelError(f"round {round_index} was aborted: {summary['note']}")
+            if summary["is_delivered"]:
+                return time.time()
+        time.sleep(_START_POLL_SECONDS)
+
+
+class RoundSchedule:
+    def __init__(self, cluster: LocalCluster, stack: contextlib.ExitStack) -> None:
+        self._cluster = cluster
+        self._stack = stack
+        self._experts: dict[str, list[Client]] = {}
+        api, ca_file = (
+            cluster.description.coordinator,
+            cluster.directory / cluster.description.ca_file,
+        )
+        # Only the replica that drives a round reports its end at once.
+        self._coordinators = [
+            stack.enter_context(Client(urls, api.operator_token, ca_file))
+            for urls in (api.urls, api.urls[::-1])
+        ]
+
+    def wait_for_tick(self, tick_time: int, gap_seconds: float) -> float:
+        """Set the clocks to `gap_seconds` before `tick_time`. Wait, and return its real time."""
+        real_time = time.time() + gap_seconds
+        self._cluster.set_clock(ClockSetting(offset_seconds=tick_time - real_time))
+        time.sleep(max(0, real_time - time.time()))
+        if self._cluster.federation.timing.manual_rounds:
+            self._coordinators[0].start_round(scheduled=True)
+        return real_time
+
+    def wait_for_delivery(self, round_index: int) -> float:
+        """Return the real time at which the last site has confirmed the round's picks and model."""
+        with ThreadPoolExecutor() as executor:
+            wait = partial(_wait_for_delivery, round_index=round_index)
+            return min(executor.map(wait, self._coordinators))
+
+    def label_queues(self, tick_time: int, get_class: Callable[[str], str]) -> list[str]:
+        """Simulate the experts' period after `tick_time`, and return the ids that they labeled."""
+        names = self._cluster.federation.site_names
+        with ThreadPoolExecutor(len(names)) as executor:
+            queues = executor.map(partial(self._label_queue, tick_time, get_class), names)
+            return [frame_id for queue in queues for frame_id in queue]
+
+    def _label_queue(self, tick_time: int, get_class: Callable[[str], str], site: str) -> list[str]:
+        cluster, frame_ids = self._cluster, []
+        if site not in self._experts:
+            clients = (cluster.create_site_client(site, i) for i in range(_ACTIVE_EXPERT_COUNT))
+            self._experts[site] = [self._stack.enter_context(client) for client in clients]
+        servers = cluster.find_nodes(Role.SITE_SERVER, site)
+        for seconds in range(LABEL_SECONDS, ROUND_SECONDS - REFRESH_LEAD_SECONDS, LABEL_SECONDS):
+            cluster.set_clock(ClockSetting(tick_time + seconds), servers)
+            for expert in self._experts[site]:
+                while assignment := expert.claim_assignment():
+                    frame_ids.append(assignment["frame_id"])
+                    expert.save_label(assignment["assignment_id"], get_class(frame_ids[-1]))
+        return frame_ids
