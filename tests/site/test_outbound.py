@@ -12,7 +12,7 @@ from fedlabel.core.refusals import RefusalError
 from fedlabel.services.site import outbound_log, participant
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.pool_sums import PoolQuery
-from fedlabel.services.site.reply_delay import wait_for_reply_time
+from fedlabel.services.site.reply_delay import HoldBackoff, wait_for_reply_time
 from fedlabel.tools.audit.site import read_outbound_records
 from tests.support.protocol import create_alliance, has_query
 
@@ -93,3 +93,14 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
     alliance.intercept = intercept
     await alliance.run_next_round()
     assert max(intervals) < 1.5
+
+
+@pytest.mark.parametrize(
+    ("overrun_rounds", "round_count", "expected_factor"),
+    [([5], 9, 1), ([5, 50], 60, 1), ([5, 6], 300, 2), (range(9), 9, 8), (range(9), 400, 4)],
+)
+def test_only_repeated_overruns_lengthen_the_holds(overrun_rounds, round_count, expected_factor):
+    backoff = HoldBackoff()
+    for round_index in np.repeat(range(round_count), 5):
+        backoff.record_reply(round_index, round_index in overrun_rounds)
+    assert backoff.factor == expected_factor

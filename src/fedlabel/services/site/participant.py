@@ -32,6 +32,7 @@ from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import create_release_writes
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
+    HoldBackoff,
     get_reply_interval,
     wait_for_append_time,
     wait_for_reply_time,
@@ -81,6 +82,7 @@ class Participant:
         self._pool = pool
         self._clock = clock
         self._models = ModelRegistry(store)
+        self._backoff = HoldBackoff()
         self._lock = asyncio.Lock()
         self._last_refusal: str | None = None
         self._expired_sequence = 1
@@ -112,7 +114,10 @@ class Participant:
             reply = replace(reply, next_index=self.log.state.public.next_index)
         for guard in guards:
             await guard(request, reply)
-        interval_seconds = get_reply_interval(federation.timing, self.log.state.public, request)
+        public, backoff = self.log.state.public, self._backoff
+        interval_seconds = get_reply_interval(federation.timing, public, request, backoff.factor)
+        is_overrun = asyncio.get_running_loop().time() > start_time + interval_seconds
+        backoff.record_reply((request.opening or public).round_index, is_overrun)
         await wait_for_reply_time(start_time, interval_seconds)
         return reply
 
@@ -314,7 +319,8 @@ class Participant:
                     self._store, next_state.public, self.name, time
                 )
         start_time, request = self._arrival
-        interval_seconds = get_reply_interval(self._get_federation().timing, public, request)
+        timing = self._get_federation().timing
+        interval_seconds = get_reply_interval(timing, public, request, self._backoff.factor)
         await wait_for_append_time(start_time, interval_seconds)
         return await self._append_record(state, record, writes, next_state)
 

@@ -27,14 +27,41 @@ _MIN_UNSCALED_ROUND_SECONDS = 60
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 _MAX_JITTER_SHARE = 0.05
-_COMPUTATION_SHARE = 0.5
+_COMPUTATION_SHARE = 0.6
 """Of an interval. The rest is for storing the record."""
+_REPEAT_ROUND_COUNT = 12
+_RECOVERY_ROUND_COUNT = 336
+_MAX_BACKOFF_FACTOR = 8
 
 
-def get_reply_interval(timing: TimingSettings, state: PublicState, request: Request) -> float:
+class HoldBackoff:
+    """Lengthens all holds of a server that keeps overrunning them.
+
+    Each overrun shows that the site was busy in that round. A longer hold shows only earlier
+    overruns, which the coordinator has seen.
+    """
+
+    def __init__(self) -> None:
+        self.factor = 1
+        self._overrun_round_index = -math.inf
+        self._change_round_index = -1
+
+    def record_reply(self, round_index: int, is_overrun: bool) -> None:
+        age = round_index - self._overrun_round_index
+        if is_overrun and 0 < age <= _REPEAT_ROUND_COUNT:
+            self.factor = min(2 * self.factor, _MAX_BACKOFF_FACTOR)
+        if is_overrun:
+            self._overrun_round_index = self._change_round_index = round_index
+        elif round_index - self._change_round_index >= _RECOVERY_ROUND_COUNT:
+            self.factor, self._change_round_index = max(1, self.factor // 2), round_index
+
+
+def get_reply_interval(
+    timing: TimingSettings, state: PublicState, request: Request, backoff_factor: int
+) -> float:
     """Return the earliest reply time, in seconds after the arrival. A retry gets the same.
 
-    It depends only on the request and the federation. See journal/reply-holds.md.
+    It depends only on public values. See journal/reply-holds.md.
     """
     entries = [proposal.entry for proposal in request.proposals]
     steps = [entry.action for entry in entries if isinstance(entry.action, Step)]
@@ -50,7 +77,7 @@ def get_reply_interval(timing: TimingSettings, state: PublicState, request: Requ
     federation = state.federation or (request.opening.federation if request.opening else None)
     width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
-    min_seconds = (
+    min_seconds = backoff_factor * (
         (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
         + _COMMIT_SECONDS * ends_round
         + _READ_SECONDS * width_factor * (reads_pool + reads_labels)
