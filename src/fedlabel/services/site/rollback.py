@@ -7,6 +7,7 @@ See journal/site-rollback.md.
 import asyncio
 import contextlib
 import itertools
+import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from fedlabel.core import codec
@@ -63,6 +64,8 @@ class GuardedStore:
         self.replicate_ledger = LedgerReplicator(store, links).replicate_ledger
         self._latest = Watermark()
         self._unverified: set[Watermark] = set()
+        self._silent_workers: set[str] = set()
+        """Their last exchange timed out. Waiting for a lost host would overrun every hold."""
         self._is_verified = False
         self._exchanges: dict[str | None, asyncio.Task[None]] = {}
         self._verification = CoalescedRead(self._run_verification)
@@ -146,20 +149,26 @@ class GuardedStore:
             if worker not in self._exchanges or self._exchanges[worker].done()
         }
         self._exchanges |= started
-        if started:
+        skipped = self._silent_workers if self._is_verified else ()
+        if awaited := [task for worker, task in started.items() if worker not in skipped]:
             seconds = _EXCHANGE_WAIT_SECONDS if self._is_verified else _EXCHANGE_TIMEOUT_SECONDS
-            await asyncio.wait(started.values(), timeout=seconds)
+            await asyncio.wait(awaited, timeout=seconds)
 
     async def _exchange_watermark(self, worker: str | None) -> None:
         """A `worker` of `None` is this server's own disk."""
         if worker is None:
             self._unverified.add(await self._own_watermarks.exchange_watermark(self._latest))
             return
-        with contextlib.suppress(UnavailableError):
+        start_time = time.monotonic()
+        try:
             previous = await self._links.call(
                 worker, WATERMARK_PATH, self._latest, Watermark, _EXCHANGE_TIMEOUT_SECONDS
             )
             self._unverified.add(previous)
+            self._silent_workers.discard(worker)
+        except UnavailableError:
+            if time.monotonic() - start_time > _EXCHANGE_WAIT_SECONDS:
+                self._silent_workers.add(worker)
 
     async def _compare_watermarks(self, watermarks: set[Watermark]) -> None:
         keys = {HEAD_KEY, REVISION_KEY, *(mark.key for mark in watermarks if mark.key)}
