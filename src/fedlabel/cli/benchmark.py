@@ -7,7 +7,7 @@ from typing import Any
 import click
 
 from fedlabel.cli.options import FiniteFloatRange
-from fedlabel.cli.output import json_option, print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import MAX_FEATURE_COUNT, MAX_SITE_COUNT, MIN_SITE_COUNT
 from fedlabel.storage.node.config import Role
 from fedlabel.tools.benchmark.results import format_result
@@ -17,10 +17,7 @@ from fedlabel.tools.benchmark.workload import Workload
 
 _DIRECTORY = click.Path(exists=True, file_okay=False, writable=True, path_type=Path)
 
-
-@click.group()
-def benchmark() -> None:
-    """Time rounds on a local cluster."""
+benchmark = click.Group("benchmark")
 
 
 @benchmark.command("round")
@@ -118,8 +115,7 @@ def benchmark() -> None:
 )
 @click.option("--directory", type=_DIRECTORY, help="Holds the temporary cluster [default: TMPDIR].")
 @click.option("--cache-directory", type=_DIRECTORY, help="Holds the workers' encoded features.")
-@json_option
-def time_rounds(kill: tuple[str, ...], as_json: bool, **values: Any) -> None:
+def time_rounds(kill: tuple[str, ...], **values: Any) -> None:
     """Time scheduled rounds over synthetic frames, and check each round's picks.
 
     With 64 features, a frame and its replica need about 240 bytes of disk space.
@@ -127,4 +123,4 @@ def time_rounds(kill: tuple[str, ...], as_json: bool, **values: Any) -> None:
     workload = Workload(*(values.pop(field.name) for field in dataclasses.fields(Workload)))
     settings = BenchmarkSettings(kill_roles=tuple(map(Role, kill)), **values)
     result = run_benchmark(workload, settings, print_progress)
-    print_result(result, format_result(result), as_json)
+    print_result(result, format_result(result))
