@@ -25,13 +25,14 @@ from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.benchmark.loading import upload_frames
 from fedlabel.tools.benchmark.results import format_percentiles
-from fedlabel.tools.benchmark.schedule import LABEL_SECONDS, MIDNIGHT, ROUND_SECONDS, RoundSchedule
+from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, RoundSchedule
 from fedlabel.tools.benchmark.verification import SiteVerifier
 from fedlabel.tools.benchmark.workload import ARRIVAL_SHARE, Workload, get_true_class
 
 UPLOAD_ROWS = 1_000_000
 SIZE_EXPONENT = 0.35
 FAST_FORWARD_SECONDS = 2.5
+CLOCK_STEP_SECONDS = 15
 GAP_SECONDS = 1.5
 EXPERTS_PER_HOST = 2
 EXPERT_PAUSE_SECONDS = 0.04
@@ -75,7 +76,7 @@ def load_site(directory, site, frames):
 def drive_clock(cluster, names, real_ticks):
     for index, real_tick in enumerate(real_ticks):
         tick = MIDNIGHT + index * ROUND_SECONDS
-        steps = range(tick - ROUND_SECONDS + 5 * LABEL_SECONDS, tick - 60, LABEL_SECONDS)
+        steps = range(tick - ROUND_SECONDS + 150, tick - 60, CLOCK_STEP_SECONDS)
         offsets = np.linspace(-FAST_FORWARD_SECONDS, 0, len(steps), endpoint=False)
         for step, offset in zip(steps, offsets, strict=True):
             sleep_until(real_tick - GAP_SECONDS + offset)

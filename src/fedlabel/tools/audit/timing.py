@@ -107,7 +107,7 @@ def _run_rounds(
             while not delivery.done():
                 upload_frames(_create_file(NORMAL, _FRAMES_PER_UPLOAD, generator))
             delivery.result()
-            schedule.label_queues(tick_time, lambda frame_id: CLASSES[parse_label(frame_id)])
+            schedule.label_queues(lambda frame_id: CLASSES[parse_label(frame_id)])
 
 
 def _tabulate_reply_times(events: list[dict[str, Any]], round_count: int) -> np.ndarray:

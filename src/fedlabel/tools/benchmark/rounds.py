@@ -124,7 +124,7 @@ class _RoundRunner:
         if kill_role:
             await asyncio.to_thread(self._cluster.start)
             self._cpu_timer = resources.CpuTimer(self._cluster)
-        frame_ids = await asyncio.to_thread(schedule.label_queues, tick_time, get_true_class)
+        frame_ids = await asyncio.to_thread(schedule.label_queues, get_true_class)
         log = await self._verifier.read_round(frame_ids)
         outcome = log.kind, log.exchange_count, len(frame_ids), log.has_new_scorer, killed_role
         self._rounds.append(RoundResult(seconds, *outcome, cpu_seconds, background_cpu_seconds))

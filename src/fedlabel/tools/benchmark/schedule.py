@@ -6,18 +6,21 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from fedlabel.learning.calendars import get_overrun_allowance
+from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT
+from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.client import Client
 from fedlabel.core.federation import SECONDS_PER_DAY, Member, Shift, TimingSettings
 from fedlabel.errors import FedlabelError, NotFoundError
+from fedlabel.learning.calendars import compute_slot_seconds
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site.prefetch import REFRESH_LEAD_SECONDS
-from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.clock import ClockSetting, create_clock
 from fedlabel.storage.node.config import Role
 
 MIDNIGHT = 20_000 * SECONDS_PER_DAY
 ROUND_SECONDS = TimingSettings().round_seconds
-LABEL_SECONDS = 30
-_ACTIVE_EXPERT_COUNT = 2
+_DAILY_LABEL_CAPACITY = 2000
+_LABELS_PER_EXPERT_HOUR = 120
 _START_POLL_SECONDS = 0.02
 
 
@@ -26,9 +29,10 @@ def create_calendar(expert_count: int, frame_count: int | None = None) -> Member
     return Member(
         "",
         "",
+        daily_label_capacity=_DAILY_LABEL_CAPACITY,
         shifts=(Shift(0.0, 24.0, expert_count),),
         monthly_frame_count=frame_count,
-        hourly_label_capacity=expert_count * 3600 // LABEL_SECONDS,
+        hourly_label_capacity=expert_count * _LABELS_PER_EXPERT_HOUR,
     )
 
 
@@ -73,21 +77,24 @@ class RoundSchedule:
             wait = partial(_wait_for_delivery, round_index=round_index)
             return min(executor.map(wait, self._coordinators))
 
-    def label_queues(self, tick_time: int, get_class: Callable[[str], str]) -> list[str]:
-        """Simulate the experts' period after `tick_time`, and return the ids that they labeled."""
+    def label_queues(self, get_class: Callable[[str], str]) -> list[str]:
+        """Simulate the experts' period after a round, and return the ids that they labeled."""
         names = self._cluster.federation.site_names
         with ThreadPoolExecutor(len(names)) as executor:
-            queues = executor.map(partial(self._label_queue, tick_time, get_class), names)
+            queues = executor.map(partial(self._label_queue, get_class), names)
             return [frame_id for queue in queues for frame_id in queue]
 
-    def _label_queue(self, tick_time: int, get_class: Callable[[str], str], site: str) -> list[str]:
+    def _label_queue(self, get_class: Callable[[str], str], site: str) -> list[str]:
         cluster, frame_ids = self._cluster, []
         if site not in self._experts:
-            clients = (cluster.create_site_client(site, i) for i in range(_ACTIVE_EXPERT_COUNT))
+            clients = (cluster.create_site_client(site, i) for i in range(MAX_IDLE_EXPERT_COUNT))
             self._experts[site] = [self._stack.enter_context(client) for client in clients]
         servers = cluster.find_nodes(Role.SITE_SERVER, site)
-        for seconds in range(LABEL_SECONDS, ROUND_SECONDS - REFRESH_LEAD_SECONDS, LABEL_SECONDS):
-            cluster.set_clock(ClockSetting(tick_time + seconds), servers)
+        member, privacy = cluster.federation.get_member(site), cluster.federation.privacy
+        slot_seconds, (allowance, _) = compute_slot_seconds(member), get_overrun_allowance(member)
+        start_time = create_clock(cluster.configs[servers[0]].clock_file)()
+        for slot in range(compute_max_idle_count(privacy, allowance) // MAX_IDLE_EXPERT_COUNT):
+            cluster.set_clock(ClockSetting(start_time + slot * slot_seconds), servers)
             for expert in self._experts[site]:
                 while assignment := expert.claim_assignment():
                     frame_ids.append(assignment["frame_id"])
