@@ -6,10 +6,6 @@ from collections.abc import Sequence
 import click
 import msgspec
 
-json_option = click.option(
-    "--json", "as_json", is_flag=True, help="Print the result as one JSON document."
-)
-
 
 def add_json_option(command: click.Command) -> None:
     """Give `command` and its subcommands the option that `print_result` obeys."""
@@ -31,9 +27,9 @@ def print_progress(message: str) -> None:
     click.echo(message, err=True)
 
 
-def print_result(document: object, text: str, as_json: bool = False) -> None:
+def print_result(document: object, text: str) -> None:
     """Print `document` (builtins, structs and paths) with `--json`, and else `text`."""
-    if as_json or click.get_current_context().meta.get("as_json"):
+    if click.get_current_context().meta.get("as_json"):
         text = msgspec.json.format(msgspec.json.encode(document, enc_hook=os.fspath)).decode()
     click.echo(text)
 

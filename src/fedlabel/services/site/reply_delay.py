@@ -17,9 +17,10 @@ _SYNC_SECONDS = 0.3
 _ENTRY_SECONDS = 0.5
 """For a request that appends to the site's log. The following three are added to it."""
 _COMMIT_SECONDS = 0.2
-_READ_SECONDS = 0.35
-"""Once for the labels and once for the pool. It grows in proportion above `_READ_FEATURE_COUNT`."""
+_LABEL_SECONDS = 0.2
+_POOL_SECONDS = 0.35
 _READ_FEATURE_COUNT = 192
+"""Above it, the times for labels and for the pool grow in proportion."""
 _VALUE_SECONDS = 1e-5
 """For each value of the opened sum and of the reply."""
 _MIN_UNSCALED_ROUND_SECONDS = 60
@@ -80,7 +81,7 @@ def get_reply_interval(
     min_seconds = backoff_factor * (
         (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
         + _COMMIT_SECONDS * ends_round
-        + _READ_SECONDS * width_factor * (reads_pool + reads_labels)
+        + width_factor * (_POOL_SECONDS * reads_pool + _LABEL_SECONDS * reads_labels)
         + _VALUE_SECONDS * sum(lengths)
     )
     return max(seconds, min_seconds * min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS))

@@ -38,7 +38,7 @@ from fedlabel.tools.benchmark.schedule import MIDNIGHT, RoundSchedule, create_ca
 _SUSPECTS = ("site_0", "site_1")
 _DEFECTS_PER_TRIAL = 30
 _FRAMES_PER_UPLOAD = 2000
-_LABELS_PER_TRIAL = 200
+_LABELS_PER_TRIAL = 150
 _GAP_SECONDS = 0.6
 _STEP_KINDS = ("prepare", "barrier", "learner", "reservation", "commit")
 
