@@ -1,12 +1,13 @@
 """Times scheduled rounds on a running deployment from `benchmarks.hosts.layout`.
 
-Run `load` once for each site. Then run `run` on every host with the same options. Each host derives
-the simulated clock from real time: it runs at real speed around a tick, and fast in between.
+Run `load` once for each site, and then `run` on every host with the same options. When a round has
+ended, each host fast-forwards its simulated clock to shortly before the next tick.
 """
 
 import asyncio
 import contextlib
 import itertools
+import math
 import threading
 import time
 from collections import Counter, defaultdict
@@ -20,6 +21,7 @@ from fedlabel.core.entries import list_queries
 from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.site.state import open_site_log
+from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
@@ -30,8 +32,10 @@ from fedlabel.tools.benchmark.verification import SiteVerifier
 from fedlabel.tools.benchmark.workload import ARRIVAL_SHARE, Workload, get_true_class
 
 UPLOAD_ROWS = 1_000_000
+UPLOADS_PER_ROUND = 8
 SIZE_EXPONENT = 0.35
-FAST_FORWARD_SECONDS = 2.5
+LABELING_SECONDS = 0.5
+FAST_FORWARD_SECONDS = 1.5
 CLOCK_STEP_SECONDS = 15
 GAP_SECONDS = 1.5
 EXPERTS_PER_HOST = 2
@@ -73,17 +77,21 @@ def load_site(directory, site, frames):
             print_event("loaded", min(len(rows), first - rows.start + UPLOAD_ROWS), len(rows))
 
 
-def drive_clock(cluster, names, real_ticks):
-    for index, real_tick in enumerate(real_ticks):
-        tick = MIDNIGHT + index * ROUND_SECONDS
-        steps = range(tick - ROUND_SECONDS + 150, tick - 60, CLOCK_STEP_SECONDS)
-        offsets = np.linspace(-FAST_FORWARD_SECONDS, 0, len(steps), endpoint=False)
-        for step, offset in zip(steps, offsets, strict=True):
-            sleep_until(real_tick - GAP_SECONDS + offset)
-            cluster.set_clock(ClockSetting(step), names)
-        if index < len(real_ticks) - 1:
-            sleep_until(real_tick - GAP_SECONDS)
-            cluster.set_clock(ClockSetting(offset_seconds=tick - real_tick), names)
+def advance_clock(cluster, host, round_index, start_time):
+    """Return the real time of the round's tick, `GAP_SECONDS` before it."""
+    names = [name for name, config in cluster.configs.items() if config.host == host]
+    tick = MIDNIGHT + round_index * ROUND_SECONDS
+    steps = range(tick - ROUND_SECONDS + 150, tick - 60, CLOCK_STEP_SECONDS)
+    for step, offset in zip(steps, np.linspace(0, FAST_FORWARD_SECONDS, len(steps)), strict=True):
+        sleep_until(start_time + LABELING_SECONDS + offset)
+        cluster.set_clock(ClockSetting(step), names)
+    real_tick = start_time + LABELING_SECONDS + FAST_FORWARD_SECONDS + GAP_SECONDS
+    cluster.set_clock(ClockSetting(offset_seconds=tick - real_tick), names)
+    return real_tick
+
+
+def start_thread(target, *arguments):
+    threading.Thread(target=target, args=arguments, daemon=True).start()
 
 
 def label_frames(expert):
@@ -101,79 +109,87 @@ def label_frames(expert):
         time.sleep(EXPERT_PAUSE_SECONDS)
 
 
-def upload_arrivals(cluster, site, frame_count, real_ticks):
-    """Upload each round's arrivals in equal parts, one a second, also during the round."""
+def upload_arrivals(cluster, site, frame_count):
+    """Upload once a second, also during rounds."""
     workload, rows = create_workload(cluster, site, frame_count)
-    operator, first_frame = cluster.create_site_client(site), frame_count + rows.start
-    for start, end in itertools.pairwise(real_ticks):
-        times = np.arange(start, end)
-        row_count = max(1, round(len(rows) * ARRIVAL_SHARE / len(times)))
-        for upload_time in times:
-            sleep_until(upload_time)
-            start_time = time.time()
-            upload_frames(operator, workload, first_frame, row_count)
-            print_event("upload", row_count, f"{time.time() - start_time:.3f}")
-            first_frame += row_count
+    operator = cluster.create_site_client(site)
+    row_count = math.ceil(len(rows) * ARRIVAL_SHARE / UPLOADS_PER_ROUND)
+    for first_frame in itertools.count(frame_count + rows.start, row_count):
+        start_time = time.time()
+        upload_frames(operator, workload, first_frame, row_count)
+        print_event("upload", row_count, f"{time.time() - start_time:.3f}")
+        sleep_until(start_time + 1)
 
 
-async def check_picks(cluster, site, host, real_ticks):
-    """Print each round's picks, and those that a second scan of this host's shards gives."""
+async def check_round(verifier):
+    """Print the next round's picks, and those that a second scan of this host's shards gives."""
+    steps, reservations = await verifier.read_round()
+    index = verifier.state.public.round_index
+    queries = [query for step in steps for query in list_queries(step.query)]
+    print_event("steps", index, len(steps), *(getattr(query, "name", "") for query in queries))
+    for reservation in reservations:
+        print_event("picks", index, *(frame.frame_id for frame in reservation.picks))
+        print_event("expected", index, *(await verifier.check_reservation(reservation)).frame_ids)
+
+
+async def follow_site(cluster, site, host, end_time):
+    round_count = 0
+
+    async def check_rounds():
+        while (
+            verifier.state.public.round_index - bool(verifier.state.public.round) < round_count - 1
+        ):
+            await check_round(verifier)
+
     async with open_store(cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site)[0]]) as store:
         verifier, log = SiteVerifier(cluster, site, store, host), open_site_log(store)
-        while time.time() < real_ticks[-1]:
-            await asyncio.sleep(0.5)
+        checks = asyncio.create_task(run_periodically("checking picks", check_rounds, 0.1))
+        while time.time() < end_time:
+            await asyncio.sleep(0.1)
             with contextlib.suppress(UnavailableError):
                 head = (await log.refresh()).public
-                while verifier.state.public.round_index < head.round_index - bool(head.round):
-                    steps, reservations = await verifier.read_round()
-                    index = verifier.state.public.round_index
-                    queries = [query for step in steps for query in list_queries(step.query)]
-                    names = [getattr(query, "name", "") for query in queries]
-                    print_event("steps", index, len(steps), *names)
-                    for reservation in reservations:
-                        check = await verifier.check_reservation(reservation)
-                        print_event("picks", index, *(item.frame_id for item in reservation.picks))
-                        print_event("expected", index, *check.frame_ids)
+                if (ended_count := head.round_index + (not head.round)) > round_count:
+                    round_count = ended_count
+                    start_thread(advance_clock, cluster, host, round_count, time.time())
+        checks.cancel()
 
 
-def time_rounds(cluster, real_ticks):
+def time_rounds(cluster, host, real_tick, end_time):
     with contextlib.ExitStack() as stack, cluster.create_coordinator_client() as coordinator:
         schedule = RoundSchedule(cluster, stack)
-        for index, real_tick in enumerate(real_ticks[:-1]):
+        for index in itertools.count():
             sleep_until(real_tick)
-            seconds = schedule.wait_for_delivery(index) - real_tick
+            delivery_time = schedule.wait_for_delivery(index)
             summary = coordinator.get_round(index)
             outcome = summary["model_version"], summary["releases_picks"]
-            print_event("round", index, f"{seconds:.3f}", *outcome)
+            print_event("round", index, f"{delivery_time - real_tick:.3f}", *outcome)
+            if delivery_time > end_time:
+                return
+            real_tick = advance_clock(cluster, host, index + 1, delivery_time)
 
 
 @main.command("run")
 @directory_argument
 @click.argument("host")
 @click.argument("start_time", type=float)
-@click.option("--periods", default="140x1,10x200,25x8", help="Real seconds x number of rounds.")
+@click.option("--seconds", default=1800)
 @frames_option
-def run_host(directory, host, start_time, periods, frames):
-    """Run the clock, experts, uploads and checks of HOST. The first tick is at START_TIME."""
-    cluster, pairs = LocalCluster(directory), [item.split("x") for item in periods.split(",")]
-    real_ticks = np.cumsum([start_time, *np.repeat(*np.array(pairs, int).T)]).tolist()
+def run_host(directory, host, start_time, seconds, frames):
+    """Run the clock, experts, uploads and checks of HOST, from the Unix time START_TIME."""
+    cluster = LocalCluster(directory)
     configs = [config for config in cluster.configs.values() if config.host == host]
-    names, site = [config.name for config in configs], configs[0].site
-
-    def start_thread(target, *arguments):
-        threading.Thread(target=target, args=arguments, daemon=True).start()
-
-    start_thread(drive_clock, cluster, names, real_ticks)
-    if site is None:
-        time_rounds(cluster, real_ticks)
-        return
-    operator, api = cluster.create_site_client(site), cluster.description.get_site(site)
-    for index in range(EXPERTS_PER_HOST):
-        token = operator.add_account(f"{names[0]}-expert-{index}", replace=True)
-        start_thread(label_frames, Client(api.urls, token, directory / "ca.pem"))
-    if Role.SITE_SERVER not in [config.role for config in configs]:
-        start_thread(upload_arrivals, cluster, site, frames, real_ticks)
-    asyncio.run(check_picks(cluster, site, host, real_ticks))
+    if site := configs[0].site:
+        operator, api = cluster.create_site_client(site), cluster.description.get_site(site)
+        for index in range(EXPERTS_PER_HOST):
+            token = operator.add_account(f"{configs[0].name}-expert-{index}", replace=True)
+            start_thread(label_frames, Client(api.urls, token, directory / "ca.pem"))
+        if Role.SITE_SERVER not in [config.role for config in configs]:
+            start_thread(upload_arrivals, cluster, site, frames)
+    real_tick = advance_clock(cluster, host, 0, start_time + (not site))
+    if site:
+        asyncio.run(follow_site(cluster, site, host, start_time + seconds + 30))
+    else:
+        time_rounds(cluster, host, real_tick, start_time + seconds)
 
 
 @main.command("report")

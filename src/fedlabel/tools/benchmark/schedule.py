@@ -8,9 +8,8 @@ from functools import partial
 
 from fedlabel.client import Client
 from fedlabel.core.federation import SECONDS_PER_DAY, Member, Shift, TimingSettings
-from fedlabel.core.mechanisms.barrier import MAX_IDLE_EXPERT_COUNT
 from fedlabel.errors import FedlabelError, NotFoundError
-from fedlabel.learning.calendars import compute_slot_seconds, get_overrun_allowance
+from fedlabel.learning.calendars import compute_slot_seconds
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.storage.node.clock import ClockSetting, create_clock
@@ -20,6 +19,7 @@ MIDNIGHT = 20_000 * SECONDS_PER_DAY
 ROUND_SECONDS = TimingSettings().round_seconds
 _DAILY_LABEL_CAPACITY = 2000
 _LABELS_PER_EXPERT_HOUR = 120
+_ACTIVE_EXPERT_COUNT = 2
 _ALLOWANCE_SLOTS = 36
 """Covers the barrier's allowance for slow answers at the largest site."""
 _START_POLL_SECONDS = 0.02
@@ -88,13 +88,15 @@ class RoundSchedule:
     def _label_queue(self, get_class: Callable[[str], str], site: str) -> list[str]:
         cluster, frame_ids = self._cluster, []
         if site not in self._experts:
-            clients = (cluster.create_site_client(site, i) for i in range(MAX_IDLE_EXPERT_COUNT))
+            clients = (cluster.create_site_client(site, i) for i in range(_ACTIVE_EXPERT_COUNT))
             self._experts[site] = [self._stack.enter_context(client) for client in clients]
         servers = cluster.find_nodes(Role.SITE_SERVER, site)
         member, privacy = cluster.federation.get_member(site), cluster.federation.privacy
         slot_seconds = compute_slot_seconds(member)
         start_time = create_clock(cluster.configs[servers[0]].clock_file)()
-        for slot in range(compute_max_idle_count(privacy, _ALLOWANCE_SLOTS) // MAX_IDLE_EXPERT_COUNT):
+        for slot in range(
+            compute_max_idle_count(privacy, _ALLOWANCE_SLOTS) // _ACTIVE_EXPERT_COUNT
+        ):
             cluster.set_clock(ClockSetting(start_time + slot * slot_seconds), servers)
             for expert in self._experts[site]:
                 while assignment := expert.claim_assignment():
