@@ -10,7 +10,7 @@ from benchmarks.support.browser import open_page
 from benchmarks.support.queues import queue_frames
 from fedlabel.storage.node.config import Role
 from tests.support.api import finish_queue, send_request, upload_sample_frames
-from tests.support.cluster import FEATURE_COUNT
+from tests.support.cluster import FEATURE_COUNT, wait_until
 from tests.support.commands import create_labeled_table, run_command
 from tests.support.pages import (
     check_layout,
@@ -61,7 +61,8 @@ def test_an_observer_pages_through_all_versions(page, cluster):
     token = cluster.create_site_client("site_0").add_account("viewer", "observer")
     open_page(page, f"{cluster.description.get_site('site_0').urls[0]}/dashboard", token)
     panel = page.get_by_role("region", name="Model versions")
-    versions = [str(version) for version in range(VERSION_COUNT, 0, -1)]
+    versions = [str(version) for version in range(VERSION_COUNT, 1, -1)]
+    versions.append("1 (untrained, unless labels were imported first)")
     expect(panel.locator("td:first-child")).to_have_text(versions[:8])
     panel.get_by_role("button", name="Next").click()
     expect(panel.locator("td:first-child")).to_have_text(versions[8:])
@@ -137,6 +138,17 @@ def test_a_store_without_quorum_is_named_at_its_site_and_stalls_the_round_visibl
     expect(alliance_page.locator(".notice.bad")).to_have_text([])
     for dashboard in (page, site_page):
         expect(dashboard.locator(".notice.bad")).to_have_text([re.compile("this site's queue")])
+
+
+def test_an_empty_queue_under_manual_rounds_names_an_unfinished_site_as_the_cause(page, cluster):
+    queue_frames(cluster, "site_1", ["unfinished"])
+    cluster.create_coordinator_client().run_round()
+    wait_until(lambda: cluster.create_coordinator_client().list_rounds()[0]["is_delivered"])
+    finish_queue(cluster, "site_0")
+    site = cluster.description.get_site("site_0")
+    open_page(page, site.urls[0], site.expert_tokens[0])
+    expect(page.locator("#empty-reason")).to_have_text("Not every site has finished its frames.")
+    check_layout(page, "manual-late", "#empty-queue > *")
 
 
 def test_a_reload_without_any_server_shows_the_last_status_as_stale(page, cluster):

@@ -1,5 +1,6 @@
 """One timed batch in Chromium, from scheduled rounds on a cluster whose clock the test sets."""
 
+import re
 from datetime import UTC, datetime
 
 import numpy as np
@@ -12,7 +13,7 @@ from fedlabel.errors import ConflictError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import ClusterSpec, create_site_specs
 from fedlabel.storage.node.clock import ClockSetting
-from tests.support.api import finish_queue, send_request, upload_sample_frames
+from tests.support.api import finish_queue, queue_frames, send_request, upload_sample_frames
 from tests.support.cluster import CLASSES, FEATURE_COUNT, wait_until
 from tests.support.commands import run_command, write_frames
 from tests.support.pages import (
@@ -23,6 +24,7 @@ from tests.support.pages import (
 )
 
 FIRST_ROUND_TIME = datetime(2027, 3, 1, 8, 30, tzinfo=UTC).timestamp()
+PROTOCOL_TERMS = re.compile(r"batch|barrier|\btest\b(?! file)", re.IGNORECASE)
 BLOCKING_WARNING = "The alliance is waiting for this site's queue"
 
 
@@ -54,6 +56,14 @@ def get_test_time(batch):
     return datetime.fromisoformat(batch["next_test_at"]).timestamp()
 
 
+def get_outlook(page):
+    return page.get_by_role("region", name="What happens next")
+
+
+def format_time(time):
+    return f"{datetime.fromtimestamp(time, UTC):%-d %b %Y, %H:%M}"
+
+
 def spend_budget(cluster, page, alliance_page):
     coordinator = cluster.create_coordinator_client()
     wait_until(
@@ -63,7 +73,9 @@ def spend_budget(cluster, page, alliance_page):
     finish_queue(cluster, "site_0")
     page.keyboard.press("1")
     expect(page.locator("#empty-reason")).to_contain_text("budget for today is spent")
-    expect(page.locator("#empty-forecast")).to_contain_text("2 Mar 2027, 00:00")
+    assert cluster.create_site_client("site_0").get_queue()["empty_until"] == "2027-03-02T00:00:00Z"
+    # Without declared shifts, no working time is certain between midnight and the deadline.
+    expect(page.locator("#empty-forecast")).to_contain_text("2 Mar 2027, 08:30")
     check_layout(page, "budget-spent", "#empty-queue > *")
 
     batch = coordinator.get_status()["batch"]
@@ -71,33 +83,38 @@ def spend_budget(cluster, page, alliance_page):
     clients = map(cluster.create_site_client, cluster.federation.site_names)
     assigned_count = sum(len(client.list_assignments()) for client in clients)
     assert batch["assigned_estimate"] == pytest.approx(assigned_count, abs=1.5 * (high - low))
-    open_alliance_dashboard(alliance_page, cluster)
     expect(alliance_page.locator(".figure", has_text="Assigned")).to_contain_text(
-        f"≈ {batch['assigned_estimate']}likely {low} to {high}, of 120"
+        f"≈ {batch['assigned_estimate']}of a daily budget of 120"
     )
-    expect(alliance_page.get_by_text("because the batch is open")).to_be_visible()
+    expect(get_outlook(alliance_page)).to_contain_text(f"({low} to {high})")
+    expect(alliance_page.get_by_text("because none was due")).to_be_visible()
 
 
 def cancel_on_dashboard(cluster, page):
     queued_count = cluster.create_site_client("site_1").get_queue()["queued_count"]
-    open_site_dashboard(page, cluster, "site_1")
-    expect(page.get_by_text(BLOCKING_WARNING)).to_contain_text(f"({queued_count} queued")
+    cluster.create_site_client("site_1", 0).claim_assignment()
+    cluster.create_site_client("site_1").remove_account("expert_0")
+    counts = f"({queued_count - 1} queued, 1 with experts)"
+    expect(page.get_by_text(BLOCKING_WARNING)).to_contain_text(counts)
+    expect(page.get_by_role("region", name="Open frames")).to_contain_text("expert_0")
     check_layout(page, "site-blocking")
-    page.get_by_role("button", name="Cancel unclaimed picks").click()
-    expect(page.get_by_role("dialog")).to_contain_text("can show which defects this site holds")
-    page.get_by_role("button", name=f"Cancel {queued_count} picks").click()
+    page.get_by_role("button", name="Cancel unanswered frames").click()
+    expect(page.get_by_role("dialog")).to_contain_text("can show which defects it holds")
+    page.get_by_role("button", name=f"Cancel {queued_count} frames").click()
     check_layout(page, "cancellation", "dialog button")
-    assert cluster.create_site_client("site_1").get_queue()["queued_count"] == queued_count
+    assert cluster.create_site_client("site_1").get_queue()["queued_count"] == queued_count - 1
     page.get_by_label("I accept what this exposes").check()
-    page.get_by_role("button", name=f"Cancel {queued_count} picks").click()
-    expect(page.get_by_role("dialog")).to_contain_text(f"Cancelled {queued_count} picks")
+    page.get_by_role("button", name=f"Cancel {queued_count} frames").click()
+    expect(page.get_by_role("dialog")).to_contain_text(f"Cancelled {queued_count} frames")
     expect(page.get_by_text(BLOCKING_WARNING)).to_be_hidden()
 
 
 def cancel_by_command(cluster):
     options = ("--directory", cluster.directory, "--site", "site_2")
     assert "add --confirm" in run_command("queue", "cancel", *options, expected_status=1).stderr
-    assert BLOCKING_WARNING in run_command("status", *options).stdout
+    status = run_command("status", *options).stdout
+    assert BLOCKING_WARNING in status and "The next model" in status
+    assert not PROTOCOL_TERMS.search(status)
     site = cluster.description.get_site("site_2")
     metrics = send_request(cluster, "GET", f"{site.urls[0]}/metrics", site.operator_token).data
     assert b"fedlabel_blocking_batch 1.0" in metrics
@@ -113,11 +130,21 @@ def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):
     page.clock.install(time=0)
     open_page(page, site.urls[0], site.expert_tokens[0])
     page.clock.pause_at(3600)
-    expect(page.locator("#empty-forecast")).to_contain_text("The round at 1 Mar 2027, 08:30")
+    expect(page.locator("#empty-forecast")).to_contain_text("new frames at 1 Mar 2027, 08:30")
+    open_alliance_dashboard(alliance_page, cluster)
+    open_site_dashboard(site_page, cluster, "site_1")
+    expect(get_value(site_page, "New uploads enter")).to_have_text("1 Mar 2027, 08:30")
+    forecasts = [get_outlook(item).text_content() for item in (alliance_page, site_page)]
     page.keyboard.press("Enter")
     batch = run_scheduled_round(cluster, FIRST_ROUND_TIME)
+    queue_frames(cluster, "site_0", ["certain"])  # The few first picks may all be at other sites.
     expect(page).to_have_title("● Frame to label · fedlabel")
     page.clock.resume()
+    for dashboard, forecast in zip((alliance_page, site_page), forecasts, strict=True):
+        assert "Experts get new frames at 1 Mar 2027, 08:30" in forecast
+        assert f"labels comes at {format_time(get_test_time(batch))}" in forecast
+        expect(dashboard.get_by_role("region", name="Model versions")).to_contain_text("untrained")
+        expect(dashboard.locator("main")).not_to_contain_text(PROTOCOL_TERMS)
     spend_budget(cluster, page, alliance_page)
 
     deadline, expert = get_test_time(batch), cluster.create_site_client("site_0", 0)
@@ -133,8 +160,8 @@ def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):
     wait_until(lambda: len(coordinator.list_rounds()) > round_count)
     wait_until(lambda: coordinator.wait_for_round(round_count)["is_delivered"])
     run_scheduled_round(cluster, deadline)
-    expect(page.locator("#empty-reason")).to_contain_text("waits until every site has finished")
-    expect(get_value(alliance_page, "State waiting")).to_have_text("waiting for a site's queue")
+    expect(page.locator("#empty-reason")).to_contain_text("Not every site has finished")
+    expect(get_outlook(alliance_page)).to_contain_text("The model is late")
     check_layout(alliance_page, "alliance-late")
     assert coordinator.get_status()["warnings"] == []
     assert cluster.create_site_client("site_0").get_status()["warnings"] == []

@@ -72,9 +72,7 @@ def _watch_paths(
 
 
 def _print_admission_time(client: Client) -> None:
-    queue = client.get_queue()
-    # The federation's first round admits every upload.
-    if queue["next_batch_at"] and (admission_time := queue["schedule"]["next_admission_at"]):
+    if admission_time := client.get_queue()["schedule"]["next_admission_at"]:
         print_progress(f"New frames of all sites enter the pool together, at {admission_time}.")
 
 

@@ -12,6 +12,10 @@ def _format_state(is_up: bool) -> str:
     return "up" if is_up else "DOWN"
 
 
+def _format_model_version(version: int | None) -> object:
+    return "1 (untrained, unless labels were imported first)" if version == 1 else version
+
+
 def _format_versions(versions: JsonObject | None) -> str | None:
     return (
         "{software}, protocol {protocol}, learner {learner}".format(**versions)
@@ -20,19 +24,13 @@ def _format_versions(versions: JsonObject | None) -> str | None:
     )
 
 
-def _list_batch_rows(batch: JsonObject | None) -> list[tuple[str, object]]:
+def _list_budget_rows(batch: JsonObject | None) -> list[tuple[str, object]]:
     if batch is None:
         return []
-    state = "waiting for a site's queue" if batch["is_late"] else "open"
-    assigned = "about {:,} ({:,} to {:,})".format(
-        batch["assigned_estimate"], *batch["assigned_range"]
-    )
+    counts = batch["assigned_estimate"], *batch["assigned_range"]
     return [
-        ("Batch", f"{state}; opened {batch['opened_at']}"),
-        ("Deadline", batch["deadline"]),
-        ("Next test", batch["next_test_at"] or "the next manual round"),
         ("Budget day", batch["budget_day"] + (", spent" if batch["is_budget_spent"] else "")),
-        ("Assigned", f"{assigned} at all sites"),
+        ("Assigned", "about {:,} ({:,} to {:,}) at all sites".format(*counts)),
     ]
 
 
@@ -54,6 +52,7 @@ def _format_site(status: JsonObject) -> list[str]:
         ("Site", status["site"]),
         ("Queue", f"{counts['queued_count']:,} queued, {counts['claimed_count']:,} with experts"),
         ("Labels", f"{counts['labeled_count']:,}, {counts['unpublished_count']:,} not in a model"),
+        ("To review", f'{counts["review_count"]:,} answers of "other defect"'),
         ("Uploads", "{file_count:,} files, {rejected_count:,} rejected rows".format(**uploads)),
         ("Last upload", uploads["last_upload_at"]),
         ("Next admission", status["schedule"]["next_admission_at"] or "the next manual round"),
@@ -62,17 +61,17 @@ def _format_site(status: JsonObject) -> list[str]:
         ("Coverage", f"{protocol['coverage']:.0%} of the shards in the last scan"),
         ("Round", protocol["round_index"]),
         ("Next round", describe_schedule(status["schedule"])),
-        ("Model version", protocol["model_version"]),
+        ("Model version", _format_model_version(protocol["model_version"])),
         ("Approved version", quality["approved_version"]),
         ("Quality", _describe_quality(quality)),
-        *_list_batch_rows(protocol["batch"]),
+        *_list_budget_rows(protocol["batch"]),
         ("Software", _format_versions(protocol["versions"])),
         ("Epsilon", "{epsilon_spent:.2f} of {epsilon_cap:g} at delta {delta:g}".format(**privacy)),
         ("Exhausted units", f"{privacy['exhausted_unit_count']:,}"),
     ]
     spends = [
-        (purpose, f"{spend['rho_spent']:.4f}", f"{spend['rho_cap']:.4f}")
-        for purpose, spend in privacy["spend_by_purpose"].items()
+        (spend["title"], f"{spend['rho_spent']:.4f}", f"{spend['rho_cap']:.4f}")
+        for spend in privacy["spend_by_purpose"].values()
     ]
     links = [(url, _format_state(is_up)) for url, is_up in status["coordinator_links"].items()]
     return [
@@ -92,7 +91,7 @@ def _format_alliance(status: JsonObject) -> list[str]:
     budget = status["budget"]
     summary = [
         ("Next round", describe_schedule(status["schedule"])),
-        *_list_batch_rows(status["batch"]),
+        *_list_budget_rows(status["batch"]),
         ("Daily budget", f"{budget['daily_label_budget']:,}"),
         ("Software", _format_versions(status["versions"])),
         *(("Last round", item["note"]) for item in status["rounds"][:1] if item["note"]),
@@ -107,7 +106,11 @@ def _format_alliance(status: JsonObject) -> list[str]:
         for site in status["sites"]
     ]
     models = [
-        (model["version"], _format_round_ranges(model["round_ranges"]), ", ".join(model["sites"]))
+        (
+            _format_model_version(model["version"]),
+            _format_round_ranges(model["round_ranges"]),
+            ", ".join(model["sites"]),
+        )
         for model in status["models"]
     ]
     return [
@@ -129,7 +132,8 @@ def show_status(client: Client) -> None:
     if not any(node["is_healthy"] for node in report["nodes"]):
         print_progress("\n".join(f"Warning: {warning}" for warning in report["warnings"]))
     status = client.get_status()
-    sections = _format_site(status) if "site" in status else _format_alliance(status)
+    sections = ["\n".join(filter(None, status["outlook"].values()))]
+    sections += _format_site(status) if "site" in status else _format_alliance(status)
     nodes = [
         (
             node["name"],

@@ -112,6 +112,11 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
             raise ConflictError("no round is open")
         return self.round
 
+    def find_next_admission(self, federation: Federation, period: int) -> int:
+        """Until the first picks, every admission period starts with new uploads."""
+        is_calendar_used = self.assigned_estimate > 0
+        return federation.find_next_admission_period(period) if is_calendar_used else period + 1
+
     def create_batch(self, deadline: int) -> Batch:
         """Return the empty batch that the open round would start."""
         current = self.get_round()
@@ -204,9 +209,7 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
     period = timing.get_admission_period(state.time)
     admits_all = not (is_timed and len(cohorts.ages))
     admits_all |= not (opening.is_scheduled or state.assigned_estimate)
-    next_period = state.admission_period + 1
-    if state.assigned_estimate:
-        next_period = federation.find_next_admission_period(state.admission_period)
+    next_period = state.find_next_admission(federation, state.admission_period)
     if admits_all or not state.admission_period <= period < next_period:
         lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
         cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)

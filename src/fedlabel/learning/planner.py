@@ -67,7 +67,7 @@ def create_context(state: PublicState) -> RoundContext:
     limits = PickLimits()
     if not state.leaving_sites:
         limits = batching.compute_pick_limits(
-            _get_batch_settings(state),
+            get_batch_settings(state),
             _find_open_batch(state),
             state.budget,
             current.time,
@@ -87,7 +87,7 @@ def create_context(state: PublicState) -> RoundContext:
     )
 
 
-def _get_batch_settings(state: PublicState) -> Federation:
+def get_batch_settings(state: PublicState) -> Federation:
     federation, releases = (
         state.get_federation(),
         () if state.batch.is_closed else state.batch.releases,
@@ -103,7 +103,7 @@ def _find_open_batch(state: PublicState) -> Batch:
         return replace(batch, is_timed=batch.is_timed and current.is_timed)
     deadline, doubling_count = current.time, batch.count_next_doublings(current.time)
     if current.is_timed:
-        deadline = batching.plan_deadline(_get_batch_settings(state), current.time, doubling_count)
+        deadline = batching.plan_deadline(get_batch_settings(state), current.time, doubling_count)
     return state.create_batch(deadline)
 
 

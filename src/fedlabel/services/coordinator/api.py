@@ -25,7 +25,13 @@ from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.coordinator.scheduler import Scheduler
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.web.batches import list_clock_warnings
-from fedlabel.services.web.documents import ModelVersion, Schedule, convert_day, describe_model
+from fedlabel.services.web.documents import (
+    ModelVersion,
+    Schedule,
+    convert_day,
+    describe_model,
+    describe_schedule,
+)
 from fedlabel.services.web.endpoints import (
     MAX_PAGE_SIZE,
     OBSERVER,
@@ -44,6 +50,8 @@ from fedlabel.services.web.node_health import (
     list_health_warnings,
     probe_nodes,
 )
+from fedlabel.services.web.outlook import describe_outlook
+from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.node.config import NodeConfig
 
 _RECENT_ROUND_COUNT = 10
@@ -105,7 +113,11 @@ class CoordinatorApi:
     async def update_schedule(self, body: ScheduleRequest) -> Schedule:
         """Pause or resume scheduled rounds. Running and manually started rounds are unaffected."""
         await self.rounds.set_paused(body.is_paused)
-        return await self.scheduler.read_schedule()
+        return self._describe_schedule(body.is_paused)
+
+    def _describe_schedule(self, is_paused: bool) -> Schedule:
+        state, now = self.driver.log.state, self.scheduler.clock()
+        return describe_schedule(self.get_federation(), state, is_paused, now)
 
     @endpoint("GET", "/v1/models/{version}", OBSERVER)
     async def get_model(self, version: Index) -> ModelVersion:
@@ -115,9 +127,9 @@ class CoordinatorApi:
     @endpoint("GET", "/v1/status", OBSERVER)
     async def get_status(self) -> CoordinatorStatus:
         """Return everything that the alliance dashboard shows."""
-        status, schedule, rounds, lineages, nodes = await asyncio.gather(
+        status, is_paused, rounds, lineages, nodes = await asyncio.gather(
             self.driver.get_status(),
-            self.scheduler.read_schedule(),
+            self.rounds.is_paused(),
             self.list_rounds(limit=_RECENT_ROUND_COUNT),
             self.models.list_lineages(_RECENT_MODEL_COUNT),
             probe_nodes(self.config),
@@ -143,7 +155,10 @@ class CoordinatorApi:
             *list_clock_warnings(status.batch),
             *list_health_warnings(self.config, nodes),
         ]
+        schedule, state = self._describe_schedule(is_paused), self.driver.log.state
+        stalls, now = select_stalls(reasons), self.scheduler.clock()
         return CoordinatorStatus(
+            outlook=await describe_outlook(state, federation, schedule, stalls, now),
             warnings=warnings,
             schedule=schedule,
             budget=Budget(day, status.budget_upper_bound, federation.daily_label_budget),

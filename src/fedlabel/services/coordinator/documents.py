@@ -16,6 +16,7 @@ from fedlabel.services.web.documents import Schedule, convert_day, convert_time
 from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
 from fedlabel.services.web.model_list import ModelSummary
 from fedlabel.services.web.node_health import NodeHealth
+from fedlabel.services.web.outlook import Outlook
 from fedlabel.services.web.stalls import list_stall_warnings
 
 
@@ -65,6 +66,7 @@ class CoordinatorStatus(msgspec.Struct, frozen=True):
     """`rounds` and `models` hold the most recent ones, newest first."""
 
     warnings: list[str]
+    outlook: Outlook
     schedule: Schedule
     budget: Budget
     is_federation_pending: bool
@@ -93,8 +95,8 @@ def list_warnings(
         )
     if leaving_sites:
         yield (
-            f"Leaving: {', '.join(leaving_sites)}. Rounds need these sites until the open batch "
-            "has been trained on. Keep them running and labeling until this warning has gone."
+            f"Leaving: {', '.join(leaving_sites)}. Rounds need these sites until the next model "
+            "has been published. Keep them running and labeling until this warning has gone."
         )
 
 

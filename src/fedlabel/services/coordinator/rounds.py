@@ -46,11 +46,11 @@ def summarize_round(
     batch, is_published = ended.batch, ended.lineage.version > previous.lineage.version
     note = summary.note if is_aborted else None
     if not (is_aborted or is_published):
-        reason = "not every site has finished its queue" if batch.is_late else "the batch is open"
+        reason = "not every site has finished its queue" if batch.is_late else "none was due"
         note = f"No model was published, because {reason}."
-        if batch.is_timed:
+        if batch.is_timed and batch.next_test_time > ended.time:
             test_time = datetime.fromtimestamp(batch.next_test_time, UTC)
-            note += f" The batch can close at {test_time:%Y-%m-%d %H:%M} UTC."
+            note += f" The next one can come at {test_time:%Y-%m-%d %H:%M} UTC."
     return replace(
         summary,
         state="aborted" if is_aborted else "committed",

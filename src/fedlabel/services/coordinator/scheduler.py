@@ -4,7 +4,6 @@ from collections.abc import Callable
 
 from fedlabel.core.federation import Federation
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary, StoredRound
-from fedlabel.services.web.documents import Schedule, describe_schedule
 from fedlabel.storage.node.clock import Clock
 
 
@@ -19,16 +18,12 @@ class Scheduler:
         wake_driver: Callable[[StoredRound], None],
     ) -> None:
         self.is_paused = False
-        """The value at the last `read_schedule` call."""
+        """The value at the last `start_due_round` call."""
         self._get_federation = get_federation
         self._rounds = rounds
-        self._clock = clock
+        self.clock = clock
         self._wake_driver = wake_driver
         self._start_up_tick = self._get_tick()
-
-    async def read_schedule(self) -> Schedule:
-        self.is_paused = await self._rounds.is_paused()
-        return describe_schedule(self._get_federation(), self.is_paused, self._clock())
 
     async def start_round(self, is_scheduled: bool) -> RoundSummary:
         """Start a round unless one is running. Only a replica that starts a round drives it."""
@@ -37,10 +32,11 @@ class Scheduler:
 
     async def start_due_round(self) -> None:
         """Start the current period's round, also late. The first round waits for a new period."""
-        if (await self.read_schedule()).next_round_at is None:
+        self.is_paused = await self._rounds.is_paused()
+        if self.is_paused or self._get_federation().timing.manual_rounds:
             return
         if self._get_tick() != self._start_up_tick or await self._rounds.get_current():
             await self.start_round(is_scheduled=True)
 
     def _get_tick(self) -> int:
-        return int(self._clock() // self._get_federation().timing.round_seconds)
+        return int(self.clock() // self._get_federation().timing.round_seconds)

@@ -14,11 +14,13 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 _EXHAUSTED_SHARE = 0.99
+_PURPOSE_TITLES = {"tails": "selection", "budget": "daily count", "barrier": "progress checks"}
 
 
 class PurposeSpend(msgspec.Struct, frozen=True):
     rho_spent: float
     rho_cap: float
+    title: str
 
 
 class PrivacyReport(msgspec.Struct, frozen=True):
@@ -58,7 +60,11 @@ def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyR
         epsilon_cap=settings.epsilon,
         delta=settings.delta,
         spend_by_purpose={
-            purpose.value: PurposeSpend(charge_to_rho(charge), charge_to_rho(budgets[purpose]))
+            purpose.value: PurposeSpend(
+                charge_to_rho(charge),
+                charge_to_rho(budgets[purpose]),
+                _PURPOSE_TITLES.get(purpose.value, purpose.value),
+            )
             for purpose, charge in charges.items()
         },
         exhausted_unit_count=int(np.count_nonzero(is_exhausted & ~ledger.units.is_assigned)),

@@ -6,6 +6,7 @@ import msgspec
 
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.lineage import Lineage
+from fedlabel.core.state import PublicState
 
 
 def convert_day(day: int | None) -> date | None:
@@ -28,16 +29,18 @@ class Schedule(msgspec.Struct, frozen=True):
     next_admission_at: datetime | None
 
 
-def describe_schedule(federation: Federation, is_paused: bool, now: float) -> Schedule:
+def describe_schedule(
+    federation: Federation, state: PublicState, is_paused: bool, now: float
+) -> Schedule:
     timing = federation.timing
     if timing.manual_rounds:
         return Schedule(is_paused, None, None)
-    round_time = (now // timing.round_seconds + 1) * timing.round_seconds
-    period = federation.select_active().find_next_admission_period(timing.get_admission_period(now))
+    round_time = None if is_paused else (now // timing.round_seconds + 1) * timing.round_seconds
+    period = state.find_next_admission(federation.select_active(), timing.get_admission_period(now))
     admission_time = period * timing.admission_days * SECONDS_PER_DAY
-    return Schedule(
-        is_paused, None if is_paused else convert_time(round_time), convert_time(admission_time)
-    )
+    is_first_round = not len(state.cohorts.ages)  # It admits every upload.
+    times = round_time, round_time if is_first_round else admission_time
+    return Schedule(is_paused, *map(convert_time, times))
 
 
 class ModelVersion(msgspec.Struct, frozen=True):

@@ -1,20 +1,23 @@
 // The alliance dashboard: a rendering of GET /v1/status, which holds public values only.
 
-import { formatAssignedRange, formatVersions, renderBatch } from "./batch.js";
 import { createFigure, createPanel, createTable } from "./components.js";
 import {
+  FIRST_VERSION_NOTE,
   createLinkBadge,
   describeSchedule,
+  formatVersions,
   runDashboard,
   startDashboardSession,
 } from "./dashboard.js";
 import { createBadge, createNote, formatCount, formatTime } from "./dom.js";
+import { renderOutlook } from "./outlook.js";
 
 const STATE_TONES = { running: "warning", committed: "good", aborted: "bad" };
 
 function renderFigures({ batch, budget, models, rounds, schedule, sites }) {
   const [round, model] = [rounds[0], models[0]];
   const connectedCount = sites.filter((site) => site.is_connected).length;
+  const modelNote = model ? `published ${formatTime(model.published_at)}` : "none is published";
   return [
     createFigure("Round", round?.round_index ?? "–", round?.state ?? "none has started"),
     createFigure(
@@ -25,12 +28,12 @@ function renderFigures({ batch, budget, models, rounds, schedule, sites }) {
     createFigure(
       "Model version",
       model?.version ?? "–",
-      model ? `published ${formatTime(model.published_at)}` : "none is published",
+      model?.version === 1 ? FIRST_VERSION_NOTE : modelNote,
     ),
     createFigure(
       batch ? `Assigned on ${batch.budget_day}` : "Assigned",
       batch ? `≈ ${formatCount(batch.assigned_estimate)}` : "–",
-      `${batch ? `likely ${formatAssignedRange(batch)}, ` : ""}of ${formatCount(budget.daily_label_budget)}`,
+      `of a daily budget of ${formatCount(budget.daily_label_budget)}`,
     ),
   ];
 }
@@ -40,10 +43,10 @@ function renderRounds(rounds) {
     round.round_index,
     createBadge(STATE_TONES[round.state], round.state),
     formatTime(round.finished_at),
-    round.releases_picks ? "released" : null,
+    round.releases_picks ? "handed out" : null,
     round.model_version,
   ]);
-  const table = createTable(rows, ["Round", "State", "Ended", "Picks", "Version"]);
+  const table = createTable(rows, ["Round", "State", "Ended", "Frames", "Version"]);
   const last = rounds.find((round) => round.state !== "running");
   return createPanel(
     "Recent rounds",
@@ -71,8 +74,8 @@ function renderSites({ sites, versions: coordinatorVersions }) {
 
 await startDashboardSession();
 await runDashboard((status) => [
+  renderOutlook(status.outlook, status.batch),
   ...renderFigures(status),
-  renderBatch(status.batch),
   renderSites(status),
   renderRounds(status.rounds),
 ]);

@@ -12,13 +12,14 @@ from fedlabel.services.site.cancellation import cancel_unanswered_picks, list_un
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoint
+from fedlabel.services.web.outlook import Outlook
 
 _EXPOSURE = (
-    "If the batch closes right after the cancellation, the other members can infer that this site "
-    "was the late one, and the labels that are missing from the batch can show which defects this "
-    "site holds. To keep each unit's privacy cap, this site's other labels of the batch then enter "
-    "the shared model with almost no weight. Cancelled frames are never assigned again. To avoid "
-    "all of this, let the experts finish, and import labels for the frames of absent experts."
+    "If a model is published right after the cancellation, the other members can infer that this "
+    "site was the late one, and the missing labels can show which defects it holds. To keep the "
+    "privacy cap, the labels that this site has made since the last model then count for almost "
+    "nothing in the shared model. Cancelled frames are never assigned again. To avoid all of this, "
+    "let the experts finish, and import labels for the frames of absent experts."
 )
 
 EmptyReason = Literal[
@@ -45,6 +46,7 @@ class QueueStatus(msgspec.Struct, frozen=True):
     stalled_sites: dict[str, str]
     schedule: Schedule
     next_batch_at: datetime | None
+    outlook: Outlook
 
 
 class CancellationRequest(msgspec.Struct, frozen=True):
@@ -70,15 +72,15 @@ class QueueApi:
         queued_count = await services.store.count_keys(QUEUE_PREFIX)
         protocol = await services.participant.get_status()
         reason, until = (None, None) if queued_count else await self._find_empty_reason(protocol)
-        has_link = any(uplink.get_link_states().values())
         return QueueStatus(
             queued_count,
             reason,
             until,
-            has_link and uplink.is_alliance_store_available(),
+            services.is_connected(),
             uplink.get_stalled_sites(),
             services.get_schedule(),
             protocol.batch.next_test_at if protocol.batch else None,
+            await services.get_outlook(),
         )
 
     @endpoint("GET", "/v1/queue/cancellation", OPERATOR)
@@ -92,14 +94,14 @@ class QueueApi:
         """Permanently cancel the unanswered picks, so that the batch stops waiting for them."""
         index = await self._get_first_round_index()
         if body.first_round_index != index:
-            raise ConflictError(f"the batch of round {body.first_round_index} is not open")
+            raise ConflictError(f"the queue of round {body.first_round_index} is not open")
         public = self._services.participant.log.state.public
         return Cancellation(index, await cancel_unanswered_picks(self._services.store, public))
 
     async def _get_first_round_index(self) -> int:
         batch = (await self._services.participant.get_status()).batch
         if batch is None:
-            raise ConflictError("no round has opened a batch yet")
+            raise ConflictError("no round has selected frames yet")
         return batch.first_round_index
 
     async def _find_empty_reason(
@@ -118,6 +120,6 @@ class QueueApi:
         day_end = datetime.combine(batch.budget_day + timedelta(days=1), time(), UTC)
         if batch.is_budget_spent and services.clock() < day_end.timestamp():
             return "budget_spent", day_end
-        if batch.is_late and batch.next_test_at:
-            return "batch_late", batch.next_test_at
+        if batch.is_late:
+            return "batch_late", None
         return "all_claimed", None

@@ -13,6 +13,7 @@ from fedlabel.services.site.rollback import GuardedStore
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.documents import Schedule, describe_schedule
+from fedlabel.services.web.outlook import Outlook, describe_outlook
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.config import NodeConfig
@@ -41,7 +42,19 @@ class SiteServices:
         return classes + (logged.classes[len(classes) :] if logged else ())
 
     def get_schedule(self) -> Schedule:
-        return describe_schedule(self.get_federation(), self.uplink.are_rounds_paused, self.clock())
+        state, is_paused = self.participant.log.state.public, self.uplink.are_rounds_paused
+        return describe_schedule(self.get_federation(), state, is_paused, self.clock())
+
+    def is_connected(self) -> bool:
+        has_link = any(self.uplink.get_link_states().values())
+        return has_link and self.uplink.is_alliance_store_available()
+
+    async def get_outlook(self) -> Outlook:
+        names = list(self.uplink.get_stalled_sites())
+        if not self.is_connected():
+            names = ["this site, which is cut off from the alliance"]
+        state, schedule = self.participant.log.state.public, self.get_schedule()
+        return await describe_outlook(state, self.get_federation(), schedule, names, self.clock())
 
     def get_feature_order(self) -> FeatureOrder:
         return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)

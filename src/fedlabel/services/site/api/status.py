@@ -39,6 +39,7 @@ from fedlabel.services.web.node_health import (
     list_health_warnings,
     probe_nodes,
 )
+from fedlabel.services.web.outlook import Outlook
 from fedlabel.services.worker.client.status import PoolStatus
 from fedlabel.storage.node.config import Role
 
@@ -48,6 +49,7 @@ class SiteStatus(msgspec.Struct, frozen=True):
 
     site: str
     warnings: list[str]
+    outlook: Outlook
     schedule: Schedule
     labeling: LabelingCounts
     pool: PoolStatus
@@ -108,6 +110,7 @@ class StatusApi:
         return SiteStatus(
             name,
             warnings,
+            await services.get_outlook(),
             services.get_schedule(),
             counts,
             pool,

@@ -40,9 +40,11 @@ def list_protocol_warnings(protocol: ParticipantStatus, counts: LabelingCounts) 
     if protocol.is_blocking_batch:
         yield (
             f"The alliance is waiting for this site's queue ({counts.queued_count:,} queued, "
-            f"{counts.claimed_count:,} with experts), and publishes no model meanwhile. Labeling "
-            "continues, and only this site sees this warning. Ask your experts to finish, and to "
-            "leave the labeling page open afterwards. If they cannot, cancel the unclaimed picks."
+            f"{counts.claimed_count:,} with experts), and publishes no model meanwhile. Only this "
+            "site sees this warning. Ask your experts to finish, and to keep the labeling page "
+            'visible until the warning has gone. "Open frames" or `fedlabel queue claims` shows '
+            "who holds a frame. If they cannot finish, cancel the unanswered frames on the "
+            "dashboard or with `fedlabel queue cancel`."
         )
     if protocol.last_refusal:
         yield (

@@ -1,4 +1,4 @@
-// The operator's dialog that cancels unclaimed picks, after showing what that exposes.
+// The operator's dialog that cancels unanswered frames, after showing what that exposes.
 
 import { callApi } from "./api.js";
 import { showResult } from "./components.js";
@@ -12,7 +12,7 @@ async function cancelPicks({ first_round_index }) {
     body: { first_round_index },
     timeoutMs: CANCELLATION_TIMEOUT_MS,
   });
-  return createNotice("good", `Cancelled ${formatCount(result.pick_count)} picks.`);
+  return createNotice("good", `Cancelled ${formatCount(result.pick_count)} frames.`);
 }
 
 async function loadPreview(form) {
@@ -22,7 +22,7 @@ async function loadPreview(form) {
     form.hidden = true;
     showResult(getElement("cancellation-text"), "Cancelling…", cancelPicks(preview));
   };
-  form.querySelector("button").textContent = `Cancel ${formatCount(preview.pick_count)} picks`;
+  form.querySelector("button").textContent = `Cancel ${formatCount(preview.pick_count)} frames`;
   form.reset();
   form.hidden = false;
   return createNotice("warning", preview.exposure);

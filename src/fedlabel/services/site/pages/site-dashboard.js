@@ -1,7 +1,6 @@
 // The site dashboard: a rendering of GET /v1/status.
 
 import { callApi } from "./api.js";
-import { formatVersions, renderBatch } from "./batch.js";
 import { showCancellationDialog } from "./cancellation.js";
 import {
   createFigure,
@@ -14,6 +13,8 @@ import {
 import {
   createLinkBadge,
   describeSchedule,
+  formatModelVersion,
+  formatVersions,
   runDashboard,
   startDashboardSession,
 } from "./dashboard.js";
@@ -27,6 +28,7 @@ import {
   formatTime,
   getElement,
 } from "./dom.js";
+import { renderOutlook } from "./outlook.js";
 import { renderQuality } from "./quality.js";
 
 const SCAN_TIMEOUT_MS = 60_000;
@@ -97,7 +99,7 @@ function renderRounds({ labeling, protocol, quality, schedule, coordinator_links
     createTable([
       [protocol.is_round_open ? "Running round" : "Last round", protocol.round_index],
       ["Next round", describeSchedule(schedule)],
-      ["Latest model version", protocol.model_version],
+      ["Latest model version", formatModelVersion(protocol.model_version)],
       ["Approved for production", quality.approved_version ?? "none"],
       ["Software", formatVersions(protocol.versions)],
       ["Frames closed without a label", formatCount(labeling.discarded_count)],
@@ -107,8 +109,8 @@ function renderRounds({ labeling, protocol, quality, schedule, coordinator_links
 }
 
 function renderPrivacy(privacy) {
-  const rows = Object.entries(privacy.spend_by_purpose).map(([purpose, spend]) => [
-    purpose.replaceAll("_", " "),
+  const rows = Object.values(privacy.spend_by_purpose).map((spend) => [
+    spend.title,
     createMeter(spend.rho_spent / spend.rho_cap),
     `${spend.rho_spent.toFixed(4)} of ${spend.rho_cap.toFixed(4)}`,
   ]);
@@ -162,16 +164,21 @@ function createDefectPanel() {
     createNote("The packs in this site's pool that the model suspects most."),
   );
   const button = createButton("Scan the pool", () => showResult(body, "Scanning…", loadDefects()));
-  return { element: createPanel("Suspected packs", button, body) };
+  const element = createPanel("Suspected packs", button, body);
+  element.classList.add("wide");
+  return { element };
 }
 
 const renderStatus = (status) => [
   ...renderReviewNotices(status.labeling),
-  ...renderFigures(status),
-  renderBatch(
+  renderOutlook(
+    status.outlook,
     status.protocol.batch,
-    createButton("Cancel unclaimed picks…", showCancellationDialog, { hidden: !isOperator }),
+    createButton("Cancel unanswered frames…", showCancellationDialog, {
+      hidden: !(isOperator && status.protocol.batch),
+    }),
   ),
+  ...renderFigures(status),
   renderRounds(status),
   renderQuality(status.quality),
   renderPool(status),

@@ -14,6 +14,14 @@ export const startDashboardSession = () =>
 
 export const createLinkBadge = (isUp) => createBadge(isUp ? "good" : "bad", isUp ? "up" : "down");
 
+export const formatVersions = ({ software, protocol, learner }) =>
+  `${software}, protocol ${protocol}, learner ${learner}`;
+
+export const FIRST_VERSION_NOTE = "untrained, unless labels were imported first";
+
+export const formatModelVersion = (version) =>
+  version === 1 ? `1 (${FIRST_VERSION_NOTE})` : version;
+
 export function describeSchedule(schedule) {
   if (schedule.is_paused) return "paused";
   return schedule.next_round_at ? formatTime(schedule.next_round_at) : "manual";
@@ -41,7 +49,7 @@ function renderModels(models) {
     sites.map((name) => (members.includes(name) ? name : `${name} (left)`)).join(", "),
   );
   const rows = models.map((model, index) => [
-    model.version,
+    formatModelVersion(model.version),
     formatTime(model.published_at),
     model.round_ranges.map(formatRange).join(", "),
     rosters[index] === rosters[index - 1] ? "the same" : rosters[index],

@@ -33,3 +33,5 @@ export function formatTime(isoTime) {
     dateStyle: isToday ? undefined : "medium",
   });
 }
+
+export const localizeTimes = (text) => text.replace(/[\d-]{10}T[\d:]{8}Z/g, formatTime);
