@@ -190,7 +190,9 @@ class LearnerRun:
             state.public, self._units[rows], self.labels[rows], ~self._is_published[rows]
         )
         labels = state.ledger.labels.add_labels(new_labels)
-        vector, paid = sum_labels(state.public, query, labels, self._features_by_unit)
+        keys = zip(labels.units.tolist(), labels.labels.tolist(), strict=True)
+        features = {key: self._features_by_unit[key[0]] for key in keys}
+        vector, paid = sum_labels(state.public, query, labels, features)
         return ExactSum(vector, replace(paid, new_labels=new_labels))
 
 

@@ -25,31 +25,33 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: _Factor = 1.0
     """Multiplies all rates. Higher values follow new labels sooner, with more noise."""
     epoch_label_count: _Count = 2000
-    step_label_count: _Count = 200
-    """A batch gets one label sum for this many labels."""
-    candidate_rate: _Factor = 1.3
+    step_label_count: _Count = 100
+    """A batch gets one label sum for each full multiple of this many labels."""
+    candidate_rate: _Factor = 0.9
     """Of the positives of a candidate component."""
     growth_rate_factor: _Factor = 2.0
     """A confirmed component's rate is this multiple of the relative growth of its labels."""
     min_positive_rate: _Factor = 0.2
-    negative_rate: _Factor = 0.4
-    count_share: _Share = 0.06
+    negative_rate: _Factor = 0.5
+    count_share: _Share = 0.07
     """Of the training budget, for the counts that measure purities, biases and wrong labels."""
     retained_epoch_count: _Count = 10
 
     # The classifier.
-    easy_positive_logit: _Logit = 3.0
-    hard_negative_logit: _Logit = -2.3
+    easy_positive_logit: _Logit = 4.5
+    hard_negative_logit: _Logit = -2.7
     """Labels on the correct side of these logits contribute exponentially less."""
-    negative_weight: _Weight = 1.1
+    negative_weight: _Weight = 1.0
     candidate_negative_weight: _Weight = 0.7
     """The multiples of the hard negatives' mean that are subtracted from the positives' mean."""
-    recency_weight: _Share = 0.25
+    recency_weight: _Share = 0.3
     """New information replaces this multiple of itself in a confirmed component."""
-    candidate_decay: _Factor = 0.4
+    candidate_decay: _Factor = 0.3
     """The rate at which a candidate forgets, so that wrong labels do not accumulate."""
-    confirmation_confidence: _Share = 0.45
+    confirmation_confidence: _Share = 0.5
     confirmation_label_count: _Count = 6
+    confirmation_separation: _Factor = 1.8
+    """A candidate is confirmed once it exceeds all three."""
     max_component_count: _Count = 7
     """For each class, with its candidate."""
     min_separation: _Factor = 1.2
@@ -58,21 +60,23 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Of the Wiener filter, relative to the noise."""
     prior_norm_weight: _Weight = 5.0
     """The signal that a component's direction still misses shows in the norm of its frames."""
-    bias_prior_count: _Count = 10
+    bias_prior_count: _Count = 6
 
     # Selection.
     novelty_exponent: _Factor = 0.55
     """The prior defect rate is a unit's novelty quantile to the negative of this power."""
-    novelty_weight: _Weight = 2.0
+    novelty_weight: _Weight = 2.3
     """Of that log rate, against the likelihood ratio of an uncertain component."""
     stratum_norm_weight: _Weight = 0.4
     """The linear stand-in for novelty in the strata of uncertain components."""
-    candidate_pick_weight: _Factor = 0.35
+    candidate_pick_weight: _Factor = 0.45
     """Relative to a confirmed component that is being learned."""
     exploration_share: _Share = 0.1
+    claimed_projection: _Factor = 2.8
+    """In deviations. Beyond it, only a confirmed component's own group may pick a unit."""
     min_purity: _Share = 0.3
     """No component's picks are assumed to hold a smaller share of its class."""
-    sufficient_label_count: _Count = 300
+    sufficient_label_count: _Count = 200
     """From here on, a component picks at its boundary, and half as many units."""
     max_fetched_count: _Count = 40_000
     """The units that all sites together fetch from the tails and score with the full model."""

@@ -8,6 +8,7 @@ from fedlabel.learning.model.embedding import compute_squared_norms
 RESIDUAL_EDGES = np.linspace(-0.4, 2.0, 25)
 MIN_QUANTILE = 0.003
 """More extreme frames are mostly glitches, and no likelier to be defects."""
+_MAX_USUAL_NORM = 1.07
 
 
 class Codebook(msgspec.Struct, frozen=True):
@@ -35,8 +36,16 @@ def assign_cells(codebook: Codebook, whitened: np.ndarray) -> tuple[np.ndarray, 
     return cells, np.log(np.maximum(squares, 1e-3)) - codebook.mean_residuals[cells]
 
 
+def compute_novelties(codebook: Codebook, whitened: np.ndarray) -> np.ndarray:
+    """A frame is novel within its cell, or with it: an obvious defect gets a distant cell."""
+    cells, residuals = assign_cells(codebook, whitened)
+    squared_norms = compute_squared_norms(codebook.centroids)[:, 0]
+    squared_norms = squared_norms + np.exp(codebook.mean_residuals)
+    return np.asarray(residuals + np.log(np.maximum(squared_norms / _MAX_USUAL_NORM**2, 1))[cells])
+
+
 def compute_novelty_quantiles(codebook: Codebook, whitened: np.ndarray) -> np.ndarray:
     """Return the share of the pool that is more novel than each row, plus `MIN_QUANTILE`."""
-    _, residuals = assign_cells(codebook, whitened)
+    residuals = compute_novelties(codebook, whitened)
     log_quantiles = np.log(codebook.quantiles + MIN_QUANTILE)
     return np.asarray(np.exp(np.interp(residuals, RESIDUAL_EDGES, log_quantiles)))

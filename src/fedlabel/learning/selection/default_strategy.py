@@ -16,15 +16,23 @@ SCORE_PER_STD = 8.0
 """A score difference of 1 divides a weight by e, so ranks decide beyond an eighth of a deviation.
 """
 FILLER_LOGIT = -4.0
-"""Exploration must not add to a class's picks, so it avoids frames with a probability over 2%."""
+FILLER_STDS = 1.8
+"""Exploration avoids the frames with a probability over 2%, and the top 4% of a known direction."""
 OUTLIER_QUANTILE = 0.15
 OUTLIER_SHARE = 0.65
 """Of the exploring picks. It is the outliers' share of the prior defect rate."""
-OUTLIER_PURITY = 0.1
+OUTLIER_PURITY = 0.15
 """The share of one class that the outliers are assumed to hold at least."""
 _PRIOR_PICK_SHARE = 0.005
-_PRIOR_LABEL_COUNT = 20
-"""Measured purities lag, so a component with few labels counts as pure."""
+_PRIOR_LABEL_COUNT = 35
+_MAX_ANTICIPATED_PURITY = 1.25
+"""Measured purities lag. A young component counts as pure, and exploration adds to its class."""
+
+
+def find_normal_frames(model: PublicModel, frames: FrameAnalysis) -> np.ndarray:
+    """Return the frames that exploration may pick without adding to the picks of a class."""
+    projections = frames.projections * np.sqrt(model.components.confidences)
+    return np.asarray((frames.max_logits < FILLER_LOGIT) & (projections < FILLER_STDS).all(axis=1))
 
 
 def score_by_component(frames: FrameAnalysis, projections: np.ndarray) -> np.ndarray:
@@ -74,7 +82,12 @@ class DefaultStrategy:
         # This keeps the top scores, and so the thresholds, about constant as a slope changes.
         projections /= 1 + slopes / 2
 
-        is_normal = frames.max_logits < FILLER_LOGIT
+        # A young component's logits are low, but the units along it are mostly of its class.
+        claims = frames.projections * components.is_confirmed
+        is_claimed = claims.max(axis=1) > parameters.claimed_projection
+        projections[np.ix_(is_claimed, ~components.is_confirmed)] = 0
+
+        is_normal = find_normal_frames(model, frames)
         is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE
         scores = np.maximum(log_rates - np.log(sample_rates * model.pool.cluster_rate), 0)
         is_member = is_normal[:, None] & np.column_stack([~is_outlier, is_outlier])
@@ -93,12 +106,14 @@ class DefaultStrategy:
             measured + _PRIOR_LABEL_COUNT / (components.label_counts + 1),
             (components.confidences / parameters.confirmation_confidence) ** 2,
         )
-        purities = np.maximum(measured, np.clip(anticipated, parameters.min_purity, 1))
+        purities = np.maximum(
+            measured, np.clip(anticipated, parameters.min_purity, _MAX_ANTICIPATED_PURITY)
+        )
 
         weights = np.clip(1.5 * measured / parameters.min_purity, parameters.min_purity, 1)
         weights /= 1 + (components.label_counts > parameters.sufficient_label_count)
         weights = np.where(is_confirmed, weights, parameters.candidate_pick_weight)
-        weights *= components.precisions > 0
+        weights *= (components.precisions > 0) & (is_confirmed | model.pick_shares.any())
         component_count = (1 - parameters.exploration_share) * count
         counts = limit_by_class(model, weights, purities, component_count, class_limit)
         other_count = count - counts.sum()

@@ -16,6 +16,7 @@ CLUSTER_SHARE = 0.02
 """Of the tail budget, in each day's sum. Only the most novel units pay all of it."""
 CLUSTER_COSINE = 0.7
 """Between the frames of one defect and their mean."""
+_NOVELTY_EXPONENT = 0.7
 _MASS_GAIN = 0.4
 
 
@@ -35,7 +36,9 @@ def update_bands(pool: PoolSummary, counts: np.ndarray, is_band: np.ndarray) -> 
 
 def compute_cluster_vectors(frames: FrameAnalysis, rho: float) -> OuterProduct:
     """Weigh each unexplained frame about as the exploring groups together do."""
-    weights = (frames.max_logits < MIN_DEFECT_LOGIT) * MIN_QUANTILE / frames.novelty_quantiles
+    weights = (frames.max_logits < MIN_DEFECT_LOGIT) * (
+        MIN_QUANTILE / frames.novelty_quantiles
+    ) ** _NOVELTY_EXPONENT
     rows = np.pad(frames.directions, ((0, 0), (0, 1)), constant_values=_MASS_GAIN)
     return OuterProduct(math.sqrt(2 * rho / (1 + _MASS_GAIN**2)) * weights[:, None], rows)
 

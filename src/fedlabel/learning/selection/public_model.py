@@ -40,6 +40,8 @@ class FrameAnalysis(NamedTuple):
     """One column for each component."""
     max_logits: np.ndarray
     """Over the confirmed components."""
+    projections: np.ndarray
+    """The logits in standard deviations of the pool."""
     novelty_quantiles: np.ndarray
     cluster_rates: np.ndarray
     """`PoolSummary.cluster_rate` for the frames of that cluster, and 1 for the others."""
@@ -66,6 +68,7 @@ class PublicModel(NamedTuple):
             directions,
             logits,
             logits.T[self.components.is_confirmed].max(axis=0, initial=-np.inf),
+            self.components.standardize_logits(logits),
             compute_novelty_quantiles(self.codebook, whitened),
             np.where(is_aligned, self.pool.cluster_rate, 1),
         )

@@ -9,8 +9,8 @@ from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.plugins import Factory, find_factory
 from fedlabel.learning.sections import join_columns
 from fedlabel.learning.selection.default_strategy import (
-    FILLER_LOGIT,
     DefaultStrategy,
+    find_normal_frames,
     limit_by_class,
     score_by_component,
 )
@@ -80,7 +80,7 @@ class MarginStrategy(RandomStrategy):
     ) -> list[np.ndarray]:
         frames = model.analyze_frames(features)
         projections = model.components.standardize_logits(self.transform_logits(frames.logits))
-        filler = np.where(frames.max_logits < FILLER_LOGIT, -np.log(sample_rates), -np.inf)
+        filler = np.where(find_normal_frames(model, frames), -np.log(sample_rates), -np.inf)
         return [filler[:, None], score_by_component(frames, projections)]
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:

@@ -6,7 +6,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
-from fedlabel.learning.model.codebook import RESIDUAL_EDGES, Codebook, assign_cells, create_codebook
+from fedlabel.learning.model.codebook import (
+    RESIDUAL_EDGES,
+    Codebook,
+    assign_cells,
+    compute_novelties,
+    create_codebook,
+)
 from fedlabel.learning.model.embedding import compute_squared_norms, normalize_rows
 
 MAX_CELL_COUNT = 128
@@ -45,7 +51,7 @@ def apply_cell_sum(codebook: Codebook, total: np.ndarray) -> Codebook:
 
 
 def compute_quantile_rows(codebook: Codebook, whitened: np.ndarray) -> np.ndarray:
-    _, residuals = assign_cells(codebook, whitened)
+    residuals = compute_novelties(codebook, whitened)
     return np.asarray(np.eye(len(RESIDUAL_EDGES) + 1)[np.searchsorted(RESIDUAL_EDGES, residuals)])
 
 

@@ -85,6 +85,10 @@ def compute_label_vectors(
     logits, classes = np.clip(components.compute_logits(embedded), -60, 60), components.classes
     projections = components.standardize_logits(logits)
     is_own, is_nearest = batch.labels[:, None] == classes, _mark_nearest(logits, classes)
+    # A label is also hard if the model confuses it with another defect class.
+    own_logits = np.where(is_own, logits, 0).max(axis=1, keepdims=True, initial=0)
+    other_logits = np.where(is_own, 0, logits).max(axis=1, keepdims=True, initial=0)
+    logits -= np.where(is_own, other_logits, own_logits)
     class_error_rate = error_rate / (settings.class_count - 1)
     targets = is_nearest * np.where(is_own, 1, -class_error_rate / (1 - class_error_rate))
 

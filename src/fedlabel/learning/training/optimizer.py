@@ -25,7 +25,7 @@ from fedlabel.learning.training.statistics import (
     update_means,
 )
 
-MAX_STEP_COUNT = 6
+MAX_STEP_COUNT = 8
 MAX_RETAINED_VERSIONS = 480
 MIN_BATCH_COUNT = 20
 """A smaller batch trains as if it had this size, since it may hold imports and corrections."""
@@ -74,7 +74,7 @@ class Optimizer:
             return schedule
         schedule = replace(schedule, label_count=float(context.assigned_estimate))
         count = max(context.new_label_estimate, MIN_BATCH_COUNT)
-        step_count = int(np.clip(round(count / parameters.step_label_count), 1, MAX_STEP_COUNT))
+        step_count = int(np.clip(count // parameters.step_label_count, 1, MAX_STEP_COUNT))
         epoch_count = parameters.learning_rate * count / self._get_epoch_length(schedule)
         return replace(
             schedule,
@@ -153,6 +153,7 @@ class Optimizer:
             ~components.is_confirmed
             & (components.confidences > parameters.confirmation_confidence)
             & (components.label_counts > parameters.confirmation_label_count)
+            & (components.logit_stds > parameters.confirmation_separation)
             & (np.bincount(classes)[classes] < parameters.max_component_count)
         )
         max_count = MAX_VECTOR_LENGTH // (2 * len(components.weights) + 6)
@@ -163,8 +164,10 @@ class Optimizer:
     ) -> Schedule:
         step_count, step_size = schedule.remaining_step_count - 1, schedule.step_size
         surge_count = opened.surge_count - 2 * plan.error_rate * context.new_label_estimate
-        if surge_count > SURGE_STDS * self.settings.noise_std / plan.compute_surge_amplitude():
-            step_count, step_size = MAX_STEP_COUNT - 1, 1 / MAX_STEP_COUNT
+        min_count = SURGE_STDS * self.settings.noise_std / plan.compute_surge_amplitude()
+        if surge_count > min_count:
+            step_count = int(np.clip(2 + surge_count / min_count / 3, step_count, MAX_STEP_COUNT))
+            step_size = 1 / (step_count + 1)
         added_count = min(context.version - schedule.version, MAX_RETAINED_VERSIONS)
         ages = np.pad(schedule.ages, (0, added_count)) + np.float32(schedule.step_size)
         retention = math.exp(-plan.step_size / _ERROR_EPOCH_COUNT)
@@ -185,7 +188,7 @@ def _update_counts(plan: StepPlan, opened: LabelSum, epoch_length: float) -> Com
     decays = plan.parameters.candidate_decay * ~components.is_confirmed
     counts = components.label_counts * np.exp(-decays * plan.step_size) + opened.label_counts
     # Over years, the noise of the counts would otherwise erase a class that no longer occurs.
-    min_counts = components.is_confirmed * np.sqrt(components.precisions)
+    min_counts = components.is_confirmed * np.sqrt(components.precisions) / 3
     return replace(
         components,
         label_counts=np.clip(counts, min_counts, _LABEL_COUNT_RANGE[1]),
