@@ -1,8 +1,10 @@
 """Runs the fault workload on a deployment from `layout --for-host-loss`, and checks the promises.
 
-Destroy and replace hosts while it runs. It prints the slowest operations of each site.
+Start `record` on the coordinator's host, and destroy site hosts while it runs. Then copy each site
+server's outbound log to its path under DIRECTORY, and run `check`.
 """
 
+import pickle
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,15 +14,18 @@ import click
 
 from benchmarks.hosts.layout import open_deployment
 from fedlabel.client import Client
+from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.tools.benchmark.resources import wait_for_idle_workers
 from fedlabel.tools.benchmark.results import format_percentiles
 from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.clients import Clients
 from fedlabel.tools.faults.collector import Collector
+from fedlabel.tools.faults.layout import read_replies
 from fedlabel.tools.faults.site_workload import SiteWorkload
 
 LABELING_SECONDS = 2.0
+main = click.Group(help=__doc__)
 
 
 def format_time(unix_time: float) -> str:
@@ -56,10 +61,10 @@ def report_operations(history: list[events.Event], site: str) -> None:
     print(f"{site}: {'; '.join(parts)}")
 
 
-@click.command(help=__doc__)
+@main.command("record")
 @click.argument("directory", type=click.Path(exists=True, path_type=Path))
 @click.option("--seconds", default=180.0)
-def main(directory: Path, seconds: float) -> None:
+def record_history(directory: Path, seconds: float) -> None:
     cluster, history = open_deployment(directory), events.HistoryFile(directory / "history.jsonl")
     names, round_seconds = cluster.federation.site_names, []
     history.append_event(events.RosterChange(names))
@@ -81,7 +86,16 @@ def main(directory: Path, seconds: float) -> None:
     collector.read_logs()
     for name in names:
         collector.read_site_store(name)
-    violations = check_promises(collector.evidence, recorded)
+    (directory / "evidence.pickle").write_bytes(pickle.dumps(collector.evidence))
+
+
+@main.command("check")
+@click.argument("directory", type=click.Path(exists=True, path_type=Path))
+def check_history(directory: Path) -> None:
+    cluster, history = LocalCluster(directory), events.read_history(directory / "history.jsonl")
+    for name in cluster.federation.site_names:
+        history += read_replies(cluster, name)
+    violations = check_promises(pickle.loads((directory / "evidence.pickle").read_bytes()), history)
     print(*violations, f"{len(violations)} violations", sep="\n")
     raise SystemExit(bool(violations))
 
