@@ -11,11 +11,13 @@ import scipy
 
 FALLBACK_THRESHOLD = 0.2
 """Applies without labels, and is the median of the prior in `estimate_threshold`."""
-_BREAK_EVEN_SHARE = 0.3
+_BREAK_EVEN_SHARE = 0.35
 """An alarm raises F1 if it is right with a probability above half of the best F1."""
 _TYPICAL_ERROR_RATE = 0.03
-_PRIOR_DEVIATIONS = np.array([3.0, 1.0, 1.0])
+_PRIOR_DEVIATIONS = np.array([0.5, 1.0, 1.0])
 """Of the threshold's log odds, the logarithm of the slope, and the error rate's log odds."""
+_PRIOR_DEGREES_OF_FREEDOM = 4
+"""Student's t ignores a few odd labels, but yields to many that contradict it."""
 _RECALL_CONFIDENCE = 0.8
 
 
@@ -56,7 +58,8 @@ def estimate_threshold(probabilities: np.ndarray, labels: np.ndarray) -> float:
         center, slope, error_rate = parameters[0], np.exp(parameters[1]), expit(parameters[2]) / 2
         shares = expit(slope * (scores - center) + logit(_BREAK_EVEN_SHARE))
         likelihoods = error_rate + (1 - 2 * error_rate) * np.where(is_defect, shares, 1 - shares)
-        penalty = (((parameters - prior) / _PRIOR_DEVIATIONS) ** 2).sum() / 2
+        squares = ((parameters - prior) / _PRIOR_DEVIATIONS) ** 2 / _PRIOR_DEGREES_OF_FREEDOM
+        penalty = (_PRIOR_DEGREES_OF_FREEDOM + 1) / 2 * np.log1p(squares).sum()
         return float(penalty - np.log(likelihoods).sum())
 
     if not len(labels):
