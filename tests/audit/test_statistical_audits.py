@@ -59,9 +59,22 @@ def test_unit_changes_the_sums_by_at_most_its_charges_only_with_the_barrier(
 ):
     options = WorldOptions("unequal", has_barrier, round_count, frames_per_site=3000)
     result = audit_removal(options, range(1), 1)
-    assert result.replay_count == 4
+    assert result.replay_count == 6
     assert result.max_rho > 0.001
     assert (result.max_ratio <= MAX_RATIO) == has_barrier
+
+
+@pytest.mark.parametrize("setting", ["open-frames", "cancellations"])
+def test_open_frames_and_cancellations_change_nothing_that_is_not_charged(setting):
+    options = WorldOptions(setting, round_count=110, frames_per_site=3000, feature_count=8)
+    result = audit_removal(options, range(1), 1)
+    assert (result.replay_count, result.violation_count) == (6, 0)
+
+
+def test_closed_day_does_not_show_where_a_defect_arrives():
+    options = WorldOptions("closed-arrivals", True, 170, 800, frames_per_site=3000, feature_count=8)
+    result = audit_location(options, range(1), 1)
+    assert (result.max_rho < 1e-4, result.differing_trial_count) == (True, 0)
 
 
 def test_retried_rounds_keep_the_cap_and_the_budget():
@@ -69,5 +82,5 @@ def test_retried_rounds_keep_the_cap_and_the_budget():
     assert result.violations == []
     assert result.retried_round_count > 10
     assert 1 < result.epsilon_spent <= 8
-    # The first batch is small, and later ones give up a quarter of their picks for class room.
-    assert 1200 <= result.daily_assignment_counts[0] <= 2000
+    assert 1700 <= result.daily_assignment_counts[0] <= 2000
+    assert result.version_count == 48

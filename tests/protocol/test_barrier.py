@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.entries import Commit
@@ -20,6 +21,7 @@ from tests.support.protocol import (
     get_label_versions,
     includes_query,
     label_queue,
+    list_assignments,
     read_site_records,
     upload_frames,
 )
@@ -216,6 +218,19 @@ async def test_uploads_enter_the_pool_at_the_next_midnight():
     alliance.time += 7200
     await alliance.run_next_round()
     assert site.participant.log.state.ledger.pins.get_last_sequence() == 2
+
+
+async def test_round_on_request_picks_from_a_first_upload_that_follows_empty_rounds():
+    alliance = create_alliance(SLOW_MEMBERS, frame_count=0, is_scheduled=True)
+    timing = replace(alliance.federation.timing, manual_rounds=False)
+    alliance.federation = replace(alliance.federation, timing=timing)
+    for _ in range(12):
+        assert not (await alliance.run_next_round()).releases_picks
+    for seed, site in enumerate(alliance.sites.values()):
+        upload_frames(site, 1500, seed)
+    alliance.time -= 900
+    await alliance.run_round(is_scheduled=False)
+    assert len(await list_assignments(alliance)) > 10
 
 
 async def test_site_without_experts_changes_no_sum():

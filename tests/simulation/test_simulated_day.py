@@ -24,7 +24,7 @@ def run_day(directory, name, **options):
 def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("scenario")
     settings = SyntheticSettings(60_000, 30_000, feature_count=32, mean_clip_length=2)
-    generate_scenario(directory, settings, AllianceSettings(site_count=4, round_count=49))
+    generate_scenario(directory, settings, AllianceSettings(round_count=68, profile="sittings"))
     return directory
 
 
@@ -37,14 +37,14 @@ def test_day_stays_in_the_budget_without_repeating_a_group_or_a_vector(directory
     paths = [directory / arrival.path for arrival in default_run.scenario.arrival_schedule]
     frames = pd.concat(map(pd.read_parquet, paths)).astype({"frame_id": str})
     picks = frames.set_index("frame_id").loc[[row.frame_id for row in default_run.assignments]]
-    assert 400 <= max(default_run.count_daily_assignments().values()) <= 2000
+    assert 1700 <= max(default_run.count_daily_assignments().values()) <= 2000
     assert picks["group_id"].is_unique
     assert picks["features"].map(bytes).is_unique
     assert all(0 < site.privacy.epsilon_spent <= 8 for site in default_run.sites)
 
 
 def test_site_quotas_follow_the_expert_counts(directory):
-    result = run_day(directory, "quota", round_count=1, allocation="site-quota")
+    result = run_day(directory, "quota", round_count=15, allocation="site-quota")
     expert_count = sum(site.expert_count for site in result.scenario.sites)
     assert len(result.assignments) > 50
     for site in result.sites:

@@ -40,8 +40,8 @@ MIN_COUNT_SHARE = 0.6
 INITIAL_EPOCH_COUNT = 3
 MIN_LABEL_SHARE = 0.005
 """After those epochs, a class is being learned while a young component gets this share."""
-MIN_FIRST_PICK_COUNT = 20
-"""Twice the noise of a calibration. Until one finds more units, the pool counts as empty."""
+MIN_FIRST_PICK_COUNT = 60
+"""Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
 _RAMP_START_SHARE = 0.3
 
 
@@ -172,7 +172,7 @@ class Selector:
     def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
         selection, sample = read_section(state, Selection), read_section(state, TailSample)
         count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
-        min_count = min(MIN_FIRST_PICK_COUNT, MIN_COUNT_SHARE * context.pick_limits.max_count)
+        min_count = min(MIN_FIRST_PICK_COUNT, context.pick_limits.max_count / 2)
         if count < min_count and not context.assigned_estimate:
             return None
         return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))

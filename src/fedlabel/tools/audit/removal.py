@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import functools
+import random
 from statistics import NormalDist
 
 import msgspec
@@ -14,8 +15,8 @@ from fedlabel.core.ledger import Contribution
 from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LearnerQuery
-from fedlabel.services.site.assignments import CLAIM_PREFIX
-from fedlabel.services.site.cancellation import cancel_unanswered_picks
+from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment
+from fedlabel.services.site.cancellation import cancel_unanswered_picks, find_cancelled_batches
 from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.storage.pool.interface import Frame
@@ -29,6 +30,7 @@ MAX_RATIO = 1.001
 """Above 1 by the rounding of other units' vectors, which depends on their row in a matrix."""
 _SITE_NAME = SUSPECTS[0]
 _UNITS_PER_TRIAL = 6
+_MAX_PICK_COUNT = 10**6
 _RETURN_RATE = 0.03
 """The chance in each round that the expert who left a frame open answers it."""
 
@@ -42,6 +44,8 @@ class RemovalResult(msgspec.Struct, frozen=True):
     max_barrier_ratio: float
     """Of the divergence of the site's answers to the barrier, to a pick's charge for it."""
     max_count_change: int
+    max_moved_count: int
+    """Of other labels that entered another version, outside the batches with a cancellation."""
     violation_count: int
 
 
@@ -52,6 +56,7 @@ class _Replay:
     charge: int = 0
     barrier_ratio: float = 0
     count_change: int = 0
+    moved_count: int = 0
 
     @property
     def ratio(self) -> float:
@@ -119,24 +124,28 @@ def audit_removal(
     options: WorldOptions, seeds: range, process_count: int | None = None
 ) -> RemovalResult:
     trials = run_trials(functools.partial(run_trial, options), seeds, process_count)
-    rows = [(r.rho, r.ratio, r.barrier_ratio, r.count_change) for trial in trials for r in trial]
-    rho, ratio, barrier_ratio, change = np.max([(0, 0, 0, 0), *rows], axis=0).tolist()
-    violation_count = sum(max(row[1:]) > MAX_RATIO for row in rows)
-    return RemovalResult(
-        options, len(rows), rho, ratio, barrier_ratio, int(change), violation_count
-    )
+    replays = [replay for trial in trials for replay in trial]
+    rows = [(r.rho, r.ratio, r.barrier_ratio, r.count_change, r.moved_count) for r in replays]
+    rho, ratio, barrier_ratio, change, moved = np.max([(0,) * 5, *rows], axis=0).tolist()
+    counts = int(change), int(moved), sum(max(row[1:]) > MAX_RATIO or row[4] > 0 for row in rows)
+    return RemovalResult(options, len(rows), rho, ratio, barrier_ratio, *counts)
 
 
 def run_trial(options: WorldOptions, seed: int) -> list[_Replay]:
     """Run once to find units that get a label, and again with a shadow that lacks each."""
-    _, labeled_frames = _replay(options, seed, [])
-    rows = np.random.default_rng(seed).permutation(len(labeled_frames))[:_UNITS_PER_TRIAL]
-    return _replay(options, seed, [labeled_frames[row] for row in rows])[0]
+    _, labels = _replay(options, seed, [])
+    random.Random(seed).shuffle(labels)
+    # The first pick of a release moves all others.
+    ordered = sorted(labels, key=lambda item: -(item.claimed_at or 0))
+    first_ids = {item.round_index: item.assignment_id for item in ordered}.values()
+    first = [item for item in labels if item.assignment_id in first_ids][: _UNITS_PER_TRIAL // 2]
+    others = [item for item in labels if item.assignment_id not in first_ids]
+    return _replay(options, seed, [item.frame for item in first + others][:_UNITS_PER_TRIAL])[0]
 
 
 def _replay(
     options: WorldOptions, seed: int, removed_frames: list[Frame]
-) -> tuple[list[_Replay], list[Frame]]:
+) -> tuple[list[_Replay], list[Assignment]]:
     with asyncio.Runner() as runner:
         alliance = options.create_alliance(_PairedAlliance, seed, runner)
         alliance.replays, site = {}, alliance.sites[_SITE_NAME]
@@ -155,5 +164,18 @@ def _replay(
             for copy in site, *alliance.replays:
                 runner.run(alliance.disturb_queue(copy, SETTINGS[options.setting]))
             alliance.work_period(summary)
-        labels, _ = runner.run(site.queue.list_assignments())
-    return [*alliance.replays.values()], [item.frame for item in labels if item.first_model_version]
+        versions = runner.run(_read_label_versions(site))
+        for shadow, replay in alliance.replays.items():
+            changes = versions.items() ^ runner.run(_read_label_versions(shadow)).items()
+            replay.moved_count = len({unit for unit, _ in changes} - {replay.unit})
+        labels, _ = runner.run(site.queue.list_assignments(limit=_MAX_PICK_COUNT))
+    return [*alliance.replays.values()], [item for item in labels if item.first_model_version]
+
+
+async def _read_label_versions(site: InProcessSite) -> dict[int, int]:
+    picks, _ = await site.queue.list_assignments(limit=_MAX_PICK_COUNT)
+    return {
+        item.frame.unit: item.first_model_version
+        for item, batch in zip(picks, await find_cancelled_batches(site.store, picks), strict=True)
+        if item.first_model_version and batch < 0
+    }
