@@ -109,7 +109,7 @@ def run_week(setting, daily_class_count, seed, day_count=7):
                 if len(outcomes) > 1:
                     return True, test_count + 1, late_count + 1, pick_counts.total()
                 is_late = bool(batch.releases) and not outcomes.pop()
-                next_time = batching.plan_next_test(federation, batch, test)
+                next_time = batching.plan_next_test(federation, batch, test, time)
                 batch = batch.apply_test(test, is_late, next_time)
                 test_count, late_count = test_count + 1, late_count + is_late
             if batch.is_closed:

@@ -90,6 +90,15 @@ async def test_barrier_is_tested_only_at_the_deadline_and_at_coarse_later_times(
     assert late and not any(item.forecast.exclusive_count for item in late)
 
 
+async def test_late_batch_closes_within_two_rounds_of_a_long_outage():
+    alliance = create_alliance(is_scheduled=True)
+    await alliance.run_next_round()
+    alliance.time += 20 * 86_400
+    await alliance.finish_queues()
+    await alliance.set_time(alliance.time + 345 * 86_400)
+    assert [(await alliance.run_next_round()).model_version for _ in range(2)] == [None, 2]
+
+
 async def test_empty_queue_is_not_finished_until_experts_have_polled_it():
     alliance = create_alliance(is_scheduled=True)
     await alliance.run_next_round()

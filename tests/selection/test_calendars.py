@@ -118,7 +118,9 @@ def test_late_batch_explores_for_five_working_days_and_is_tested_coarsely():
     batch, counts = plan_batch(federation, MONDAY + 6 * 3600), np.zeros(14)
     for time in range(batch.deadline, MONDAY + 14 * 86_400, 1800):
         if test := batch.find_due_test(time, True, federation.timing):
-            batch = batch.apply_test(test, 1, batching.plan_next_test(federation, batch, test))
+            batch = batch.apply_test(
+                test, 1, batching.plan_next_test(federation, batch, test, time)
+            )
         bound = int(counts[day := (time - MONDAY) // 86_400])
         budget = Budget(day=time // 86_400, carried_bound=bound, upper_bound=bound)
         limits = batching.compute_pick_limits(federation, batch, budget, time, True)

@@ -147,7 +147,8 @@ def run_removal_audit(options: WorldOptions, seeds: range, process_count: int | 
     summary = (
         f"In {result.replay_count} replays, the largest change was rho {result.max_rho:.3f}, and "
         f"at most {result.max_ratio:.1%} of the unit's charges for sums and "
-        f"{result.max_barrier_ratio:.1%} of its charge for the barrier."
+        f"{result.max_barrier_ratio:.1%} of its charge for the barrier. A test at another "
+        f"time could have exceeded that charge in {result.near_violation_count} replays."
     )
     count = result.violation_count
     violations = [f"{count} units changed more than they paid for"] if count else []

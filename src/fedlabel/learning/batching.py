@@ -30,6 +30,7 @@ LEARNING_SHARE = 0.03
 _MAX_CLASS_LOAD_SHARE = 0.25
 """Of a site's capacity. An absence shows a defect if it leaves time for all picks but these."""
 _MAX_BATCH_DAYS = 14
+_WEEK_SECONDS = 7 * SECONDS_PER_DAY
 _MIN_RATE_SHARE = 0.9
 """A batch is shorter than a working day only if it keeps this share of such a batch's pick rate."""
 _FIRST_EXCLUSIVE_SHARE = 0.6
@@ -127,24 +128,35 @@ def _find_end_time(
     return int(times[min(int(index), len(times) - 1)])
 
 
-def plan_next_test(federation: Federation, batch: Batch, test: BarrierQuery) -> int:
+def plan_next_test(
+    federation: Federation, batch: Batch, test: BarrierQuery, round_time: int
+) -> int:
+    """Return the next test's time. Of the tests that an outage missed, only the last runs."""
+    if not (test.is_timed and federation.staffed_members):
+        return test.test_time + federation.timing.round_seconds
+    time = _find_retest_time(federation, batch, test.test_time)
+    time += max(0, round_time - time) // _WEEK_SECONDS * _WEEK_SECONDS
+    while time < round_time and (later := _find_retest_time(federation, batch, time)) <= round_time:
+        time = later
+    return time
+
+
+def _find_retest_time(federation: Federation, batch: Batch, test_time: int) -> int:
     """Return the time by which each site's working time on `batch` doubles, for its first two days.
 
     Later tests are whole days apart: the more picks of one class the batch holds, the more days.
     With finer tests, the time at which a late batch closes would show who holds that class.
     """
-    time, members = test.test_time + federation.timing.round_seconds, federation.staffed_members
-    if not (test.is_timed and members):
-        return time
+    time, members = test_time + federation.timing.round_seconds, federation.staffed_members
     class_count = sum(release.forecast.exclusive_count for release in batch.releases)
     class_days = class_count / min(map(get_daily_capacity, members))
     retest_days = np.clip(math.ceil(class_days / _MAX_RETEST_CLASS_SHARE), 1, _MAX_RETEST_DAYS)
-    (site_days,) = compute_site_days(federation, batch.opened_at, [test.test_time])
+    (site_days,) = compute_site_days(federation, batch.opened_at, [test_time])
     for member, days in zip(members, site_days.round(6), strict=True):
         interval = min(1, days) if days < 2 else retest_days
         if days < _LATE_PICK_DAYS:
             interval = min(interval, math.ceil(_LATE_PICK_DAYS - days))
-        time = max(time, _find_end_time(federation, member, test.test_time, interval))
+        time = max(time, _find_end_time(federation, member, test_time, interval))
     return _add_grace(federation, time)
 
 

@@ -123,7 +123,8 @@ def _compute_learner_changes(state: PublicState, entry: Entry) -> LearnerState:
 
 def _plan_step(state: PublicState) -> Step:
     if test := state.get_round().due_test:
-        return Step(test, batching.plan_next_test(state.get_federation(), state.batch, test))
+        federation, time = state.get_federation(), state.get_round().time
+        return Step(test, batching.plan_next_test(federation, state.batch, test, time))
     context = create_context(state)
     if queries := get_learner(state.get_federation()).plan_queries(state.learner, context):
         return Step(QueryGroup(tuple(queries)) if len(queries) > 1 else queries[0])

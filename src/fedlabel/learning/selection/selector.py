@@ -172,7 +172,7 @@ class Selector:
     def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
         selection, sample = read_section(state, Selection), read_section(state, TailSample)
         count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
-        min_count = min(MIN_FIRST_PICK_COUNT, context.pick_limits.max_count / 2)
+        min_count = min(MIN_FIRST_PICK_COUNT, context.pick_limits.max_count * 0.45)
         if count < min_count and not context.assigned_estimate:
             return None
         return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))

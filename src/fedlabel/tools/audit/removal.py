@@ -31,6 +31,7 @@ MAX_RATIO = 1.001
 _SITE_NAME = SUSPECTS[0]
 _UNITS_PER_TRIAL = 6
 _MAX_PICK_COUNT = 10**6
+_PROBE_SECONDS = 300
 _RETURN_RATE = 0.03
 """The chance in each round that the expert who left a frame open answers it."""
 
@@ -47,6 +48,8 @@ class RemovalResult(msgspec.Struct, frozen=True):
     max_moved_count: int
     """Of other labels that entered another version, outside the batches with a cancellation."""
     violation_count: int
+    near_violation_count: int
+    """Replays in which a test at the worst of all other times would have exceeded the charge."""
 
 
 @dataclasses.dataclass
@@ -54,7 +57,8 @@ class _Replay:
     unit: int
     rho: float = 0
     charge: int = 0
-    barrier_ratio: float = 0
+    test_ratio: float = 0
+    probe_ratio: float = 0
     count_change: int = 0
     moved_count: int = 0
 
@@ -80,20 +84,29 @@ class _PairedAlliance(StaffedAlliance):
     async def observe_step(self, observation: Observation) -> None:
         query, vector = observation.query, observation.vectors[_SITE_NAME]
         for shadow, other in observation.shadow_vectors.items():
-            replay, sites = self.replays[shadow], (self.sites[_SITE_NAME], shadow)
+            replay = self.replays[shadow]
             if isinstance(query, BarrierQuery):
-                chances = [await self._compute_pass_probability(site, query) for site in sites]
-                replay.barrier_ratio += compute_barrier_ratio(chances, self.federation.privacy)
+                replay.test_ratio += await self._compare_answers(shadow, query.test_time)
             elif isinstance(query, ReservationQuery):
                 replay.count_change = max(replay.count_change, abs((vector - other).item()))
             else:
                 replay.rho += compute_rho(vector - other)
 
-    async def _compute_pass_probability(self, site: InProcessSite, test: BarrierQuery) -> float:
-        batch = site.participant.log.state.public.batch
-        progress = await read_progress(site.store, batch, test)
-        wait = NormalDist(*compute_wait_moments(self.federation.privacy, len(batch.releases)))
-        return 0 if progress.open_count else wait.cdf(progress.idle_slot_count)
+    async def probe_barrier(self) -> None:
+        """Few real tests are close, so also try tests at other times of the last period."""
+        for shadow, replay in self.replays.items():
+            for age in range(0, self.federation.timing.round_seconds, _PROBE_SECONDS):
+                ratio = await self._compare_answers(shadow, int(self.time) - age)
+                replay.probe_ratio = max(replay.probe_ratio, ratio)
+
+    async def _compare_answers(self, shadow: InProcessSite, time: int) -> float:
+        batch, chances = replace(shadow.participant.log.state.public.batch, deadline=0), []
+        privacy = self.federation.privacy
+        wait = NormalDist(*compute_wait_moments(privacy, max(1, len(batch.releases))))
+        for site in self.sites[_SITE_NAME], shadow:
+            progress = await read_progress(site.store, batch, BarrierQuery(time, is_timed=True))
+            chances.append(0 if progress.open_count else wait.cdf(progress.idle_slot_count))
+        return compute_barrier_ratio(chances, privacy)
 
     async def disturb_queue(self, site: InProcessSite, setting: Setting) -> None:
         """Leave or answer an open frame, or cancel picks, in the same rounds at every copy."""
@@ -125,10 +138,11 @@ def audit_removal(
 ) -> RemovalResult:
     trials = run_trials(functools.partial(run_trial, options), seeds, process_count)
     replays = [replay for trial in trials for replay in trial]
-    rows = [(r.rho, r.ratio, r.barrier_ratio, r.count_change, r.moved_count) for r in replays]
+    rows = [(r.rho, r.ratio, r.test_ratio, r.count_change, r.moved_count) for r in replays]
     rho, ratio, barrier_ratio, change, moved = np.max([(0,) * 5, *rows], axis=0).tolist()
     counts = int(change), int(moved), sum(max(row[1:]) > MAX_RATIO or row[4] > 0 for row in rows)
-    return RemovalResult(options, len(rows), rho, ratio, barrier_ratio, *counts)
+    near_count = sum(replay.probe_ratio > MAX_RATIO for replay in replays)
+    return RemovalResult(options, len(rows), rho, ratio, barrier_ratio, *counts, near_count)
 
 
 def run_trial(options: WorldOptions, seed: int) -> list[_Replay]:
@@ -164,6 +178,7 @@ def _replay(
             for copy in site, *alliance.replays:
                 runner.run(alliance.disturb_queue(copy, SETTINGS[options.setting]))
             alliance.work_period(summary)
+            runner.run(alliance.probe_barrier())
         versions = runner.run(_read_label_versions(site))
         for shadow, replay in alliance.replays.items():
             changes = versions.items() ^ runner.run(_read_label_versions(shadow)).items()

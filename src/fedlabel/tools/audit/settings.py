@@ -99,10 +99,11 @@ SETTINGS = {
     "fifth": Setting(_SLOW, exclusive_share=0.2),
     "all": Setting(_SLOW, exclusive_share=1.0),
     "one-expert": Setting(add_absence(_SLOW, 7, range(1, 3))),
-    "open-frames": Setting(_SLOW, open_frame_rate=0.1),
-    "cancellations": Setting(_SLOW, open_frame_rate=0.1, cancellation_rate=0.04),
+    "open-frames": Setting(_SLOW, open_frame_rate=0.5),
+    "cancellations": Setting(_SLOW, open_frame_rate=0.5, cancellation_rate=0.15),
     "closed-arrivals": Setting(
-        change_site(_TIME_ZONES, 0, closed_weekdays=("tue",)), has_arrivals=True
+        change_site(add_shifts(_EQUAL, [0, 8, 16, 16]), 0, closed_weekdays=("tue",)),
+        has_arrivals=True,
     ),
     **{name: Setting(item) for name, item in PROFILE_SCENARIOS.items()},
     **{
