@@ -8,6 +8,7 @@ from statistics import NormalDist
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core import accounting
 from fedlabel.core.federation import PrivacySettings
