@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.ledger import Ledger
-from fedlabel.core.mechanisms.sums import TailHistogramQuery, TailQuery
+from fedlabel.core.mechanisms.sums import TailQuery
 from fedlabel.core.state import PublicState
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.ledger_replication import LedgerReplicator
@@ -77,7 +77,7 @@ def check_tail_charges(observer, site):
     state, spent = site.participant.log.state, Counter()
     for record in observer.answers[site.name]:
         for query, paid in record.list_paid_queries():
-            if isinstance(query, TailQuery | TailHistogramQuery):
+            if isinstance(query, TailQuery):
                 spent.update(dict(zip(paid.units.tolist(), paid.charges.tolist(), strict=True)))
     units = np.array(list(spent), np.uint64)
     remaining = state.ledger.compute_remaining_tail_charges(state.public, units)

@@ -1,7 +1,4 @@
-"""Upgrades the processes of release 0.1.0 one organization at a time, under the fault workload.
-
-FEDLABEL_OLD_PYTHON must name the interpreter of an installation of that release.
-"""
+"""Upgrades an old release's processes one organization at a time, under the fault workload."""
 
 import asyncio
 import contextlib
@@ -28,27 +25,35 @@ from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT
 from fedlabel.tools.faults.history import find_regressions
 from tests.support.cluster import wait_until
-from tests.support.commands import FEDLABEL, run_command, start_command
+from tests.support.commands import FEDLABEL, REPOSITORY, run_command, start_command
 from tests.support.sites import OperatedSite
 
-OLD_FEDLABEL = (os.environ.get("FEDLABEL_OLD_PYTHON"), "-B", "-m", "fedlabel")
+RELEASE_COMMITS = {"0.1.0": "3739adc", "0.2.0": "d2093cb"}
+OLD_RELEASE = os.environ.get("FEDLABEL_OLD_RELEASE", "0.2.0")
 SITES = ("site_0", "site_1", "site_2")
 TASK_OPTIONS = "--classes", ",".join(CLASSES), "--feature-count", FEATURE_COUNT
 EXPERT_COUNT = 8
 
-pytestmark = pytest.mark.skipif(not OLD_FEDLABEL[0], reason="FEDLABEL_OLD_PYTHON is not set")
 
-
-def run_old_command(*arguments):
-    return run_command(*arguments, program=OLD_FEDLABEL).stdout.strip()
+@pytest.fixture(scope="module")
+def old_program(tmp_path_factory):
+    """The old source from the Git history, which runs with the current dependencies."""
+    directory = tmp_path_factory.mktemp("old_release")
+    archive = "archive", "--output", directory / "source.tar", RELEASE_COMMITS[OLD_RELEASE], "src"
+    run_command(*archive, program=["git"], cwd=REPOSITORY)
+    run_command("-xf", "source.tar", program=["tar"], cwd=directory)
+    metadata_directory = directory / f"src/fedlabel-{OLD_RELEASE}.dist-info"
+    metadata_directory.mkdir()
+    (metadata_directory / "METADATA").write_text(f"Name: fedlabel\nVersion: {OLD_RELEASE}\n")
+    return "env", f"PYTHONPATH={directory / 'src'}", *FEDLABEL
 
 
 class OldCluster:
     ORDER = ("site_1", None, "site_0", "site_2")
 
-    def __init__(self, directory, cleanup):
+    def __init__(self, directory, cleanup, program):
         options = "--directory", directory, "--sites", 3, "--manual-rounds"
-        run_old_command("cluster", "up", *options, *TASK_OPTIONS)
+        run_command("cluster", "up", *options, *TASK_OPTIONS, program=program)
         self.cluster = LocalCluster(directory)
         cleanup.callback(self.cluster.stop)
 
@@ -60,8 +65,8 @@ class OldCluster:
 class OldDeployment:
     ORDER = (None, *SITES)
 
-    def __init__(self, directory, cleanup):
-        self._directory, self._stacks = directory, {}
+    def __init__(self, directory, cleanup, program):
+        self._directory, self._program, self._stacks = directory, program, {}
         directory.mkdir()
         for site in self.ORDER:
             options = "--directory", self._get_directory(site), "--host", "localhost"
@@ -71,24 +76,29 @@ class OldDeployment:
                 if site
                 else ("coordinator", "init")
             )
-            run_old_command(*kind, *options)
+            self._run_old_command(*kind, *options)
         path, coordinator = directory / "federation.toml", directory / "alliance/coordinator.toml"
         members = sorted(directory.glob("*/*.member.toml"))
-        run_old_command(
+        self._run_old_command(
             "federation", "create", path, *members, "--coordinator", coordinator, *TASK_OPTIONS
         )
         fields = tomllib.loads(path.read_text())
         fields["timing"].update(manual_rounds=True, pool_reply_seconds=0.5, step_reply_seconds=0.1)
         path.write_text(tomli_w.dumps(fields))
         for site in self.ORDER:
-            run_old_command("federation", "install", path, "--directory", self._get_directory(site))
+            self._run_old_command(
+                "federation", "install", path, "--directory", self._get_directory(site)
+            )
             self._stacks[site] = cleanup.enter_context(contextlib.ExitStack())
-            self._start_nodes(site, OLD_FEDLABEL)
+            self._start_nodes(site, program)
         self.cluster = self._describe_as_cluster()
 
     def upgrade_nodes(self, site, names):
         self._stacks[site].close()
         self._start_nodes(site, FEDLABEL)
+
+    def _run_old_command(self, *arguments):
+        return run_command(*arguments, program=self._program).stdout.strip()
 
     def _get_directory(self, site):
         return self._directory / (site or "alliance")
@@ -111,7 +121,7 @@ class OldDeployment:
         for site, path in zip(sites, directories[1:], strict=True):
             site["name"] = path.name
             site["expert_tokens"] = [
-                run_old_command("expert", "add", f"expert_{index}", "--directory", path)
+                self._run_old_command("expert", "add", f"expert_{index}", "--directory", path)
                 for index in range(EXPERT_COUNT)
             ]
         description = {"ca_file": "ca.pem", "coordinator": coordinator, "sites": sites, "nodes": []}
@@ -184,7 +194,8 @@ def upgrade_organizations(old, testbed):
         upgraded, behind = old.ORDER[:index], old.ORDER[index:]
         expected = dict.fromkeys(behind, "version_mismatch")
         if None in behind:
-            expected = dict.fromkeys(upgraded, "invalid_plan")
+            reason = "invalid_plan" if OLD_RELEASE == "0.1.0" else "version_mismatch"
+            expected = dict.fromkeys(upgraded, reason)
         if behind:
             testbed.wait_until(
                 f"the round waits for {expected}",
@@ -193,17 +204,17 @@ def upgrade_organizations(old, testbed):
 
 
 @pytest.mark.parametrize("create_old", [OldCluster, OldDeployment])
-def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, tmp_path):
+def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, old_program, tmp_path):
     history_file = events.HistoryFile(tmp_path / "history.jsonl")
     with contextlib.ExitStack() as cleanup:
-        old = create_old(tmp_path / "alliance", cleanup)
+        old = create_old(tmp_path / "alliance", cleanup, old_program)
         testbed, site = (
             testbeds.Testbed(old.cluster, history_file, seed=0),
             OperatedSite(old.cluster, "site_0", tmp_path),
         )
         with testbed.workload.run_clients():
             wait_until(lambda: testbed.workload.latest_version >= 6, 200)
-            run_old_command("backup", tmp_path / "backup", *site.options)
+            run_command("backup", tmp_path / "backup", *site.options, program=old_program)
             expected = [compute_predictions(site.client, version) for version in range(1, 6)]
             upgrade_organizations(old, testbed)
             due_time = time.time()

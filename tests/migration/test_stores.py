@@ -1,12 +1,9 @@
-"""Stores that release 0.1.0 wrote, stopped after each entry of a training round."""
+"""Stores that releases 0.1.0 and 0.2.0 wrote, stopped after each kind of entry."""
 
 import asyncio
 import contextlib
 import itertools
-import lzma
-from pathlib import Path
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -19,50 +16,21 @@ from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.operations.migration.alliance import migrate_alliance_store
-from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
 from fedlabel.services.site.api.corrections import CorrectionApi
-from fedlabel.services.site.assignments import iterate_assignments
-from fedlabel.storage.store.interface import Item, iterate_items
+from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import RecordObserver, list_audit_violations, run_round
+from tests.support.old_releases import STOPS, list_items, read_answers, upgrade_alliance
 from tests.support.pools import draw_features
 from tests.support.protocol import create_alliance, create_member, get_label_versions
 from tests.support.store import FailingStore
 
-FIXTURE_FILE = Path(__file__).with_name("release_stores.xz")
-FIXTURE = msgspec.msgpack.decode(lzma.decompress(FIXTURE_FILE.read_bytes()))
-STOPS = {stop["name"].lstrip("0123456789_"): stop for stop in FIXTURE["stops"]}
-"""The last stop of each kind."""
-FIRST_STOP, IDLE_STOP = FIXTURE["stops"][0], STOPS["idle"]
-
-
-def list_items(organization):
-    return [Item(*fields) for fields in organization["items"]]
+IDLE_STOP = STOPS["1-idle"]
 
 
 async def read_values(store):
     return {item.key: item.value async for item in iterate_items(store, "")}
-
-
-async def read_answers(store):
-    return {
-        item.assignment_id: (item.frame.frame_id, item.state, item.label, item.first_model_version)
-        async for item in iterate_assignments(store, "")
-    }
-
-
-async def upgrade_alliance(stop):
-    alliance = create_alliance(frame_count=4000)
-    alliance.store.__init__(list_items(stop))
-    await migrate_alliance_store(alliance.store)
-    for name, site in alliance.sites.items():
-        site.store.__init__(list_items(stop["sites"][name]))
-        answers = await read_answers(site.store)
-        await migrate_site_store(site.store)
-        assert await read_answers(site.store) == answers
-    alliance.time = (await alliance.driver.log.refresh()).time + 60
-    return alliance
 
 
 @pytest.mark.parametrize("name", STOPS)
@@ -72,16 +40,21 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
     for site in alliance.sites.values():
         report = await site.participant.get_privacy_report()
         assert report.epsilon_spent >= STOPS[name]["sites"][site.name]["epsilon"]
-    await observer.run_rounds(2)
+    site_names = alliance.federation.select_active().site_names
+    for _ in range(2):
+        await alliance.finish_queues(site_names)
+        await run_round(alliance)
     lineage = alliance.driver.log.state.lineage
     assert lineage.version == old.lineage.version + 2
     assert lineage.rounds[:-2] == old.lineage.rounds
-    for site in alliance.sites.values():
+    for site in map(alliance.sites.get, site_names):
         await observer.check_spend(site, STOPS[name]["sites"][site.name]["unit_charges"])
         assert await list_audit_violations(site) == []
         labels = [item for item in (await site.queue.list_labels())[0] if not item.is_retired]
         assert None not in await get_label_versions(site, labels)
-        for version, expected in enumerate(FIXTURE["predictions"][: old.lineage.version], start=1):
+        is_restored = (name, site.name) == ("2-restored", "b")  # It has lost later versions.
+        predictions = STOPS[name]["predictions"][: 10 if is_restored else old.lineage.version]
+        for version, expected in enumerate(predictions, start=1):
             classifier = await site.models.get_classifier(version)
             actual = predict_probabilities(classifier, draw_features(5, 4))
             np.testing.assert_allclose(actual, expected, atol=1e-6)
@@ -107,19 +80,17 @@ async def test_opened_steps_of_an_interrupted_epoch_are_kept():
         scores = predict_probabilities(classifier, features)[:, 1]
         return average_precision_score(features[:, 0] > 1, scores)
 
-    alliance = await upgrade_alliance(STOPS["gradient"])
+    alliance = await upgrade_alliance(STOPS["1-gradient"])
     before = await compute_precision(alliance)
     completed = await compute_precision(await upgrade_alliance(IDLE_STOP))
     await RecordObserver(alliance).run_rounds(1)
     assert await compute_precision(alliance) > (before + completed) / 2
 
 
-@pytest.mark.parametrize(
-    ("organization", "migrate_store"),
-    [(FIRST_STOP, migrate_alliance_store), (FIRST_STOP["sites"]["a"], migrate_site_store)],
-    ids=["alliance", "site"],
-)
-async def test_killed_and_concurrent_migrations_give_the_same_store(organization, migrate_store):
+@pytest.mark.parametrize("name", ["1-new_units", "2-training-ReservationQuery"])
+@pytest.mark.parametrize("migrate_store", [migrate_alliance_store, migrate_site_store])
+async def test_killed_and_concurrent_migrations_give_the_same_store(name, migrate_store):
+    organization = STOPS[name]["sites"]["b"] if migrate_store is migrate_site_store else STOPS[name]
     expected = MemoryStore(list_items(organization))
     await migrate_store(expected)
     for write_count in itertools.count():
@@ -135,21 +106,27 @@ async def test_killed_and_concurrent_migrations_give_the_same_store(organization
 
 
 @pytest.mark.parametrize("round_count", [0, 2])
-async def test_old_backup_restores_after_the_upgrade(round_count):
-    alliance = await upgrade_alliance(IDLE_STOP)
+@pytest.mark.parametrize(
+    "names", [("1-new_units", "1-idle"), ("2-late", "2-training-BarrierQuery")]
+)
+async def test_old_backup_restores_after_the_upgrade(names, round_count):
+    backup, stop = map(STOPS.get, names)
+    alliance = await upgrade_alliance(stop)
     observer, site = RecordObserver(alliance), alliance.sites["b"]
     expected = await read_answers(site.store)
     await observer.run_rounds(round_count)
     await delete_prefix(site.store, "")
-    await restore_store(site.store, list_items(FIRST_STOP["sites"]["b"]), pool_sequence=1)
+    await restore_store(site.store, list_items(backup["sites"]["b"]), pool_sequence=1)
     site.participant = site.create_participant()
     await observer.run_rounds(2)
-    await observer.check_spend(site, IDLE_STOP["sites"]["b"]["unit_charges"])
-    assert (await read_answers(site.store)).items() <= expected.items()
+    await observer.check_spend(site, stop["sites"]["b"]["unit_charges"])
+    for assignment_id, (*answer, version) in (await read_answers(site.store)).items():
+        assert expected[assignment_id] in ((*answer, version), (*answer, None))
 
 
-async def test_alliance_store_can_be_rebuilt_during_the_upgrade():
-    alliance = await upgrade_alliance(FIRST_STOP)
+@pytest.mark.parametrize("name", ["1-new_units", "2-training-training.gradient"])
+async def test_alliance_store_can_be_rebuilt_during_the_upgrade(name):
+    alliance = await upgrade_alliance(STOPS[name])
     version = alliance.driver.log.state.lineage.version
     checkpoints = [await read_checkpoint(site.store, site.name) for site in alliance.sites.values()]
     await delete_prefix(alliance.store, "")
@@ -176,8 +153,9 @@ def replace_member(state):
         (lambda state: replace(state, min_member_index=state.next_index + 1), "diverged_log"),
     ],
 )
-async def test_site_verifies_the_coordinators_migration(change_state, status):
-    alliance = await upgrade_alliance(IDLE_STOP)
+@pytest.mark.parametrize("name", ["1-idle", "2-late"])
+async def test_site_verifies_the_coordinators_migration(name, change_state, status):
+    alliance = await upgrade_alliance(STOPS[name])
     state = change_state(alliance.driver.log.state)
     request = SyncRequest(
         get_versions(alliance.federation), state.head_digest, snapshot=Snapshot(state, {})

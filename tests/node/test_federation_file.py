@@ -28,7 +28,7 @@ def test_round_trip_survives_a_windows_editor(stopped_cluster):
         ("epsilon = 8.0", "epsilom = 8.0", "unknown field `epsilom`"),
         ("epsilon = 8.0", "epsilon = = 8", "line"),
         ('"global"', '"site-quota"', "only for simulations"),
-        ("format_version = 2", "format_version = 3", "format_version"),
+        ("format_version = 3", "format_version = 4", "format_version"),
         ("BEGIN CERTIFICATE", "BEGIN", "exactly one PEM certificate"),
         ('masking_key = "', 'masking_key = "AAAA', "masking_key of site 'site_0'"),
     ],
@@ -63,7 +63,7 @@ def test_reload_keeps_the_last_valid_content(stopped_cluster, caplog):
 
 def test_file_of_the_first_release_is_read_without_being_rewritten(stopped_cluster):
     expected, path = stopped_cluster.federation, stopped_cluster.federation_file
-    text = path.read_text().replace("format_version = 2", "format_version = 1")
+    text = path.read_text().replace("format_version = 3", "format_version = 1")
     text = text.replace(
         "[privacy]\n", "[privacy]\nshift_defence = false\ncapacity_defence = true\n"
     )

@@ -15,11 +15,15 @@ from fedlabel.cli.site_servers import (
 )
 from fedlabel.core.state import PublicState
 from fedlabel.operations.backup.accounts import recover_accounts
-from fedlabel.operations.backup.alliance import Checkpoint, read_checkpoint, rebuild_alliance_store
+from fedlabel.operations.backup.alliance import (
+    Checkpoint,
+    read_checkpoint,
+    read_checkpoint_file,
+    rebuild_alliance_store,
+)
 from fedlabel.operations.backup.server_check import check_servers_stopped
-from fedlabel.operations.migration.alliance import migrate_alliance_store
-from fedlabel.operations.migration.site import migrate_site_store
-from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
+from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
+from fedlabel.storage.node.checked_files import write_checked_file
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 
@@ -71,7 +75,7 @@ def rebuild_store(
 ) -> None:
     """At the coordinator: rebuild the store from the checkpoints of all sites."""
     config = find_coordinator(directory)
-    checkpoints = [read_checked_file(path, Checkpoint) for path in checkpoint_files]
+    checkpoints = list(map(read_checkpoint_file, checkpoint_files))
     check_servers_stopped(config)
 
     async def write_to_store() -> tuple[PublicState, str | None]:

@@ -98,4 +98,4 @@ class Entry(msgspec.Struct, frozen=True):
     """The opened sum of the previous step; empty if there is none."""
     learner_changes: dict[str, np.ndarray] = {}
     opening: Opening | None = None
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3

@@ -193,7 +193,7 @@ class Federation(_Settings, frozen=True):
     former_class_names: dict[str, str] = {}
     """The current name of each renamed class."""
     learner_options: dict[str, float] = {}
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3
 
     def __hash__(self) -> int:
         return hash((self.classes, self.members))

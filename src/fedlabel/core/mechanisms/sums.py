@@ -112,31 +112,6 @@ class HistogramQuery(_CountSum, frozen=True, tag="histogram"):
         _validate_edges(self.edges)
 
 
-class TailHistogramQuery(_CountSum, frozen=True, tag="tail_histogram"):
-    """Like `HistogramQuery`, over those units of `tails` that can pay `rho`. Only they pay."""
-
-    edges: np.ndarray
-    tails: Tails
-
-    def get_length(self) -> int:
-        return self.edges.size
-
-    def validate(self) -> None:
-        super().validate()
-        _validate_edges(self.edges)
-        self.tails.validate()
-
-    def count_units(
-        self, strata: np.ndarray, scores: np.ndarray, remaining_charges: np.ndarray
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """Return the vector, and the charge of each unit. A unit below all edges pays nothing."""
-        bins = np.count_nonzero(self.edges[strata] <= scores[:, None], axis=1) - 1
-        is_counted = (bins >= 0) & (remaining_charges >= self.charge)
-        cells = np.ravel_multi_index((strata[is_counted], bins[is_counted]), self.edges.shape)
-        counts = np.bincount(cells, minlength=self.edges.size)
-        return self.compute_vector(counts), is_counted * self.charge
-
-
 class TailQuery(_ClippedSum, frozen=True, tag="tail"):
     """Sums over the best frame of each unit of `tails`. Each pays for its own vector."""
 
@@ -173,4 +148,4 @@ class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
 
 
 CohortQuery = CountQuery | SampleQuery | HistogramQuery
-LearnerQuery = CohortQuery | TailHistogramQuery | TailQuery | LabelQuery
+LearnerQuery = CohortQuery | TailQuery | LabelQuery

@@ -6,6 +6,8 @@ See journal/alliance-rebuild.md.
 """
 
 from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -18,12 +20,15 @@ from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.learning.planner import plan_abort
 from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_batches
+from fedlabel.operations.migration.old_log import decode_value
+from fedlabel.operations.migration.states import convert_public_state
 from fedlabel.services.coordinator.driver import apply_proposal, open_alliance_log
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.node.checked_files import read_checked_file
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import LOG_PREFIX
 
@@ -38,6 +43,16 @@ class Checkpoint(msgspec.Struct, frozen=True):
     state: PublicState
     last_entries: list[Proposal]
     lineages: list[Lineage]
+    format_version: Literal[3] = 3
+
+
+def read_checkpoint_file(path: Path) -> Checkpoint:
+    """Also accept a file of release 0.2.0, which has no `format_version`."""
+    fields = read_checked_file(path, dict)
+    if "format_version" in fields or "batch" not in fields.get("state", ()):
+        return read_checked_file(path, Checkpoint)
+    old = decode_value(codec.encode(fields), Checkpoint)
+    return replace(old, state=convert_public_state(old.state), last_entries=[])
 
 
 async def read_checkpoint(store: Store, site: str) -> Checkpoint:

@@ -18,7 +18,7 @@ from fedlabel.operations.backup.pool import PoolRebuilder, SegmentSources
 from fedlabel.operations.backup.server_check import check_servers_stopped
 from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
-from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.assignments import GENERATION_KEY
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.upload_totals import read_upload_totals

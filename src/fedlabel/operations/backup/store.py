@@ -10,7 +10,7 @@ from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
-from fedlabel.operations.migration.site import migrate_site_store
+from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
     CUTOFF_KEY,
@@ -60,6 +60,7 @@ class StagedRestore:
         await migrate_site_store(self.staging)
         # A store that cannot be read is what a restore is for.
         with contextlib.suppress(FormatError, UnavailableError):
+            await migrate_site_store(self.other)
             item = await self.other.get(MANIFEST_KEY)
             current = codec.decode(item.value, Manifest) if item else _NO_POOL
             is_related = backup.pool_id in (current.pool_id, *current.obsolete_pool_ids)

@@ -22,8 +22,8 @@ EntryPoint = Callable[[NodeConfig], Awaitable[None]]
 _ENTRY_POINTS = {
     Role.ALLIANCE_STORE: "fedlabel.storage.store_server.supervisor:run_store_member",
     Role.SITE_STORE: "fedlabel.storage.store_server.supervisor:run_store_member",
-    Role.COORDINATOR: "fedlabel.operations.migration.alliance:run_migrating_server",
-    Role.SITE_SERVER: "fedlabel.operations.migration.site:run_migrating_server",
+    Role.COORDINATOR: "fedlabel.operations.migration.startup:run_migrating_server",
+    Role.SITE_SERVER: "fedlabel.operations.migration.startup:run_migrating_server",
     Role.WORKER: "fedlabel.services.worker.server.process:run_worker",
 }
 START_ORDER = tuple(_ENTRY_POINTS)

@@ -1,160 +1,52 @@
-"""Converts the public state and the ledger of release 0.1.0. docs/upgrading.md has the argument."""
+"""Converts the replayed states of both old formats. docs/upgrading.md has the argument."""
 
-from collections.abc import Sequence
-
-import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.accounting import BUDGET_DELTA_SHARE, Purpose, compute_budgets
-from fedlabel.core.accounts import LabelAccounts, UnitAccounts
-from fedlabel.core.batches import Batch, Budget, Release
-from fedlabel.core.cohorts import Cohorts
-from fedlabel.core.ledger import Ledger
-from fedlabel.core.mechanisms.reservation import Forecast
-from fedlabel.core.mechanisms.sums import BOUND_SCALE
+from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.state import PublicState
-from fedlabel.learning.batching import plan_deadline
+from fedlabel.learning.sections import write_sections
 from fedlabel.learning.settings import compute_learner_settings
-from fedlabel.operations.migration.learner import convert_learner_state
-from fedlabel.operations.migration.old_ledger import OldSiteState
-from fedlabel.operations.migration.old_log import OldPublicState
-from fedlabel.services.site.assignments import Assignment
-
-_OLD_COUNT_PERCENTAGE = 11
-_OLD_COUNT_DELTA_SHARE = 0.2
-"""In release 0.1.0, that percentage of the cap also paid for this share of delta."""
+from fedlabel.operations.migration.learner import convert_classifier, convert_learner_state
+from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
+from fedlabel.services.site.state import SiteState
 
 
-def convert_public_state(old: OldPublicState, max_missing_count: int) -> PublicState:
-    """Return `old` without its open round. A member may lack `max_missing_count` of its entries."""
-    if old.federation is None:
-        return PublicState()
-    federation, budget, cohorts = old.get_federation(), old.budget, old.cohorts
-    assigned_estimate = old.earlier_days_estimate + budget.estimate
-    total_budget = sum(compute_budgets(federation.privacy).values())
-    learner = _convert_learner(old, {}, assigned_estimate)
-    published = _convert_learner(old, old.published_arrays, assigned_estimate)
-    if old.next_index <= max_missing_count:  # A member without entries accepts no model.
-        learner = {}
-    return PublicState(
-        next_index=old.next_index,
-        head_digest=old.head_digest,
+def convert_public_state(old: PublicState, lag: int = MAX_MISSING_ENTRY_COUNT) -> PublicState:
+    """Return `old` without its open round. A member may lack its last `lag` entries."""
+    state, batch, version = replace(old, unconfirmed_arrays={}), old.batch, old.lineage.version
+    if old.next_index <= lag:  # A member without entries accepts no model.
+        state = replace(state, learner={}, published_arrays={})
+    elif old.get_federation().learner == "default":  # A plugin converts in its `update_state`.
+        settings = compute_learner_settings(old.get_federation())
+        learner = convert_learner_state(old.learner, settings, version, old.assigned_estimate)
+        published = convert_classifier(old.revert_learner(old.published_arrays if version else {}))
+        state = replace(state, learner=learner, published_arrays=dict(write_sections(*published)))
+    if version and batch.is_closed:  # A site may lack the entry that opened the barrier's sum.
+        batch = replace(batch, is_closed=False, next_test_time=max(batch.deadline, old.time))
+    return replace(
+        state,
         first_index=old.next_index,
-        min_member_index=max(0, old.next_index - max_missing_count),
-        time=old.time,
-        age_seconds=old.time - old.start_time,
-        federation=federation,
-        leaving_sites=old.departed_sites,
-        departed_sites=old.departed_sites,
-        round_index=int(cohorts.round_indexes[-1]),
-        batch=_open_batch(old) if old.lineage.version else Batch(),
-        budget=Budget(0, budget.day, budget.upper_bound, budget.upper_bound),
-        assigned_estimate=assigned_estimate,
-        cohorts=Cohorts(
-            cohorts.round_indexes, cohorts.times - old.start_time, cohorts.charges.sum(axis=1)
-        ),
-        # A label step had no public maximum, so a site that has lost one assumes the whole cap.
-        label_charge_bound=(old.last_label_step_index + 1) * (total_budget // BOUND_SCALE + 1),
-        learner=learner,
-        published_arrays={name: published.get(name) for name in learner},
-        lineage=old.lineage,
-        published_lineage=old.published_lineage,
+        min_member_index=max(old.min_member_index, old.next_index - lag),
+        round=None,
+        pending_query=None,
+        batch=replace(batch, failed_test_count=0, doubling_count=0),
+        budget=old.budget.start_period(old.budget.day),
     )
 
 
-def _convert_learner(
-    old: OldPublicState, changes: dict[str, np.ndarray | None], assigned_estimate: float
-) -> dict[str, np.ndarray]:
-    arrays = old.learner | changes
-    state = {name: array for name, array in arrays.items() if array is not None}
-    federation = old.get_federation()
-    if federation.learner != "default":  # A plugin converts its own arrays in `update_state`.
-        return state
-    settings = compute_learner_settings(federation)
-    return convert_learner_state(state, settings, old.lineage.version, assigned_estimate)
-
-
-def _open_batch(old: OldPublicState) -> Batch:
-    """The queued frames and the unpublished labels form the first batch."""
-    federation = old.get_federation()
-    is_timed = not federation.timing.manual_rounds
-    deadline = plan_deadline(federation, old.time) if is_timed else old.time
-    release = Release(old.time, Forecast(0.0, 0.0, 0.0, 0.0))
-    return Batch(0, old.time, deadline, deadline, is_timed, is_closed=False, releases=(release,))
-
-
-def convert_ledger(
-    old: OldSiteState, public: PublicState, assignments: Sequence[Assignment]
-) -> Ledger:
-    """`assignments` are those of the labels that `old` names, sorted by unit."""
-    budgets = compute_budgets(public.get_federation().privacy)
-    # The open round's commit may have been applied in part, so its picks count as both outcomes.
-    picks = old.reserved.units
-    old.close_round(releases_picks=False)
-    old.assign_units(picks)
-    spent = UnitAccounts().add_step(0, *_sum_by_unit(old.labels.units, old.labels.charges))
-    ledger = Ledger(
-        pins=old.pins,
-        retired_sequence=old.retired_sequence,
-        units=_convert_search_charges(old, budgets, spent),
-        # Release 0.1.0 omitted from its report what a restore had lost.
-        max_charges=budgets if old.retired_sequence else _convert_max_charges(old, budgets),
+def convert_site_state(old: SiteState) -> SiteState:
+    if old.public.federation is None:
+        return old
+    ledger, picks, next_version = old.ledger, old.ledger.reserved, old.public.lineage.version + 1
+    if len(picks.units):  # Their commit may have been applied in part, so they pay for both ends.
+        ledger = ledger.close_round(old.public, is_committed=False)
+        budget = compute_budgets(old.public.federation.privacy)[Purpose.BARRIER]
+        ledger = ledger.raise_max_charge(Purpose.BARRIER, budget)
+    ledger = replace(
+        ledger,
+        units=ledger.units.add_step(old.public.round_index, picks.units, 0 * picks.charges, True),
+        first_retained_version=int(ledger.labels.versions.min(initial=next_version)),
     )
-    labels = _convert_labels(ledger, public, assignments, spent)
-    return replace(ledger, labels=labels, imported_units=old.imported_units)
-
-
-def _sum_by_unit(units: np.ndarray, charges: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    distinct_units, rows = np.unique(units, return_inverse=True)
-    totals = np.zeros(len(distinct_units), np.int64)
-    np.add.at(totals, rows, charges)
-    return distinct_units, totals
-
-
-def _convert_search_charges(
-    old: OldSiteState, budgets: dict[Purpose, int], training: UnitAccounts
-) -> UnitAccounts:
-    """Scale each charge so that it pays for as much of delta as it did."""
-    search, tail_budget = old.search, budgets[Purpose.TAILS]
-    old_rate = _OLD_COUNT_DELTA_SHARE / old.public.compute_budget(_OLD_COUNT_PERCENTAGE)
-    new_rate = BUDGET_DELTA_SHARE / (budgets[Purpose.BUDGET] + tail_budget)
-    charges = np.ceil(search.charges * max(1.0, old_rate / new_rate)).astype(np.int64)
-    excess = training.get_values(training.charges, search.units) - budgets[Purpose.TRAINING]
-    assigned_charges = np.minimum(
-        charges + old.max_charges.get("capacity", 0), tail_budget - np.maximum(0, excess)
-    )
-    is_assigned = search.is_assigned | (excess > 0)
-    return replace(search, charges=np.where(is_assigned, assigned_charges, charges))
-
-
-def _convert_labels(
-    ledger: Ledger, public: PublicState, assignments: Sequence[Assignment], spent: UnitAccounts
-) -> LabelAccounts:
-    """An active label keeps its charge. Any other label that a step has used gets nothing more."""
-    active_units = set(spent.units.tolist())
-    rows = [
-        item
-        for item in assignments
-        if item.label is not None and (item.frame.unit in active_units or not item.was_published)
-    ]
-    units = np.array([item.frame.unit for item in rows], np.uint64)
-    classes = np.array([item.label for item in rows], np.int64)
-    labels = ledger.create_labels(public, units, classes, is_unused=spent.find_rows(units)[1])
-    charges, next_version = spent.get_values(spent.charges, units), public.lineage.version + 1
-    versions = np.array([item.get_earliest_version() or next_version for item in rows], np.int64)
-    return LabelAccounts(units, charges, np.maximum(labels.limits, charges), classes, versions)
-
-
-def _convert_max_charges(old: OldSiteState, budgets: dict[Purpose, int]) -> dict[Purpose, int]:
-    """Keep the sum, and so the reported epsilon."""
-    spent = old.max_charges
-    charges = {
-        Purpose.STATISTICS: spent.get("statistics", 0) + spent.get("broad_search", 0),
-        Purpose.BUDGET: spent.get("budget", 0),
-        Purpose.TRAINING: min(spent.get("training", 0), budgets[Purpose.TRAINING]),
-    }
-    charges[Purpose.TAILS] = min(
-        sum(spent.values()) - sum(charges.values()), budgets[Purpose.TAILS]
-    )
-    # Queued frames pay for the first batch's barrier. This also covers any excess over the tails.
-    return charges | {Purpose.BARRIER: budgets[Purpose.BARRIER] * bool(len(old.search.units))}
+    # A restore must know whether the open round has cut off labels. The snapshot ends that round.
+    public = replace(convert_public_state(old.public), round=old.public.round)
+    return replace(old, public=public, ledger=ledger, message=None, picks=[], is_upgrading=True)

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedlabel.core.messages import Reply, Request, SiteLink, StepRequest
 
-TRANSCRIPT_FORMAT_VERSION = 2
+TRANSCRIPT_FORMAT_VERSION = 3
 
 
 def _convert_numpy(value: np.ndarray) -> object:

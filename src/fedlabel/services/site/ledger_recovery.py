@@ -13,7 +13,7 @@ from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.entries import Abort, Step, list_queries
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.core.mechanisms.sums import BOUND_SCALE, TailHistogramQuery, TailQuery
+from fedlabel.core.mechanisms.sums import BOUND_SCALE, TailQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.assignments import Assignment, format_assignment_id, update_assignments
@@ -100,7 +100,7 @@ def _bound_tail_charge(
         return None
     charge = 0
     for query in list_queries(steps[0].query if steps else None):
-        if isinstance(query, TailQuery | TailHistogramQuery):
+        if isinstance(query, TailQuery):
             charge += query.charge
         elif isinstance(query, ReservationQuery):
             charge += query.compute_charge(current.get_federation())

@@ -29,7 +29,7 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.pool_sums import BlockingRunner
-from fedlabel.services.site.progress import create_release_writes
+from fedlabel.services.site.progress import WAIT_KEY, create_release_writes
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     HoldBackoff,
@@ -295,7 +295,11 @@ class Participant:
             await self._refuse_regression(state, request, public.next_index)
         record = await prepare_installation(self._store, state, request, is_attested)
         writes: dict[str, bytes | None] = {}
-        if public.batch.releases and self.name in public.get_federation().site_names:
+        # An upgrade continues the wait, so that the batch's tests still read one noisy number.
+        is_continued = is_upgrading and own.batch.releases == public.batch.releases
+        has_wait = is_continued and not state.restore and await self._store.get(WAIT_KEY)
+        is_member = public.federation and self.name in public.federation.site_names
+        if public.batch.releases and is_member and not has_wait:
             time = public.batch.releases[-1].time
             writes = await create_release_writes(self._store, public, self.name, time)
         if self.name in public.departed_sites:

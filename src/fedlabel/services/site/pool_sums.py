@@ -19,7 +19,6 @@ from fedlabel.core.mechanisms.sums import (
     CountQuery,
     HistogramQuery,
     SampleQuery,
-    TailHistogramQuery,
     TailQuery,
     Tails,
 )
@@ -39,7 +38,7 @@ _CACHED_RESULT_COUNT = 8
 """Those of an ordinary round: a scan, a histogram, a sample, and two tails with their sums."""
 
 T = TypeVar("T")
-PoolQuery = CohortQuery | TailHistogramQuery | TailQuery | ReservationQuery
+PoolQuery = CohortQuery | TailQuery | ReservationQuery
 
 
 class ExactSum(NamedTuple):
@@ -162,17 +161,14 @@ class PoolReader:
             return ExactSum(query.compute_vector(counts), coverage=scan.coverage)
         if isinstance(query, ReservationQuery):
             return await self._reserve_picks(state, scan, query)
-        found = await self._list_candidates(state, scan, query.tails, isinstance(query, TailQuery))
+        found = await self._list_candidates(state, scan, query.tails)
         remaining = state.ledger.compute_remaining_tail_charges(state.public, found.units)
-        if isinstance(query, TailHistogramQuery):
-            vector, charges = query.count_units(found.strata, found.scores, remaining)
-        else:
-            vector, charges = await self._memoize_call(
-                (scan, _compute_key(query, state.public.learner, found.units, remaining)),
-                lambda: self._run_blocking(
-                    lambda: _sum_units(state, query, _create_batch(state, found), remaining)
-                ),
-            )
+        vector, charges = await self._memoize_call(
+            (scan, _compute_key(query, state.public.learner, found.units, remaining)),
+            lambda: self._run_blocking(
+                lambda: _sum_units(state, query, _create_batch(state, found), remaining)
+            ),
+        )
         is_charged = charges > 0
         paid = Contribution(found.units[is_charged], charges[is_charged])
         return ExactSum(vector, paid, scan.coverage)
@@ -206,7 +202,7 @@ class PoolReader:
         federation = public.get_federation()
         if has_quota := federation.allocation == "site-quota":
             tails = await quota.find_local_tails(federation, name, scan, query)
-        found = await self._list_candidates(state, scan, tails, has_features=True)
+        found = await self._list_candidates(state, scan, tails)
         draw = functools.partial(draw_picks, state, self._get_secret(state), found)
         uniforms, probabilities = await self._run_blocking(draw)
         units = found.units[uniforms < probabilities]
@@ -221,14 +217,10 @@ class PoolReader:
         charges = np.full(len(units), query.compute_charge(federation), np.int64)
         return ExactSum(vector, Contribution(units, charges), scan.coverage, tuple(picks))
 
-    async def _list_candidates(
-        self, state: SiteState, scan: Scan, tails: Tails, has_features: bool
-    ) -> Candidates:
+    async def _list_candidates(self, state: SiteState, scan: Scan, tails: Tails) -> Candidates:
         salt = derive_tail_salt(self._get_secret(state), state.public)
-        key = scan, _compute_key(tails, salt, has_features)
-        return await self._memoize_call(
-            key, lambda: scan.list_candidates(tails, salt, has_features)
-        )
+        key = scan, _compute_key(tails, salt)
+        return await self._memoize_call(key, lambda: scan.list_candidates(tails, salt, True))
 
     async def _get_scan(self, state: SiteState, query: Query) -> Scan:
         request, public = create_scan_request(state, self._site_name, query), state.public

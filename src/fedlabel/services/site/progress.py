@@ -48,6 +48,8 @@ class _Wait(msgspec.Struct, frozen=True):
     """The first empty claim sets it, and scales `slot_seconds`."""
     intervals: dict[str, list[tuple[float, float]]] = {}
     """By expert, the times that lie within a slot after one of their empty claims."""
+    times: tuple[float, ...] = ()
+    """One for each idle slot that release 0.2.0 counted before the upgrade."""
 
 
 def compute_max_idle_count(settings: PrivacySettings, allowance: float = 32) -> int:
@@ -108,7 +110,8 @@ async def record_idle_claim(store: Store, expert: str, time: float) -> None:
 
 
 def _count_slots(wait: _Wait, time: float) -> float:
-    return sum(count_idle_slots(own, time, wait.slot_seconds) for own in wait.intervals.values())
+    counts = [count_idle_slots(own, time, wait.slot_seconds) for own in wait.intervals.values()]
+    return sum(counts) + sum(slot_time <= time for slot_time in wait.times)
 
 
 async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> QueueProgress:

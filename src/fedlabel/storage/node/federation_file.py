@@ -46,11 +46,13 @@ def _validate_masking_keys(path: Path, federation: Federation) -> None:
 
 
 def convert_federation(fields: dict[str, Any]) -> Federation:
-    """Also accept format 1, so that members can share one file while they upgrade."""
+    """Also accept formats 1 and 2, so that members can share one file while they upgrade."""
     privacy = fields.get("privacy", {})
     if fields.get("format_version", 1) == 1 and isinstance(privacy, dict):
         names = privacy.keys() - {"shift_defence", "capacity_defence"}
         fields = fields | {"format_version": 2, "privacy": {name: privacy[name] for name in names}}
+    if fields.get("format_version") == 2:
+        fields = fields | {"format_version": 3}
     return msgspec.convert(fields, Federation)
 
 

@@ -25,7 +25,7 @@ Record = TypeVar("Record")
 T = TypeVar("T")
 
 
-class _Head(msgspec.Struct, frozen=True, array_like=True, tag=2):
+class _Head(msgspec.Struct, frozen=True, array_like=True, tag=3):
     """The tag is the format version of all records, so that no other release appends to them."""
 
     record_count: int = 0

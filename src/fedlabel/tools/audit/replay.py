@@ -15,7 +15,6 @@ from fedlabel.core.mechanisms.sums import (
     CountQuery,
     HistogramQuery,
     LabelQuery,
-    TailHistogramQuery,
     TailQuery,
 )
 from fedlabel.core.noise import compute_share_std
@@ -118,10 +117,9 @@ class LogAuditor:
             return bool(
                 vector[0] == state.ledger.get_assigned_count(state.public) + len(paid.units)
             )
-        if isinstance(query, CountQuery | HistogramQuery | TailHistogramQuery):
+        if isinstance(query, CountQuery | HistogramQuery):
             counts, remainders = np.divmod(vector, math.isqrt(query.charge))
-            is_paid = not isinstance(query, TailHistogramQuery) or counts.sum() == len(paid.units)
-            return bool(is_paid and counts.min() >= 0 and not remainders.any())
+            return bool(counts.min() >= 0 and not remainders.any())
         if not isinstance(query, TailQuery | LabelQuery):
             return True
         units = set(paid.units.tolist())

@@ -6,8 +6,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import astuple
 
+from fedlabel.core import codec
 from fedlabel.core.accounts import PinnedSequences, UnitAccounts
-from fedlabel.operations.migration.old_log import OldPublicState, Query, decode_value
+from fedlabel.operations.migration.format_1_public import OldPublicState, Query
+from fedlabel.operations.migration.old_log import decode_value
 
 
 class _UnitCharges(msgspec.Struct, frozen=True):
@@ -39,7 +41,6 @@ class _Record(msgspec.Struct):
     """The fields of all three types of record."""
 
     type: Literal["entry", "restore", "adoption"]
-    entry: msgspec.Raw = msgspec.Raw()
     pin: _Pin | None = None
     contribution: _Contribution | None = None
     sequence: int = 0
@@ -75,7 +76,8 @@ class OldSiteState(msgspec.Struct):
         elif record.type == "adoption":
             self._install_snapshot(record)
         else:
-            self._apply_entry(record)
+            entry = codec.decode(data, dict[str, msgspec.Raw])["entry"]
+            self._apply_entry(record, codec.encode(entry))
 
     def close_round(self, releases_picks: bool) -> None:
         round_index, picks = int(self.public.cohorts.round_indexes[-1]), self.reserved
@@ -94,8 +96,8 @@ class OldSiteState(msgspec.Struct):
     def _raise_max_charge(self, purpose: str, charge: int) -> None:
         self.max_charges[purpose] = max(self.max_charges.get(purpose, 0), int(charge))
 
-    def _apply_entry(self, record: _Record) -> None:
-        action, cohorts = self.public.apply_entry(bytes(record.entry)).action, self.public.cohorts
+    def _apply_entry(self, record: _Record, entry: bytes) -> None:
+        action, cohorts = self.public.apply_entry(entry).action, self.public.cohorts
         if record.pin:
             first_round_index, round_index = map(int, cohorts.round_indexes[[0, -1]])
             self.pins = self.pins.add_round(round_index, record.pin.sequence, first_round_index)

@@ -1,6 +1,6 @@
-"""Writes release_stores.xz. Run it in a checkout of release 0.1.0, whose modules it imports:
+"""Writes format_1.xz. Run it in a checkout of release 0.1.0, whose modules it imports:
 
-PYTHONPATH=. .venv/bin/python PATH/write_fixture.py PATH/release_stores.xz
+PYTHONPATH=. .venv/bin/python PATH/write_format_1.py PATH/format_1.xz
 """
 
 import asyncio

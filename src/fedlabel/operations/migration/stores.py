@@ -1,0 +1,62 @@
+"""Migrates a store or a backup. One compare-and-swap on the log's head takes effect.
+
+Everything before it is idempotent, so any number of servers may migrate at once, or be killed.
+"""
+
+import contextlib
+
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.errors import UnavailableError
+from fedlabel.operations.migration import format_1, format_2
+from fedlabel.operations.migration.old_log import find_old_log, read_value
+from fedlabel.operations.migration.states import convert_public_state, convert_site_state
+from fedlabel.services.coordinator.driver import open_alliance_log
+from fedlabel.services.coordinator.rounds import RoundRegistry
+from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment, update_assignments
+from fedlabel.services.site.progress import list_indexed_ids
+from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.store.interface import Store
+
+
+async def migrate_alliance_store(store: Store) -> None:
+    """The old entries are public, and stay until the next compaction."""
+    log = open_alliance_log(store)
+    while found := await find_old_log(store):
+        old = (format_1 if found.format_version == 1 else format_2).replay_public_state(found)
+        lag, writes = 2, {}
+        with contextlib.suppress(UnavailableError):  # A migrated or rebuilt log may have no record.
+            last = codec.decode(await read_value(store, "records", found.record_count - 1), dict)
+            last = codec.decode(last["data"], dict) if "data" in last else last
+            # Unless the last entry is an abort, every member has answered the one before it.
+            lag -= {"abort", "aborted"}.isdisjoint(map(last["action"].get, ("type", "state")))
+        if old.round and (stored := await RoundRegistry(store).get_current()):
+            summary = replace(stored.current.summary, state="aborted", finished_at=old.time)
+            note = "The round was aborted by the upgrade to a new release."
+            writes = stored.current.create_writes(replace(summary, note=note))
+        state = convert_public_state(old, lag)
+        await log.initialize(state, found.record_count, [], found.head_revision, writes)
+
+
+async def migrate_site_store(store: Store) -> None:
+    log = open_site_log(store)
+    while found := await find_old_log(store):
+        if found.format_version == 1:
+            state = convert_site_state(await format_1.replay_site_state(store, found))
+        else:
+            state = convert_site_state(format_2.replay_site_state(found))
+        await _cancel_expired_claims(store, state.public.batch.first_round_index)
+        # The next index, so that an old snapshot at the head is deleted with its frames.
+        await log.initialize(state, found.record_count + 1, [], found.head_revision)
+    await log.delete_compacted()
+
+
+async def _cancel_expired_claims(store: Store, first_round_index: int) -> None:
+    """The barrier now waits for every claim, so one from a closed batch would block it."""
+
+    def cancel_claim(_: str, old: Assignment | None) -> Assignment | None:
+        is_expired = old and old.state == "claimed" and (old.round_index or 0) < first_round_index
+        return replace(old, state="cancelled") if old and is_expired else None
+
+    await update_assignments(store, await list_indexed_ids(store, CLAIM_PREFIX), cancel_claim)

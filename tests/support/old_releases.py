@@ -1,0 +1,58 @@
+"""The stores that releases 0.1.0 and 0.2.0 wrote, each stopped at one point of a round."""
+
+import lzma
+
+import msgspec
+
+from fedlabel.core.federation import Federation
+from fedlabel.operations.migration.old_log import decode_value
+from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
+from fedlabel.services.site.assignments import iterate_assignments
+from fedlabel.storage.store.interface import Item
+from tests.support.commands import REPOSITORY
+from tests.support.protocol import create_alliance
+
+
+def read_stops(format_version):
+    path = REPOSITORY / f"tests/migration/format_{format_version}.xz"
+    fixture = msgspec.msgpack.decode(lzma.decompress(path.read_bytes()))
+    stops = fixture["stops"]
+    if format_version == 1:  # The last stop of each kind.
+        stops = {stop["name"].lstrip("0123456789_"): stop for stop in stops}
+    return {
+        f"{format_version}-{name}": stop | {"predictions": fixture["predictions"]}
+        for name, stop in stops.items()
+    }
+
+
+STOPS = read_stops(1) | read_stops(2)
+
+
+def list_items(organization):
+    return [Item(*fields) for fields in organization["items"]]
+
+
+async def read_answers(store):
+    return {
+        item.assignment_id: (item.frame.frame_id, item.state, item.label, item.first_model_version)
+        async for item in iterate_assignments(store, "")
+        if item.expert != "absent_expert"
+    }
+
+
+async def upgrade_alliance(stop):
+    if "federation" in stop:
+        federation = decode_value(stop["federation"], Federation)
+        alliance = create_alliance(federation.members, frame_count=2500)
+        alliance.federation = federation
+    else:
+        alliance = create_alliance(frame_count=4000)
+    alliance.store.__init__(list_items(stop))
+    await migrate_alliance_store(alliance.store)
+    for name, site in alliance.sites.items():
+        site.store.__init__(list_items(stop["sites"][name]))
+        answers = await read_answers(site.store)
+        await migrate_site_store(site.store)
+        assert await read_answers(site.store) == answers
+    alliance.time = (await alliance.driver.log.refresh()).time + 60
+    return alliance
