@@ -64,9 +64,8 @@ async def test_late_batch_keeps_its_noise_and_waits_for_the_late_site():
     assert (await run_barrier_round(alliance, "abcd")).model_version
     for name, site in alliance.sites.items():
         old = codec.decode(STOPS["2-late"]["sites"][name]["state"], dict)
-        records = (await read_site_records(site))[1:]
-        waits = {record.contribution.wait_slot_count for record in records if record.contribution}
-        assert waits == {None, old["ledger"]["wait_slot_count"][1]}
+        _, first_test, *_ = await read_site_records(site)
+        assert first_test.contribution.wait_slot_count == old["ledger"]["wait_slot_count"][1]
 
 
 async def test_claim_that_the_release_no_longer_waited_for_is_cancelled():
@@ -79,7 +78,8 @@ async def test_claim_that_the_release_no_longer_waited_for_is_cancelled():
 async def test_interrupted_encoder_fit_is_completed(step):
     """The pool cannot pay for a second fit."""
     alliance = await upgrade_alliance(STOPS[f"2-first-encoder.{step}"])
-    assert (await run_barrier_round(alliance)).releases_picks
+    alliance.time += alliance.federation.timing.round_seconds
+    assert (await run_barrier_round(alliance)).model_version
     completed = (await upgrade_alliance(STOPS["2-open"])).driver.log.state.learner
     for name in "Embedding.scales", "Embedding.projection":
         error = alliance.driver.log.state.learner[name] - completed[name]

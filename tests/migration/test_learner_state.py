@@ -1,13 +1,14 @@
 import numpy as np
 import pytest
 
-from experiments.learning.central_run import CentralRun
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding, embed_features
 from fedlabel.learning.model.metrics import compute_class_average_precision
 from fedlabel.learning.sections import write_sections
+from fedlabel.learning.settings import compute_learner_settings
 from fedlabel.operations.migration.learner import convert_learner_state
 from tests.support.defect_data import draw_defects, measure_precisions
+from tests.support.learner_run import LearnerRun
 
 
 @pytest.mark.parametrize("feature_count", [64, 300])
@@ -35,9 +36,10 @@ def test_first_new_model_is_as_good_as_the_last_old_one(feature_count):
         "Survey.unit_count": np.array(200_000.0),
         "Survey.first_round_index": np.array(1),
     }
-    run = CentralRun(features, labels)
-    run.state = convert_learner_state(arrays, run.settings, version=0, assigned_estimate=0)
-    assert len(run.run_round(len(labels), 42)) > 0
+    run = LearnerRun(features, labels)
+    settings = compute_learner_settings(run.federation)
+    run.state = convert_learner_state(arrays, settings, version=0, assigned_estimate=0.0)
+    assert len(run.run_round(42)) > 0
     expected = compute_class_average_precision(labels, predict_probabilities(old, features))[1:]
     assert 0.7 < expected.min() < 0.98
     assert np.all(measure_precisions(run, labels) > expected - 0.01)
