@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.entries import Entry
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.core.messages import Proposal, StepRequest
+from fedlabel.core.messages import Proposal, StepRequest, Versions
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.alliance import read_checkpoint_file, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
@@ -119,6 +119,8 @@ async def test_interrupted_step_gets_no_vector_after_the_upgrade(site_name):
     alliance = await upgrade_alliance(stop)
     last_record = (await find_old_log(MemoryStore(list_items(stop)))).records[-1]
     proposal = codec.decode(last_record, Proposal)
+    old_request = StepRequest(Versions("0.2.0", protocol=2, learner=2), proposal)
+    assert (await alliance.call(site_name, old_request)).status == "version_mismatch"
     vars(proposal)["entry"] = decode_value(proposal.data, Entry)
     reply = await alliance.call(site_name, StepRequest(get_versions(alliance.federation), proposal))
     assert reply.status in ("invalid_plan", "invalid_sum") and not len(reply.vector)

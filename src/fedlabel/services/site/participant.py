@@ -96,6 +96,8 @@ class Participant:
         """
         start_time, federation = asyncio.get_running_loop().time(), self._get_federation()
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
+        if request.versions != reply.versions:  # Its entries may have another format.
+            request = SyncRequest(request.versions, b"")
         async with self._lock:
             self._arrival = start_time, request
             try:
