@@ -126,7 +126,7 @@ PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
     "restore-empty-site": partial(recovery.restore_site, lost_roles=tuple(Role)),
     "rebuild-empty-store": partial(recovery.rebuild_alliance_store, is_rollback=False),
     "rebuild-old-store": partial(recovery.rebuild_alliance_store, is_rollback=True),
-    "join": membership.join_sites,
+    "join": membership.join_site,
     "remove": partial(membership.remove_sites, evictions=[False]),
     "evict": partial(membership.remove_sites, evictions=[True]),
     "remove-and-evict": partial(membership.remove_sites, evictions=[True, False]),

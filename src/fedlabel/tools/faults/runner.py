@@ -66,6 +66,10 @@ class FaultRunner:
 
     def _run_step(self, names: Sequence[str]) -> None:
         if names[0] in PROCEDURES:
+            maintenance.end_shifts(self._operator)
+            if roster_changes := membership.plan_roster_changes(self._operator, names):
+                self._run_procedures(roster_changes)
+                self._testbed.wait_for_recovery()
             self._run_procedures(names)
         elif names[0] == OVERLAP:
             self._run_overlap()
@@ -143,8 +147,6 @@ class FaultRunner:
     def _run_procedures(self, names: Sequence[str]) -> None:
         """Run the procedures of `names` concurrently, and meanwhile its faults in turn."""
         testbed, procedure_names = self._testbed, [name for name in names if name in PROCEDURES]
-        maintenance.end_shifts(self._operator)
-        membership.prepare_roster(self._operator, procedure_names)
         testbed.wait_for_activity()
         with ThreadPoolExecutor(len(procedure_names)) as executor:
             for name in names:

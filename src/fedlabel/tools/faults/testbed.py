@@ -22,6 +22,7 @@ from fedlabel.tools.faults.workload import Workload
 RECOVERY_TIMEOUT_SECONDS = 120.0
 BATCH_TIMEOUT_SECONDS = 300.0
 _LABELING_FAULT_PROBABILITY = 0.3
+_TYPICAL_ROUND_SECONDS = 5.0
 _POLL_SECONDS = 0.1
 
 
@@ -123,7 +124,7 @@ class Testbed:
         """Return at a random step of a round, or while the experts label the last one's picks."""
         if self.random.random() > _LABELING_FAULT_PROBABILITY:
             self.wait_until("a round starts", lambda: self.workload.is_round_running)
-            time.sleep(self.random.uniform(0, self.workload.get_typical_round_seconds()))
+            time.sleep(self.random.uniform(0, _TYPICAL_ROUND_SECONDS))
 
     def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
         workload, round_index = self.workload, self.workload.committed_round_index

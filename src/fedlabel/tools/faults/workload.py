@@ -1,7 +1,6 @@
 """All clients of a fault run: those of each site, and one that moves the calendar."""
 
 import contextlib
-import statistics
 import time
 from collections.abc import Callable, Iterator
 
@@ -16,6 +15,7 @@ _POLL_SECONDS = 0.01
 _ROUND_POLL_SECONDS = 0.2
 _MAX_SCHEDULER_WAIT_SECONDS = 5.0
 _MAX_QUEUE_WAIT_SECONDS = 30.0
+_MAX_SKIPPED_ROUND_COUNT = 15
 _IDLE_STEP_COUNT = 48
 _IDLE_STEP_SECONDS = 300
 """The calendar advances in such steps, so that the barrier sees the experts idle for hours."""
@@ -31,8 +31,7 @@ class Workload:
         self.latest_version = 0
         self.release_time = 0.0
         self.is_round_running = False
-        self._round_index = -1
-        self._training_round_seconds = [1.0]
+        self._round_index = self._training_round_index = -1
         self._timing = cluster.federation.timing
         self._cluster = cluster
         self._history = history
@@ -61,9 +60,6 @@ class Workload:
     def list_clients(self) -> list[Clients]:
         return [self.coordinator, *(site.clients for site in self.sites.values())]
 
-    def get_typical_round_seconds(self) -> float:
-        return statistics.median_low(self._training_round_seconds)
-
     def read_round(self, send_request: Callable[[Client], JsonObject] | None = None) -> JsonObject:
         """Record the round that `send_request` returns. The default is the latest one."""
         start_time, end_time, item = self.coordinator.call(send_request or _get_latest_round)
@@ -72,7 +68,8 @@ class Workload:
             self._history.append_event(read)
         self.is_round_running, self._round_index = item["state"] == "running", item["round_index"]
         if item["state"] == "committed" and item["round_index"] > self.committed_round_index:
-            self.latest_version = item["model_version"] or self.latest_version
+            if version := item["model_version"]:
+                self.latest_version, self._training_round_index = version, item["round_index"]
             self.release_time = end_time if item["releases_picks"] else self.release_time
             self.committed_round_index = item["round_index"]
         return item
@@ -87,11 +84,9 @@ class Workload:
                 summary = self.read_round(
                     Client.start_round if self._timing.manual_rounds else None
                 )
-        start_time, index = time.time(), summary["round_index"]
+        index = summary["round_index"]
         while self.is_round_running:
-            summary = self.read_round(lambda client: client.get_round(index, _ROUND_POLL_SECONDS))
-            if summary["model_version"]:
-                self._training_round_seconds.append(time.time() - start_time)
+            self.read_round(lambda client: client.get_round(index, _ROUND_POLL_SECONDS))
 
     def _skip_to_next_round(self) -> None:
         """Before each step, wait until the experts are idle. A site that times out is left out."""
@@ -105,7 +100,11 @@ class Workload:
                 if time.time() > start_time + _MAX_QUEUE_WAIT_SECONDS:
                     sites = [site for site in sites if site not in busy_sites]
             clocks.advance_time(min(end_time, clocks.get_time() + _IDLE_STEP_SECONDS))
-        clocks.advance_time(end_time)
+        # Repeated lateness lengthens batches to days, so more rounds are skipped in a long one.
+        skipped_count = min(
+            _MAX_SKIPPED_ROUND_COUNT, self._round_index - self._training_round_index
+        )
+        clocks.advance_time(end_time + max(0, skipped_count) * self._timing.round_seconds)
 
 
 def _get_latest_round(client: Client) -> JsonObject:

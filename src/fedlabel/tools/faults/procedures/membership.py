@@ -16,33 +16,27 @@ _END_OF_TIME = 1e18
 _LEAVING_SITE_COUNTS = {"remove": 1, "evict": 1, "suspend": 1, "remove-and-evict": 2}
 
 
-def prepare_roster(operator: Operator, procedure_names: Sequence[str]) -> None:
-    """Add the sites that the procedures take away, or remove one that earlier joins left over."""
-    min_site_count = min(operator.initial_site_count, MAX_SITE_COUNT - 6)
-    min_site_count += sum(_LEAVING_SITE_COUNTS.get(name, 0) for name in procedure_names)
-    if (missing_count := min_site_count - len(operator.testbed.workload.sites)) > 0:
-        join_sites(operator, missing_count)
-        operator.testbed.wait_for_recovery()
-    elif missing_count < -1:
-        remove_sites(operator, evictions=[False])
+def plan_roster_changes(operator: Operator, names: Sequence[str]) -> list[str]:
+    """Return joins for the sites that `names` take away, or removals of spare sites."""
+    site_count = min(operator.initial_site_count, MAX_SITE_COUNT - 6)
+    site_count += sum(_LEAVING_SITE_COUNTS.get(name, 0) for name in names)
+    missing_count = site_count - len(operator.testbed.workload.sites)
+    return ["join"] * missing_count + ["remove"] * (-1 - missing_count)
 
 
-def join_sites(operator: Operator, site_count: int = 1) -> str:
+def join_site(operator: Operator) -> str:
     testbed = operator.testbed
     with operator.reserve(FEDERATION):
         with testbed.change_nodes():
-            names = [create_site(testbed.cluster) for _ in range(site_count)]
-        with testbed.stop_nodes([node for name in names for node in testbed.list_nodes(name)]):
-            for name in names:
-                member_file = get_organization(testbed.cluster, name).get_public_file(name)
-                operator.edit_federation("add-site", member_file)
+            name = create_site(testbed.cluster)
+        with testbed.stop_nodes(testbed.list_nodes(name)):
+            member_file = get_organization(testbed.cluster, name).get_public_file(name)
+            operator.edit_federation("add-site", member_file)
             operator.install_federation()
-        for name in names:
-            testbed.workload.add_site(name)
+        testbed.workload.add_site(name)
     operator.wait_for_federation()
-    for name in names:
-        testbed.workload.sites[name].start_label_changes()
-    return names[0]
+    testbed.workload.sites[name].start_label_changes()
+    return name
 
 
 def _shut_down_site(testbed: Testbed, name: str) -> None:
