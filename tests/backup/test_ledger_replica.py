@@ -115,7 +115,7 @@ async def test_step_that_missed_the_replica_costs_its_public_maximum():
                 raise UnavailableError("the coordinator has the reply, and does not open the sum")
 
     observer.on_record = lose_store
-    for step_count in itertools.count(2):
+    for step_count in itertools.chain([2], itertools.count(2)):  # Only the first tests the barrier.
         replicas = []
         await alliance.finish_queues()
         if (await run_round(alliance)).state == "committed":

@@ -31,7 +31,7 @@ from tests.support.protocol import (
 )
 from tests.support.restores import (
     create_backup,
-    get_query,
+    list_contributions,
     list_trained_units,
     restore_backup,
     start_alliance,
@@ -58,13 +58,13 @@ async def test_labels_of_lost_rounds_get_no_second_budget():
     ("backup_type", "label_step_count"), [(None, 1), (None, 4), (BarrierQuery, 2), (LabelQuery, 3)]
 )
 async def test_restore_in_a_training_round_leaves_no_label_out(backup_type, label_step_count):
-    alliance, observer, site, labels = await start_alliance()
+    alliance, observer, site, labels = await start_alliance(learner_options={"step_label_count": 1})
     backups, label_steps = [await create_backup(site)], []
 
     async def act_on_record(other, record):
-        if other is site and backup_type and isinstance(get_query(record), backup_type):
+        if other is site and backup_type and list_contributions(record, backup_type):
             backups.append(await create_backup(site))
-        if other is site and isinstance(get_query(record), LabelQuery):
+        if other is site and list_contributions(record, LabelQuery):
             label_steps.append(record)
             if len(label_steps) == label_step_count:
                 observer.on_record = None
@@ -92,7 +92,7 @@ async def test_label_after_the_cutoff_of_a_lost_commit_enters_the_next_version()
     await site.queue.save_label(late.assignment_id, "late", None)
 
     async def save_late_label(other, record):
-        if other is site and isinstance(get_query(record), LabelQuery) and not saved:
+        if other is site and list_contributions(record, LabelQuery) and not saved:
             await site.queue.save_label(late.assignment_id, "late", 1, replace=True)
             saved.append(await create_backup(site))
 
@@ -109,7 +109,7 @@ async def test_lost_commit_keeps_the_pool_and_cancels_its_picks():
     backups = []
 
     async def back_up_final_step(other, record):
-        if other is site and isinstance(get_query(record), FinalQuery):
+        if other is site and list_contributions(record, FinalQuery):
             backups.append(await create_backup(site))
 
     observer.on_record = back_up_final_step

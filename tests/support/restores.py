@@ -31,10 +31,10 @@ async def start_alliance(**options):
     return alliance, observer, alliance.sites["a"], labels
 
 
-def get_query(record):
-    return getattr(record.proposal.entry.action, "query", None)
+def list_contributions(record, query_type):
+    return [paid for query, paid in record.list_paid_queries() if isinstance(query, query_type)]
 
 
 def list_trained_units(records):
-    paid = [item.contribution for item in records if isinstance(get_query(item), LabelQuery)]
+    paid = [item for record in records for item in list_contributions(record, LabelQuery)]
     return {unit for item in paid for unit in item.units.tolist()}
