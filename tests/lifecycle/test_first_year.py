@@ -207,10 +207,11 @@ def list_defects(operators):
     path.write_bytes(operators.north.download_model(result["model_version"]))
     operators.run_command("predict", "frames", "--model", path, "--output", "all.parquet")
     rows = pyarrow.parquet.read_table(operators.directory / "all.parquet").to_pandas()
-    expected = (1 - rows["probability_normal"]).groupby(rows["group_id"]).max()
+    # The complement of this probability rounds to 1 for most of the list.
+    expected = rows["probability_normal"].groupby(rows["group_id"]).min()
     listed = pyarrow.csv.read_csv(operators.directory / "defects.csv").to_pydict()
     # Uploads continue, so the list may also hold groups that `predict` has not seen.
-    required = set(expected.index[expected > listed["probability"][-1] + 1e-5])
+    required = set(expected.index[expected < 0.999 * expected.reindex(listed["group_id"]).max()])
     assert len(required) > 50
     assert required <= set(listed["group_id"])
 
