@@ -10,7 +10,7 @@ from tests.support.defect_data import draw_defects, measure_precisions
 from tests.support.learner_run import LearnerRun
 
 
-@pytest.mark.parametrize(("round_count", "pick_count"), [(15, 42), (4, 450)])
+@pytest.mark.parametrize(("round_count", "pick_count"), [(15, 42), (4, 225)])
 def test_cold_start_learns_rare_defects_from_unscaled_features(round_count, pick_count):
     features, labels = draw_defects(20_000)
     run = LearnerRun(features, labels)
@@ -58,11 +58,14 @@ def test_model_survives_a_new_encoder_which_is_announced_first():
     run = LearnerRun(features, labels)
     run.run_rounds(5, 200, pool_size=8000)
     before, old = measure_precisions(run, labels), run.learner.create_scorer(run.state).encoder
-    run.run_rounds(2, limits=1)
-    scorer = run.learner.create_scorer(run.state)
-    assert np.array_equal(scorer.encoder.projection, old.projection)
-    run.run_rounds(3, limits=1)
-    assert np.array_equal(scorer.next_encoder.projection, run.get_classifier().embedding.projection)
+    scorers = []
+    for _ in range(25):
+        run.run_round(1)
+        scorers.append(run.learner.create_scorer(run.state))
+    is_new = [not np.array_equal(item.encoder.projection, old.projection) for item in scorers]
+    for scorer in scorers[is_new.index(True) - 2 : is_new.index(True)]:
+        projection = run.get_classifier().embedding.projection
+        assert np.array_equal(scorer.next_encoder.projection, projection)
     assert before.min() > 0.8
     assert np.all(measure_precisions(run, labels) > before - 0.03)
 

@@ -1,13 +1,22 @@
 """What the round protocol requires of the default learner."""
 
+import itertools
+
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.entries import Step
+from fedlabel.core.mechanisms.sums import SampleQuery
+from fedlabel.core.state import apply_results
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.interface import LearnerSettings, LearnerState
+from fedlabel.learning import planner
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.interface import LearnerSettings, LearnerState, PickLimits
 from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import predict_probabilities
 from tests.support.defect_data import draw_defects, measure_precisions
@@ -78,38 +87,132 @@ def test_round_without_picks_or_labels_has_no_queries_and_keeps_the_scorer():
     features, labels = draw_defects(5000)
     run = LearnerRun(features, labels)
     run.run_rounds(2, 200)
-    assert sum(map(len, run.round_steps)) <= 10
+    assert len(run.round_steps) <= 10
     scorer = codec.encode(run.learner.create_scorer(run.state))
     run.run_round(0, is_training_round=False)
     assert run.round_steps == []
     assert codec.encode(run.learner.create_scorer(run.state)) == scorer
 
 
-def sum_blocks(blocks):
-    return np.concatenate([(left.T @ right).ravel() for left, right in blocks])
+def test_ordinary_round_has_one_learner_step():
+    features, labels = draw_defects(30_000, defect_rate=0.05)
+    run, step_counts = LearnerRun(features, labels), []
+    run.run_rounds(3, 700)
+    run.run_rounds(2)
+    for _ in range(30):
+        assert len(run.run_round(42))
+        step_counts.append(len(run.round_steps))
+    assert np.mean(np.equal(step_counts, 1)) >= 0.75
+    assert np.mean(step_counts) < 1.5
 
 
-def test_each_contribution_depends_only_on_its_own_row(monkeypatch):
-    features, labels = draw_defects(4000, defect_rate=0.05)
-    run, query_names = LearnerRun(features, labels), set()
+def test_later_encoder_fit_adds_no_step_and_delays_no_picks():
+    features, labels = draw_defects(30_000, defect_rate=0.02)
+    run, fit_query_count = LearnerRun(features, labels), 0
+    run.run_rounds(3, 200, pool_size=8000)
+    old = run.get_classifier().embedding
+    for _ in range(25):
+        assert len(run.run_round(60)) > 20
+        for step in run.round_steps:
+            is_fit_query = [isinstance(query, SampleQuery) for query in step]
+            assert not all(is_fit_query)
+            fit_query_count += sum(is_fit_query)
+    assert fit_query_count > 10
+    assert not np.array_equal(run.get_classifier().embedding.projection, old.projection)
+
+
+def expand_rows(result):
+    """Return one vector for each row of a list of `OuterProduct`, or of pick probabilities."""
+    if isinstance(result, np.ndarray):
+        return result
+    products = [np.einsum("ij,ik->ijk", *block) for block in result]
+    return np.hstack([product.reshape(len(product), -1) for product in products])
+
+
+@pytest.mark.parametrize(("strategy", "feature_count"), [("default", 24), ("margin", 5)])
+def test_each_contribution_depends_only_on_its_own_row(monkeypatch, strategy, feature_count):
+    features, labels = draw_defects(4000, feature_count, defect_rate=0.05)
+    run, names = LearnerRun(features, labels, strategy=strategy), set()
 
     def check_rows(method_name):
-        compute_vectors = getattr(run.learner, method_name)
+        compute_rows = getattr(run.learner, method_name)
 
-        def compute_checked_vectors(state, query, batch):
-            query_names.add(query.name)
-            blocks = compute_vectors(state, query, batch)
-            parts = [type(batch)(*(a[part] for a in batch)) for part in (slice(7), slice(7, None))]
-            totals = [sum_blocks(compute_vectors(state, query, part)) for part in parts]
-            np.testing.assert_allclose(sum(totals), sum_blocks(blocks), rtol=1e-3, atol=1e-3)
-            return blocks
+        def compute_checked_rows(*arguments):
+            *public, batch = arguments
+            result = compute_rows(*arguments)
+            if row_count := len(batch.features):
+                names.add(getattr(public[-1], "name", "picks"))
+                expected = expand_rows(result)
+                for rows in [row_count // 2], np.arange(row_count)[::-3]:
+                    part = type(batch)(*(column[rows] for column in batch))
+                    actual = expand_rows(compute_rows(*public, part))
+                    np.testing.assert_allclose(actual, expected[rows], rtol=1e-5, atol=1e-7)
+            return result
 
-        monkeypatch.setattr(run.learner, method_name, compute_checked_vectors)
+        monkeypatch.setattr(type(run.learner), method_name, staticmethod(compute_checked_rows))
 
-    check_rows("compute_pool_vectors")
-    check_rows("compute_label_vectors")
-    run.run_rounds(4)
-    assert {"ranges", "cells", "labels", "calibration"} <= query_names
+    for name in "compute_pool_vectors", "compute_label_vectors", "compute_pick_probabilities":
+        check_rows(name)
+    run.run_rounds(4, PickLimits(300, np.array([45.0]), np.array([1 / 9])))
+    assert {"ranges", "cells", "cluster", "labels", "calibration", "picks"} <= names
+
+
+class PerturbedRun(LearnerRun):
+    """A site verifies each entry from a state whose floats differ by a float32 rounding error."""
+
+    def plan_entry(self, total, opening):
+        entry, public = super().plan_entry(total, opening), self.site.public
+        rng = np.random.default_rng(entry.index)
+
+        def perturb_state(state):
+            errors = {
+                name: np.asarray(array * rng.normal(1, 1e-7, array.shape), array.dtype)
+                for name, array in state.learner.items()
+                if array.dtype.kind == "f" and array.ndim
+            }
+            return replace(state, learner=state.learner | errors)
+
+        if isinstance(entry.action, Step):
+            current = apply_results(public, entry)
+            planner.verify_plan(perturb_state(public), perturb_state(current), entry)
+        return entry
+
+
+@pytest.mark.parametrize("feature_count", [3, 48, 200])
+def test_planned_steps_survive_floating_point_differences_between_machines(feature_count):
+    features, labels = draw_defects(9000, feature_count, defect_rate=0.05)
+    run = PerturbedRun(features, labels)
+    run.run_rounds(3, PickLimits(600, np.array([90.0]), np.array([1 / 9])), pool_size=2500)
+    old = run.get_classifier().embedding
+    run.run_rounds(32)
+    assert not np.array_equal(run.get_classifier().embedding.projection, old.projection)
+
+
+@pytest.mark.parametrize("strategies", [*itertools.permutations(["default", "margin", "random"], 2)])
+@pytest.mark.parametrize("is_training_round", [False, True])
+def test_round_after_a_strategy_change_has_the_expected_picks(strategies, is_training_round):
+    features, labels = draw_defects(8000, feature_count=8, defect_rate=0.05)
+    run = LearnerRun(features, labels, strategy=strategies[0])
+    run.run_rounds(4, 200)
+    run.federation = replace(run.federation, strategy=strategies[1])
+    rows = run.run_round(200, is_training_round=is_training_round)
+    assert len(rows) == pytest.approx(200, abs=80)
+
+
+def list_option_bounds():
+    fields = msgspec.inspect.type_info(Hyperparameters).fields
+    return {field.name: st.sampled_from([field.type.ge, field.type.le]) for field in fields}
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+@settings(max_examples=25, deadline=None, derandomize=True)
+@given(options=st.fixed_dictionaries({}, optional=list_option_bounds()))
+def test_extreme_hyperparameters_keep_the_state_valid(options):
+    features, labels = draw_defects(2000, feature_count=5, defect_rate=0.1)
+    run = LearnerRun(features, labels, learner_options=options)
+    for pick_count in 200, 200, 1, 200, 42, 42:
+        run.run_round(pick_count)
+        assert all(np.isfinite(array).all() for array in run.state.values())
 
 
 def test_decoded_state_continues_identically():
