@@ -143,3 +143,6 @@ first four batches.
 Three causes of the remaining gap are known: a third of the labels a day, the limit for one class, and
 127 directions for `thermal_raw`. Measuring each class's real share of its picks, in place of assuming
 it, should both close the overshoot and free picks for weak classes. It was not built.
+
+The scripts of `experiments/learning/` ran only with earlier learners, and are in the Git history.
+The source of release 0.2.0 has the last `harness.py`.

@@ -110,3 +110,6 @@ Every survey halved a component's information, so the class came to look unknown
 replaced its weights. Slowing the decay of information was not enough (0.72, then 0.06 on day 120).
 Without the halving it stays at 0.999. My first three regression tests passed on the faulty code,
 because the loss is a random walk. The present one also checks the confidence.
+
+The scripts of `experiments/learning/` ran only with earlier learners, and are in the Git history.
+The source of release 0.2.0 has the last `harness.py`.

@@ -142,3 +142,6 @@ A label must enter the next model version, but spending its budget at once is th
 So its first round uses 1% of its budget for a small gradient step, and more for a count that
 detects imports. The step is real and tested, but has no measurable effect on quality. The label's
 effect comes with the next epoch.
+
+The scripts of `experiments/learning/` ran only with earlier learners, and are in the Git history.
+The source of release 0.2.0 has the last `harness.py`.

@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from examples.likely_defect_strategy.likely_defect import LikelyDefectStrategy
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.selection import strategies
+from fedlabel.learning.selection.selector import MIN_COUNT_SHARE
 from tests.support.defect_data import draw_defects
 from tests.support.learner_run import LearnerRun
 
@@ -12,27 +14,66 @@ SMALL_LIMITS = PickLimits(300, np.array([45.0]), np.array([1 / 9]))
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin", "random"])
-def test_late_batches_fill_the_limit_and_have_the_expected_size(strategy):
-    features, labels = draw_defects(60_000)
-    run, errors = LearnerRun(features, labels, strategy=strategy), []
-    for _ in range(8):
+def test_batches_have_the_expected_size_and_late_ones_fill_the_limit(strategy):
+    features, labels = draw_defects(60_000, defect_rate=0.04)
+    run, expected_counts, errors = LearnerRun(features, labels, strategy=strategy), [], []
+    for _ in range(22):
         rows = run.run_round(LIMITS, days=1 / 3)
-        assert run.forecast.pick_count == LIMITS.max_count
+        expected_counts.append(run.forecast.pick_count)
         errors.append(len(rows) - run.forecast.pick_count)
+        assert run.state["TailSample.counts"] @ run.state["TailSample.tails.rates"] < 50_000
+    assert min(expected_counts) > 0.999 * MIN_COUNT_SHARE * LIMITS.max_count
+    assert expected_counts[-4:] == pytest.approx([LIMITS.max_count] * 4)
     assert np.abs(errors).max() < 3.5 * np.hypot(10, 600**0.5)
+    assert abs(sum(errors)) < 0.05 * sum(expected_counts)
+
+
+def count_class_picks(run, labels, round_count, limits, **options):
+    """Return each round's picks of each defect class, and the round's class limit."""
+    counts, class_limits = [], []
+    for _ in range(round_count):
+        rows = run.run_round(limits, days=1 / 3, **options)
+        counts.append(np.bincount(labels[rows], minlength=labels.max() + 1)[1:])
+        class_limits.append([limits.compute_exclusive_limit(run.forecast.pick_count)])
+    return np.array(counts), np.array(class_limits)
+
+
+def compute_spare_count(limits):
+    """A site's capacity leaves three standard deviations of its load unused."""
+    return 3 * limits.site_capacities[0] ** 0.5
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin"])
-def test_picks_of_one_class_stay_within_the_exclusive_limit(strategy):
-    features, labels = draw_defects(60_000, feature_count=48, defect_rate=0.01, severity=4)
+@pytest.mark.parametrize("severity", [4, 8])
+def test_picks_of_one_class_stay_within_the_limit_from_its_first_label(strategy, severity):
+    features, labels = draw_defects(60_000, feature_count=48, severity=severity)
     run = LearnerRun(features, labels, strategy=strategy)
-    batches = run.run_rounds(12, LIMITS, days=1)
-    counts = np.array([np.bincount(labels[rows], minlength=3)[1:] for rows in batches[1:]])
-    limit = LIMITS.compute_exclusive_limit(600)
-    assert np.all((counts.mean(axis=0) > 0.01 * 600) & (counts.mean(axis=0) < limit))
-    if strategy == "default":  # docs/learning.md states the higher peak of `margin`.
-        # A site's capacity leaves three standard deviations of its load unused.
-        assert counts.max() < limit + 3 * LIMITS.site_capacities[0] ** 0.5
+    counts, class_limits = count_class_picks(run, labels, 12, LIMITS)
+    assert np.all((counts.mean(axis=0) > 0.01 * 600) & (counts.mean(axis=0) < class_limits.mean()))
+    assert np.max(counts - class_limits) < compute_spare_count(LIMITS), counts.T
+
+
+@pytest.mark.parametrize("strategy", ["default", "margin"])
+def test_unknown_defect_that_arrives_suddenly_stays_within_the_limit(strategy):
+    features, labels = draw_defects(50_000, feature_count=48, defect_rate=0.02, severity=8)
+    order = np.argsort(labels == 2, kind="stable")
+    run, labels = LearnerRun(features[order], labels[order], strategy=strategy), labels[order]
+    run.run_rounds(5, LIMITS, pool_size=np.sum(labels < 2), days=1 / 3)
+    counts, class_limits = count_class_picks(run, labels, 8, LIMITS)
+    assert 0.3 * class_limits.mean() < counts[:, 1].mean() < class_limits.mean(), counts.T
+    assert np.max(counts - class_limits) < compute_spare_count(LIMITS), counts.T
+
+
+@pytest.mark.parametrize("strategy", ["default", "margin"])
+@pytest.mark.parametrize("round_count", [0, 2, 5])
+def test_class_limit_of_zero_gives_no_class_more_than_its_share_of_the_pool(strategy, round_count):
+    features, labels = draw_defects(20_000, feature_count=48, defect_rate=0.02, severity=8)
+    run = LearnerRun(features, labels, strategy=strategy)
+    run.run_rounds(round_count, LIMITS)
+    limits = LIMITS._replace(site_capacities=np.zeros(1))
+    rows = run.run_round(limits, is_training_round=False)
+    assert (run.forecast.pick_count, run.forecast.exclusive_count) == pytest.approx((600, 0))
+    assert np.bincount(labels[rows], minlength=3)[1:].max() < 12 + 3 * 12**0.5
 
 
 @pytest.mark.parametrize("feature_count", [8, 64])
@@ -69,3 +110,12 @@ def test_example_strategy_picks_mostly_defects(monkeypatch):
     run.save_labels(np.arange(2000))
     rows = np.concatenate([run.run_round(200) for _ in range(3)])
     assert 0.5 < np.mean(labels[rows] > 0) < 0.85
+
+
+def test_new_strategy_does_not_pick_from_the_tails_of_the_old_one():
+    features, labels = draw_defects(12_000, feature_count=8, defect_rate=0.05)
+    run = LearnerRun(features, labels, learner_options={"max_fetched_count": 2000})
+    run.run_rounds(4, 150)
+    run.federation = replace(run.federation, strategy="random")
+    rows = run.run_round(200, is_training_round=False)
+    assert np.mean(labels[rows] > 0) < 0.15

@@ -22,6 +22,8 @@ from fedlabel.learning.model.classifier import predict_probabilities
 from tests.support.defect_data import draw_defects, measure_precisions
 from tests.support.learner_run import LearnerRun
 
+STRATEGIES = ["default", "margin", "random"]
+
 
 @pytest.mark.parametrize(
     ("name", "fields", "message"),
@@ -50,7 +52,7 @@ def test_extreme_sizes_give_valid_probabilities(feature_count, class_count):
 
 @settings(max_examples=40, deadline=None, derandomize=True)
 @given(
-    strategy=st.sampled_from(["default", "margin", "random"]),
+    strategy=st.sampled_from(STRATEGIES),
     epsilon=st.sampled_from([0.1, 1, 8, 120]),
     rounds=st.lists(
         st.tuples(
@@ -188,7 +190,7 @@ def test_planned_steps_survive_floating_point_differences_between_machines(featu
     assert not np.array_equal(run.get_classifier().embedding.projection, old.projection)
 
 
-@pytest.mark.parametrize("strategies", [*itertools.permutations(["default", "margin", "random"], 2)])
+@pytest.mark.parametrize("strategies", list(itertools.permutations(STRATEGIES, 2)))
 @pytest.mark.parametrize("is_training_round", [False, True])
 def test_round_after_a_strategy_change_has_the_expected_picks(strategies, is_training_round):
     features, labels = draw_defects(8000, feature_count=8, defect_rate=0.05)
