@@ -33,6 +33,7 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A confirmed component's rate is this multiple of the relative growth of its labels."""
     min_positive_rate: _Factor = 0.2
     negative_rate: _Factor = 0.5
+    gradient_rate: _Factor = 1.0
     count_share: _Share = 0.07
     """Of the training budget, for the counts that measure purities, biases and wrong labels."""
     retained_epoch_count: _Count = 10
@@ -44,6 +45,8 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     negative_weight: _Weight = 1.0
     candidate_negative_weight: _Weight = 0.7
     """The multiples of the hard negatives' mean that are subtracted from the positives' mean."""
+    gradient_gain: _Weight = 20.0
+    """The step size of the gradient descent that separates similar defect classes."""
     recency_weight: _Share = 0.3
     """New information replaces this multiple of itself in a confirmed component."""
     candidate_decay: _Factor = 0.3

@@ -29,10 +29,11 @@ _MAX_ANTICIPATED_PURITY = 1.25
 """Measured purities lag. A young component counts as pure, and exploration adds to its class."""
 
 
-def find_normal_frames(model: PublicModel, frames: FrameAnalysis) -> np.ndarray:
-    """Return the frames that exploration may pick without adding to the picks of a class."""
+def score_normal_frames(model: PublicModel, frames: FrameAnalysis) -> np.ndarray:
+    """Prefer the frames that exploration can pick without adding to the picks of a class."""
     projections = frames.projections * np.sqrt(model.components.confidences)
-    return np.asarray((frames.max_logits < FILLER_LOGIT) & (projections < FILLER_STDS).all(axis=1))
+    scores = SCORE_PER_STD * (projections < FILLER_STDS).all(axis=1)
+    return np.where(frames.max_logits < FILLER_LOGIT, scores, -np.inf)
 
 
 def score_by_component(frames: FrameAnalysis, projections: np.ndarray) -> np.ndarray:
@@ -87,10 +88,10 @@ class DefaultStrategy:
         is_claimed = claims.max(axis=1) > parameters.claimed_projection
         projections[np.ix_(is_claimed, ~components.is_confirmed)] = 0
 
-        is_normal = find_normal_frames(model, frames)
         is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE
         scores = np.maximum(log_rates - np.log(sample_rates * model.pool.cluster_rate), 0)
-        is_member = is_normal[:, None] & np.column_stack([~is_outlier, is_outlier])
+        scores += score_normal_frames(model, frames)
+        is_member = np.column_stack([~is_outlier, is_outlier])
         exploration = np.where(is_member, scores[:, None], -np.inf)
         return [exploration, score_by_component(frames, projections)]
 

@@ -37,10 +37,10 @@ MAX_UNRESOLVED_SHARE = 0.3
 """The calibration is repeated while more of the picks have an imprecise threshold."""
 MIN_COUNT_SHARE = 0.6
 """While a class is being learned, a release shrinks this far if that raises the class limit."""
-INITIAL_EPOCH_COUNT = 3
+INITIAL_DAY_COUNT = 3
 MIN_LABEL_SHARE = 0.005
-"""After those epochs, a class is being learned while a young component gets this share."""
-MIN_FIRST_PICK_COUNT = 60
+"""After those days, a class is being learned while a young component gets this share."""
+MIN_FIRST_UNIT_COUNT = 60
 """Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
 _RAMP_START_SHARE = 0.3
 
@@ -172,8 +172,8 @@ class Selector:
     def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
         selection, sample = read_section(state, Selection), read_section(state, TailSample)
         count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
-        min_count = min(MIN_FIRST_PICK_COUNT, context.pick_limits.max_count * 0.45)
-        if count < min_count and not context.assigned_estimate:
+        unit_count = np.sum(selection.groups.pick_counts / (selection.groups.rates + 1e-9))
+        if unit_count < MIN_FIRST_UNIT_COUNT and not context.assigned_estimate:
             return None
         return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))
 
@@ -201,9 +201,7 @@ class Selector:
         class_limits = np.array([limits.compute_exclusive_limit(count) for count in counts])
         is_young = components.label_counts < parameters.sufficient_label_count
         is_learning = np.any(is_young & (components.label_shares > MIN_LABEL_SHARE))
-        is_learning |= (
-            context.assigned_estimate < INITIAL_EPOCH_COUNT * parameters.epoch_label_count
-        )
+        is_learning |= context.age_days < INITIAL_DAY_COUNT
         return float(counts[np.argmax(class_limits >= 0.95 * is_learning * class_limits.max())])
 
 

@@ -10,9 +10,9 @@ from fedlabel.learning.plugins import Factory, find_factory
 from fedlabel.learning.sections import join_columns
 from fedlabel.learning.selection.default_strategy import (
     DefaultStrategy,
-    find_normal_frames,
     limit_by_class,
     score_by_component,
+    score_normal_frames,
 )
 from fedlabel.learning.selection.public_model import PublicModel
 from fedlabel.learning.selection.strata import (
@@ -80,7 +80,7 @@ class MarginStrategy(RandomStrategy):
     ) -> list[np.ndarray]:
         frames = model.analyze_frames(features)
         projections = model.components.standardize_logits(self.transform_logits(frames.logits))
-        filler = np.where(find_normal_frames(model, frames), -np.log(sample_rates), -np.inf)
+        filler = score_normal_frames(model, frames) - np.log(sample_rates)
         return [filler[:, None], score_by_component(frames, projections)]
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:

@@ -99,6 +99,8 @@ def decode_components(
     shares = prior.precisions / (prior.precisions + precisions + 1e-9)
     weights += shares * (prior.weights - weights)
     biases += shares * (prior.biases - biases) + statistics.bias_offsets
+    weights += parameters.gradient_gain * statistics.gradients.values[:-2]
+    biases += parameters.gradient_gain * MASS_GAIN * statistics.gradients.values[-2]
     return replace(
         components,
         weights=weights.astype(np.float32),

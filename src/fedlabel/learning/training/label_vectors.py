@@ -12,6 +12,7 @@ import numpy as np
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.interface import LabelBatch, LearnerSettings
+from fedlabel.learning.model.classifier import compute_softmax
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import normalize_rows
 from fedlabel.learning.training.statistics import MASS_GAIN
@@ -25,6 +26,9 @@ _CANDIDATE_SLOPE = 3.0
 """A candidate predicts nothing, so its negatives are weighted as if it had this boundary."""
 _ATYPICAL_STDS = 1.5
 """A label this close to the pool's mean along all components of its class is assumed wrong."""
+_MIN_PLAUSIBLE_LOGIT = -4.0
+"""A label that its own class does not claim either is likelier wrong than confusable."""
+_SATURATED_RESIDUAL = 0.3
 _EXPOSURE_GAIN = 0.3
 _LABEL_NOISE_PROBABILITY = 0.03
 """Below this predicted probability, a defect label says little about the bias."""
@@ -51,10 +55,12 @@ class StepPlan(NamedTuple):
 
 
 class LabelSum(NamedTuple):
-    """An opened sum. The first two fields are in noise standard deviations, the rest in labels."""
+    """An opened sum. The first three fields are in noise standard deviations, the rest in labels."""
 
     positives: np.ndarray
     negatives: np.ndarray
+    gradients: np.ndarray
+    """By the weights and the bias, followed by a row with their mass."""
     label_counts: np.ndarray
     bias_gradients: np.ndarray
     bias_curvatures: np.ndarray
@@ -73,6 +79,18 @@ def _mark_nearest(logits: np.ndarray, classes: np.ndarray) -> np.ndarray:
     return is_nearest
 
 
+def _compute_residuals(logits: np.ndarray, is_own: np.ndarray) -> np.ndarray:
+    """Return the softmax residuals among the defect classes. A normal label has none."""
+    probabilities = compute_softmax(logits)[:, 1:]
+    own = probabilities * is_own
+    scales = probabilities.sum(axis=1) / (own.sum(axis=1) + 1e-300)
+    residuals = own * scales[:, None] - probabilities
+    own_logits = np.where(is_own, logits, -np.inf).max(axis=1)
+    weights = np.exp(np.minimum(own_logits - _MIN_PLAUSIBLE_LOGIT, 0))
+    weights /= np.maximum(np.linalg.norm(residuals, axis=1), _SATURATED_RESIDUAL)
+    return np.asarray(residuals * weights[:, None])
+
+
 def compute_label_vectors(
     plan: StepPlan, batch: LabelBatch, embedded: np.ndarray, ages: np.ndarray
 ) -> list[OuterProduct]:
@@ -85,6 +103,10 @@ def compute_label_vectors(
     logits, classes = np.clip(components.compute_logits(embedded), -60, 60), components.classes
     projections = components.standardize_logits(logits)
     is_own, is_nearest = batch.labels[:, None] == classes, _mark_nearest(logits, classes)
+    rho = batch.remaining_rho * -math.expm1(-parameters.gradient_rate * step_size)
+    residuals = _compute_residuals(logits, is_own) * np.sqrt(2 * rho)[:, None]
+    residuals = residuals[:, components.is_confirmed]
+
     # A label is also hard if the model confuses it with another defect class.
     own_logits = np.where(is_own, logits, 0).max(axis=1, keepdims=True, initial=0)
     other_logits = np.where(is_own, 0, logits).max(axis=1, keepdims=True, initial=0)
@@ -120,7 +142,8 @@ def compute_label_vectors(
     is_surge = (is_own & is_nearest & ~components.is_confirmed).any(axis=1) & (ages == 0)
     rows = np.pad(normalize_rows(embedded), ((0, 0), (0, 1)), constant_values=MASS_GAIN)
     return [
-        OuterProduct(rows / math.hypot(1, MASS_GAIN), np.hstack([positives, negatives])),
+        OuterProduct(rows / math.hypot(1, MASS_GAIN), np.hstack([positives, negatives, residuals])),
+        OuterProduct(rows[:, -1:], abs(residuals)),
         OuterProduct(amplitudes, np.column_stack(counts)),
         OuterProduct(1.0 * is_surge[:, None], plan.compute_surge_amplitude() * is_surge[:, None]),
     ]
@@ -128,17 +151,23 @@ def compute_label_vectors(
 
 def read_label_sum(plan: StepPlan, total: np.ndarray) -> LabelSum:
     """Split the opened sum of `compute_label_vectors`."""
-    size = len(plan.components.classes)
+    is_confirmed = plan.components.is_confirmed
+    size, confirmed_count = len(is_confirmed), np.count_nonzero(is_confirmed)
     vectors, counts = np.split(total[:-1], [-3 * size - 2])
-    positives, negatives = np.hsplit(vectors.reshape(-1, 2 * size) / plan.settings.noise_std, 2)
+    vectors, masses = np.split(vectors / plan.settings.noise_std, [len(vectors) - confirmed_count])
+    vectors = vectors.reshape(-1, 2 * size + confirmed_count)
+    positives, negatives, residual_sums = np.hsplit(vectors, [size, 2 * size])
+    gradients = np.zeros((len(vectors) + 1, size))
+    gradients[:, is_confirmed] = np.vstack([residual_sums, masses])
     # A label's amplitudes form a geometric series, so it counts as 1 over all steps.
     counts = counts * -math.expm1(-MAX_RATE * plan.step_size / 2) / plan.compute_count_amplitude()
-    label_counts, gradients, curvatures = counts[:-2].reshape(3, size)
+    label_counts, bias_gradients, curvatures = counts[:-2].reshape(3, size)
     return LabelSum(
         positives,
         negatives,
-        label_counts,
         gradients,
+        label_counts,
+        bias_gradients,
         curvatures / 2,
         counts[-2:] / [1, _EXPOSURE_GAIN],
         total[-1] / plan.compute_surge_amplitude(),

@@ -20,6 +20,7 @@ from fedlabel.learning.training.label_vectors import MAX_RATE, SURGE_SHARE, Labe
 from fedlabel.learning.training.statistics import (
     SMOOTHED_MASS_STD,
     SMOOTHING_RATE,
+    RunningMeans,
     Statistics,
     create_statistics,
     update_means,
@@ -38,6 +39,8 @@ _CANDIDATE_PRIOR_MASS = 13.0
 """Noise hides about this many labels, so a candidate takes every sum."""
 _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
+_GRADIENT_RECENCY_WEIGHT = 0.6
+_GRADIENT_PRIOR_PRECISION = 60
 _LABEL_COUNT_RANGE = (10, 5000)
 
 
@@ -156,7 +159,7 @@ class Optimizer:
             & (components.logit_stds > parameters.confirmation_separation)
             & (np.bincount(classes)[classes] < parameters.max_component_count)
         )
-        max_count = MAX_VECTOR_LENGTH // (2 * len(components.weights) + 6)
+        max_count = MAX_VECTOR_LENGTH // (3 * len(components.weights) + 8)
         return np.asarray(is_promoted & (len(classes) + np.cumsum(is_promoted) <= max_count))
 
     def _advance_schedule(
@@ -196,6 +199,16 @@ def _update_counts(plan: StepPlan, opened: LabelSum, epoch_length: float) -> Com
     )
 
 
+def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> RunningMeans:
+    zeros, empty = np.zeros(total.shape[1]), replace(old, values=np.zeros_like(old.values))
+    hazards = zeros + plan.parameters.gradient_rate * plan.step_size
+    step = update_means(empty, total, hazards, zeros + 1, zeros, _GRADIENT_RECENCY_WEIGHT)
+    # Steps add up, so their noise needs a stricter test than that of a mean.
+    gains = step.precisions / (step.precisions + 2 * len(total) + _GRADIENT_PRIOR_PRECISION)
+    gains *= step.masses > 2.5 * SMOOTHED_MASS_STD
+    return replace(step, values=(old.values + gains * step.values).astype(np.float32))
+
+
 def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Statistics:
     components, step_size, rates, _, _, parameters = plan
     is_candidate = ~components.is_confirmed
@@ -225,4 +238,5 @@ def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Sta
     precisions = np.maximum(precisions + weights * opened.bias_curvatures, 0)
     steps = weights * opened.bias_gradients / (precisions + parameters.bias_prior_count)
     prior = replace(old.prior, precisions=retentions * old.prior.precisions)
-    return Statistics(positives, negatives, old.bias_offsets + steps, precisions, prior)
+    gradients = _add_gradient_step(old.gradients, plan, opened.gradients)
+    return Statistics(positives, negatives, gradients, old.bias_offsets + steps, precisions, prior)

@@ -30,6 +30,8 @@ class Statistics(msgspec.Struct, frozen=True):
     positives: RunningMeans
     negatives: RunningMeans
     """Of the hard negatives, without their part along the component."""
+    gradients: RunningMeans
+    """Its values are sums of steps, each with the gain that it would have in a mean."""
     bias_offsets: np.ndarray
     bias_precisions: np.ndarray
     prior: Components
@@ -40,7 +42,8 @@ def create_statistics(prior: Components) -> Statistics:
     zeros = np.zeros(len(prior.classes))
     values = np.zeros((len(prior.weights) + 1, len(zeros)), np.float32)
     means = RunningMeans(values, zeros + 1, zeros, zeros)
-    return Statistics(means, means, zeros, zeros, prior)
+    gradients = RunningMeans(np.pad(values, ((0, 1), (0, 0))), zeros + 1, zeros, zeros)
+    return Statistics(means, means, gradients, zeros, zeros, prior)
 
 
 def update_means(
