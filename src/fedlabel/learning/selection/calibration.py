@@ -28,6 +28,8 @@ RESERVE_SHARE = 0.2
 """A unit with less of its tail budget gets a lower weight, so it can always pay for being counted.
 """
 INITIAL_THRESHOLD = 30.0
+MAX_RESOLVED_CHANGE = 5.9
+"""It is not on the grid, so that rounding cannot decide the comparison."""
 
 
 class Groups(msgspec.Struct, frozen=True):
@@ -135,5 +137,7 @@ def apply_sum(
         )
         targets[0] += (index > 0) * max(targets[index] - widths[index], 0)
     pick_counts = np.minimum(targets, widths)
-    is_resolved = (abs(thresholds - groups.thresholds) < OFFSETS[-2]) & (groups.target_counts > 0)
+    is_resolved = (abs(thresholds - groups.thresholds) < MAX_RESOLVED_CHANGE) & (
+        groups.target_counts > 0
+    )
     return Groups(thresholds, pick_counts / (widths + 1e-9), targets, pick_counts, is_resolved)

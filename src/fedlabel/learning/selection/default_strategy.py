@@ -91,9 +91,11 @@ class DefaultStrategy:
         is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE
         scores = np.maximum(log_rates - np.log(sample_rates * model.pool.cluster_rate), 0)
         scores += score_normal_frames(model, frames)
-        is_member = np.column_stack([~is_outlier, is_outlier])
-        exploration = np.where(is_member, scores[:, None], -np.inf)
-        return [exploration, score_by_component(frames, projections)]
+        return [
+            (scores + SCORE_PER_STD * ~is_outlier)[:, None],
+            np.where(is_outlier, scores, -np.inf)[:, None],
+            score_by_component(frames, projections),
+        ]
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
         components, parameters = model.components, self._parameters

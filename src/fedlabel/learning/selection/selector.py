@@ -5,6 +5,7 @@ one sum that looks for an unknown defect among the outliers.
 """
 
 import math
+import zlib
 
 import msgspec
 import numpy as np
@@ -62,6 +63,7 @@ class Selection(msgspec.Struct, frozen=True):
     round_index: int = -1
     calibration_count: int = 0
     """The number of calibrations in that round."""
+    strategy_id: int = 0
 
 
 class Selector:
@@ -69,6 +71,7 @@ class Selector:
         self._settings = settings
         self._parameters = parameters
         self._strategy = create_strategy(settings)
+        self._strategy_id = zlib.crc32(settings.strategy.encode())
         self._score_cache = ScoreCache(self._strategy)
 
     def create_sections(
@@ -79,6 +82,7 @@ class Selector:
         model = PublicModel(embedding, components, codebook, pool, np.zeros(0), 0)
         strata = self._strategy.create_strata(model)
         selection = Selection(components, calibration.create_groups(0), np.zeros(0), strata)
+        selection = replace(selection, strategy_id=self._strategy_id)
         return write_sections(pool, strata, selection, tails.create_tail_sample())
 
     def record_training(self, state: LearnerState, epoch_count: float) -> LearnerState:
@@ -99,7 +103,14 @@ class Selector:
     def install_strata(self, state: LearnerState) -> LearnerState:
         """Switch to the prepared strata, which voids the tails and the calibration."""
         selection = read_section(state, Selection)
-        if not selection.are_strata_pending:
+        if selection.strategy_id != self._strategy_id:
+            selection = replace(
+                selection,
+                groups=calibration.create_groups(0),
+                next_strata=self._strategy.create_strata(_read_model(state)),
+                strategy_id=self._strategy_id,
+            )
+        elif not selection.are_strata_pending:
             return {}
         selection = replace(
             selection, are_strata_pending=False, histogram_admission_index=-1, round_index=-1

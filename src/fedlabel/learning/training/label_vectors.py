@@ -55,7 +55,7 @@ class StepPlan(NamedTuple):
 
 
 class LabelSum(NamedTuple):
-    """An opened sum. The first three fields are in noise standard deviations, the rest in labels."""
+    """The first three fields are in noise standard deviations, and the others in labels."""
 
     positives: np.ndarray
     negatives: np.ndarray
