@@ -59,3 +59,14 @@ CPU time in one process, from comparing the tables to the written file, for one 
 
 A whole ledger is written about every 128 replies, at different times for each worker. The reply waits
 for the first acknowledgement only.
+
+## What remains
+
+Without a replica, as after the loss of all disks, labels still pay the public bound, and that is loose.
+The learner's `max_share` is at least 5% in every step, and covers the hardest label, while most labels
+pay almost nothing. In 20 manual rounds of three in-process sites (rounds 12 to 31, one seed), the median
+label kept 93% of its budget, and the bound left it 1.5%. So after a total loss, the backup's labels add
+little to later versions. The lost versions already include them.
+
+A site that is restored while suspended lacks many entries, and has answered none of them. The public
+state records where each site left the roster, so that this does not count as a rollback.

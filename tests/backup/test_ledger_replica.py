@@ -21,7 +21,7 @@ from fedlabel.services.worker.ledger_replica import LedgerFiles
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import run_round
-from tests.support.protocol import get_label_versions, label_queue
+from tests.support.protocol import create_member, get_label_versions, label_queue
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
 
 
@@ -128,6 +128,23 @@ async def test_step_that_missed_the_replica_costs_its_public_maximum():
     await restore_backup(site, backup, replica=replicas[-2])
     await alliance.driver.check_site("a")
     assert site.participant.log.state.ledger.retired_sequence == 1
+
+
+async def test_site_that_is_restored_while_suspended_has_lost_no_step():
+    alliance, observer, site, _ = await start_alliance(members=tuple(map(create_member, "abcd")))
+    backup = await create_backup(site)
+    alliance.federation = replace(alliance.federation, suspended_sites=("a",))
+    for _ in range(4):
+        await alliance.finish_queues(["b", "c", "d"])
+        await run_round(alliance)
+    assert "a" not in alliance.driver.log.state.federation.site_names
+    await restore_backup(site, backup, replica=observer.replicas["a"])
+    alliance.federation = replace(alliance.federation, suspended_sites=())
+    await alliance.finish_queues(["b", "c", "d"])
+    await run_round(alliance)
+    ledger = site.participant.log.state.ledger
+    assert (ledger.retired_sequence, ledger.label_loss_index) == (0, 0)
+    await observer.check_spend(site)
 
 
 @pytest.mark.parametrize("lost_round_count", [0, 1])

@@ -71,6 +71,8 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     """Removed or suspended sites, which stay until their labels have been trained on."""
     departed_sites: tuple[str, ...] = ()
     """Leaving sites whose last training round has been committed."""
+    departure_indexes: dict[str, int] = {}
+    """For each site that has left the roster, the first entry of its last absence."""
     round_index: int = -1
     is_scheduled: bool = False
     """Both are of the open round, or else of the last one."""
@@ -214,6 +216,7 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         lifetime_seconds = federation.privacy.unit_lifetime_days * SECONDS_PER_DAY
         cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)
     has_site_left = set((state.federation or federation).site_names) - set(federation.site_names)
+    departures = dict.fromkeys(sorted(has_site_left), state.next_index)
     if has_site_left or opening.starts_budget_period:
         # A site that has left or was restored no longer reports its picks.
         state = replace(state, budget=state.budget.start_period(state.budget.day))
@@ -223,6 +226,7 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         federation=state.federation if federation == state.federation else federation,
         leaving_sites=leaving_sites,
         departed_sites=tuple(name for name in state.departed_sites if name in leaving_sites),
+        departure_indexes=state.departure_indexes | departures,
         round_index=opening.round_index,
         is_scheduled=opening.is_scheduled,
         round=Round(state.time, state.age_seconds, is_timed, admits_all, due_test),

@@ -46,6 +46,7 @@ def has_lost_label_steps(ledger: Ledger, start: PublicState) -> bool:
 
 async def recover_ledger(
     store: Store,
+    site_name: str,
     backup: SiteState,
     current: PublicState,
     last_proposals: list[Proposal],
@@ -57,6 +58,9 @@ async def recover_ledger(
     newest = max(own, restore.replica or own, key=lambda replica: replica.position)
     if newest.position[0] > current.next_index:  # The alliance has lost an answered step too.
         newest, is_attested = own, False
+    is_absent = site_name not in current.get_federation().site_names
+    if is_absent and newest.position[0] >= current.departure_indexes.get(site_name, math.inf):
+        newest = create_replica(SiteState(current, newest.ledger))  # A suspended site pays nothing.
     ledger = await _recover_labels(store, backup, newest, current, is_attested)
     tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
     if tail_charge is None and restore.accepts_uploads:

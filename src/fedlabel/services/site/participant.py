@@ -240,7 +240,9 @@ class Participant:
                 return "behind"
             await self._refuse_regression(state, request, snapshot.state.next_index)
         if state.restore:
-            record = await prepare_installation(self._store, state, request, is_attested=True)
+            record = await prepare_installation(
+                self._store, self.name, state, request, is_attested=True
+            )
             return await self._append_record(state, record)
         return state
 
@@ -295,7 +297,7 @@ class Participant:
             verify_upgrade(own, public, local)
         else:
             await self._refuse_regression(state, request, public.next_index)
-        record = await prepare_installation(self._store, state, request, is_attested)
+        record = await prepare_installation(self._store, self.name, state, request, is_attested)
         writes: dict[str, bytes | None] = {}
         # An upgrade continues the wait, so that the batch's tests still read one noisy number.
         is_continued = is_upgrading and own.batch.releases == public.batch.releases

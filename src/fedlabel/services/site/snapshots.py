@@ -25,7 +25,7 @@ def has_lost_steps(state: SiteState, request: SyncRequest) -> bool:
 
 
 async def prepare_installation(
-    store: Store, state: SiteState, request: SyncRequest, is_attested: bool
+    store: Store, site_name: str, state: SiteState, request: SyncRequest, is_attested: bool
 ) -> SnapshotRecord:
     """Write what the skipped commits would have written, and return the record to append."""
     assert request.snapshot is not None
@@ -36,7 +36,9 @@ async def prepare_installation(
             await models.save_version(public.published_lineage, export_classifier(public))
         await publish_labels(store, ledger.labels, version + 1)
     if has_lost_steps(state, request) or not is_attested:
-        ledger = await recover_ledger(store, state, public, request.proposals, is_attested)
+        ledger = await recover_ledger(
+            store, site_name, state, public, request.proposals, is_attested
+        )
     if state.restore and public.federation:
         # The site has reported the cap since the restore, and a reported spend never falls.
         ledger = replace(ledger, max_charges=compute_budgets(public.federation.privacy))
