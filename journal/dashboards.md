@@ -48,3 +48,18 @@ The estimate is still the filter's, clamped to that range. It can fall when a ne
 
 Labels saved are counted at the lower of the two final APs, on evaluated versions, so nothing is
 extrapolated. A loss is stated in the same way as a gain.
+
+## What happens next
+
+The dashboards showed the batch's deadline and "next test", and the empty queue had its own forecast in
+JavaScript. Neither said when experts get work. The time of a first upload was 10 hours late, because the
+page did not know that the first round admits everything.
+
+One function now writes the sentences for both dashboards, `status` and the empty queue. It asks the
+planner's own `compute_pick_limits` about each coming round, so calendars, budget and late batches need no
+second implementation. `tests/web/test_outlook.py` compares every forecast of three days with what the
+rounds then did.
+
+The first version was exact in only 98 of 123 rounds. After a release that left capacity unused, it promised
+frames for the next round, 12 times in a row, while the learner was waiting for labels. Unused capacity now
+moves the forecast to the next model, with "possibly some earlier".

@@ -21,6 +21,20 @@ that arrives on an idle page just as a key goes down.
 The first note form lost what the expert typed: the second click of a double click on "Other defect"
 took the focus from its input.
 
+## A dropped key changes the next one
+
+That guard dropped every key for 500 ms, and said nothing. A quick `Backspace` was lost, so the right key
+labeled the next frame. A quick `?` was lost, so the letters of the note labeled seven frames.
+
+| Option | Outcome |
+|---|---|
+| Buffer all keys and replay them | Not built. It turns a double press into an answer for an unseen frame. |
+| Exempt only `Backspace` and `?` | Fixes both reports, but `/` for `?`, `Delete` for `Backspace` and an early class key still shift the keys after them. |
+| **Also refuse all keys after a refused one, until a pause of 1 s** | Chosen. In six such sequences at 400 ms a key, nothing wrong is saved. The earlier page saved wrong labels in four. |
+
+`Backspace` could only act at once after the page had stopped being a loop that waits for each save. Each
+action now replaces the view synchronously, and answers go through a queue that survives a reload.
+
 ## Radiometric images
 
 The test image is a rendered pack of 640×512 samples in centikelvin, with a hot spot of 12 K. It
@@ -63,8 +77,28 @@ The target is 100 ms at p95, and these runs do not show it. They shared 8 cores 
 
 The load differs too much between the rows to credit any gain to that change.
 
+The rules for dead pixels later raised the PNG's decoding to 19 ms of CPU. The browser still may not prefetch,
+but the server may: after each preview it decodes the 36 oldest queued frames, from which every claim is
+taken. API requests also bypass the service worker now. The machine was never quiet, so only the ratio of the
+preview request to the claim request says anything:
+
+| Page | Load average | Claim, p50 | Preview, p50 | Painted, p50 / p95 |
+|---|---|---|---|---|
+| Before | 31 | 47 ms | 78 ms | 272 / 389 ms |
+| Before, at a raised priority | about 32 | 23 ms | 40 ms | 133 / 200 ms |
+| Prefetching, at a raised priority | 33 | 37 ms | 34 ms | 194 / 357 ms |
+| Prefetching | 11 to 17, three runs | 21 to 26 ms | 15 to 21 ms | 93 to 124 / 162 to 318 ms |
+
+In the browser, reading the form data takes 14 ms, coloring 7 ms, and the paint 12 ms. A raw body would
+save a few of them, but change a documented format.
+
 ## Polling in a background tab
 
 The barrier counts claims that find the queue empty. Browsers throttle the timers of hidden pages,
 so a worker paces the polls, and a Web Lock is held against freezing. The test stops the page's own
 timers and checks that a frame still arrives. A tab that is hidden for hours was not tested.
+
+Since the barrier also waits for open frames, a page that claims one for an absent expert stops every
+site's model. So a hidden or stopped page now only reads the queue's length. A visible page without input
+for five minutes still sends empty claims, but waits for a click when frames are queued. A release between
+its two requests can still give it a frame.

@@ -353,7 +353,9 @@ async def list_recent_labels(store: Store, limit: int) -> list[Assignment]:
         assignment_ids += map(format_assignment_id, codec.decode(item.value, list[int]))
         if len(assignment_ids) >= limit:
             break
-    found = await read_assignments(store, list(dict.fromkeys(assignment_ids[:limit])))
+    assignment_ids, found = list(dict.fromkeys(assignment_ids[:limit])), []
+    for start in range(0, len(assignment_ids), _PAGE_SIZE):  # Decoding blocks the event loop.
+        found += await read_assignments(store, assignment_ids[start : start + _PAGE_SIZE])
     return [item for item in found if item.state == "labeled" and len(item.frame.features)]
 
 

@@ -17,8 +17,8 @@ from fedlabel.services.site.assignments import Assignment, list_recent_labels
 from fedlabel.storage.pool.interface import Pool, PoolView
 from fedlabel.storage.store.interface import Store
 
-_MAX_LABEL_COUNT = 20_000
-_MAX_VALUE_COUNT = 10_000_000
+_MAX_LABEL_COUNT = 10_000
+_MAX_VALUE_COUNT = 5_120_000
 _MIN_PICKED_COUNT = 10
 """With this many picked defects and normal frames, imports do not affect a threshold."""
 
