@@ -54,7 +54,7 @@ ledger, which a restore resets. Every broken promise of release 0.1.0 was in tho
 ## The campaigns
 
 The first had 48 runs. It was stopped after 10 had stalled on the early shutdown of a leaver, and one
-on `slow-site`. [The second](../docs/faults.md#results) missed its target of 1,000 faults and 300
+on `slow-site`. The second had 82 runs, of which 64 were clean, with 859 faults and 282 procedures. It missed its target of 1,000 faults and 300
 procedures without a violation: runs were slower than planned, and three problems remain open.
 
 - **A backup of a rolled-back store is older than its date.** Uploads between the snapshot and that
