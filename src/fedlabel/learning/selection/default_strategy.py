@@ -25,7 +25,7 @@ OUTLIER_PURITY = 0.15
 """The share of one class that the outliers are assumed to hold at least."""
 _PRIOR_PICK_SHARE = 0.005
 _PRIOR_LABEL_COUNT = 35
-_MAX_ANTICIPATED_PURITY = 1.25
+_MAX_PURITY = 1.25
 """Measured purities lag. A young component counts as pure, and exploration adds to its class."""
 
 
@@ -109,9 +109,8 @@ class DefaultStrategy:
             measured + _PRIOR_LABEL_COUNT / (components.label_counts + 1),
             (components.confidences / parameters.confirmation_confidence) ** 2,
         )
-        purities = np.maximum(
-            measured, np.clip(anticipated, parameters.min_purity, _MAX_ANTICIPATED_PURITY)
-        )
+        purities = np.maximum(measured, anticipated)
+        purities = np.clip(purities, parameters.min_purity, _MAX_PURITY)
 
         weights = np.clip(1.5 * measured / parameters.min_purity, parameters.min_purity, 1)
         weights /= 1 + (components.label_counts > parameters.sufficient_label_count)

@@ -163,6 +163,8 @@ class Selector:
             pool = pool_summary.apply_cluster_sum(pool, total, class_limit / count)
             return write_sections(replace(selection, cluster_admission_index=admission_index), pool)
         model = _read_model(state)
+        if not context.assigned_estimate:
+            model = model._replace(pick_shares=np.zeros(0))
         targets = self._strategy.allocate_picks(model, count, class_limit)
         groups = calibration.resize_groups(selection.groups, len(targets))
         is_repeated = selection.round_index == context.round_index

@@ -41,6 +41,7 @@ _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
 _GRADIENT_RECENCY_WEIGHT = 0.6
 _GRADIENT_PRIOR_PRECISION = 60
+_GRADIENT_MASS_STDS = 1.5
 _LABEL_COUNT_RANGE = (10, 5000)
 
 
@@ -205,7 +206,7 @@ def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> 
     step = update_means(empty, total, hazards, zeros + 1, zeros, _GRADIENT_RECENCY_WEIGHT)
     # Steps add up, so their noise needs a stricter test than that of a mean.
     gains = step.precisions / (step.precisions + 2 * len(total) + _GRADIENT_PRIOR_PRECISION)
-    gains *= step.masses > 2.5 * SMOOTHED_MASS_STD
+    gains *= step.masses > _GRADIENT_MASS_STDS * SMOOTHED_MASS_STD
     return replace(step, values=(old.values + gains * step.values).astype(np.float32))
 
 
