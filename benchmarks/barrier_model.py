@@ -53,7 +53,9 @@ class QueueSite:
         if not self.queue:
             return self.run(progress.record_idle_claim(self.store, str(expert_index), time))
         round_index, frame_id = self.queue.popleft()
-        self.claims[frame_id] = Assignment(frame_id, None, "claimed", round_index, claimed_at=time)
+        self.claims[frame_id] = Assignment(
+            frame_id, None, "claimed", round_index, expert=str(expert_index), claimed_at=time
+        )
         return Claim(frame_id, frame_id)
 
     def save_label(self, expert_index, assignment_id, label, time):

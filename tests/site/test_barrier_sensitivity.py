@@ -25,8 +25,10 @@ RELEASES = (Release(MIDNIGHT, Forecast(45, 4, 0, 0)),)
 BATCH = Batch(0, MIDNIGHT, MIDNIGHT, MIDNIGHT, is_timed=True, is_closed=False, releases=RELEASES)
 
 
-async def trace_counts(fields, answer_seconds, start_seconds, poll_seconds, test_seconds):
-    """Return the count at each test. Experts label without a pause, and then poll."""
+async def trace_counts(
+    fields, answer_seconds, start_seconds, poll_seconds, test_seconds, rests=False
+):
+    """Return the count at each test. An expert who `rests` saves at once, and pauses afterwards."""
     members = tuple(Member(name, name, shifts=(Shift(0, 8, 13),), **fields) for name in "abc")
     public = PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
     store = MemoryStore()
@@ -49,7 +51,10 @@ async def trace_counts(fields, answer_seconds, start_seconds, poll_seconds, test
             await queue.save_label(open_id, name, 0, now=time)
         claim = await queue.claim(name, time)
         delay = answer_seconds[claim.frame.unit] if claim else poll_seconds
-        heapq.heappush(events, (time + delay, name, claim.assignment_id if claim else ""))
+        open_id = claim.assignment_id if claim else ""
+        if open_id and rests:
+            await queue.save_label(open_id, name, 0, now=time)
+        heapq.heappush(events, (time + delay, name, open_id))
     # No wait is shorter than a slot or longer than MAX_WAIT, except with probability delta.
     return np.clip(counts, 1, MAX_WAIT)
 
@@ -63,11 +68,14 @@ def check_removal(fields, answer_seconds, *schedule):
     assert np.abs(absent - present).max() <= 1.001
 
 
-@pytest.mark.parametrize("frame_seconds", [30, 720, 1700])
-def test_one_of_13_experts_works_at_any_constant_pace(frame_seconds):
+@pytest.mark.parametrize("rests", [False, True])
+@pytest.mark.parametrize("frame_seconds", [30, 160, 720, 1700])
+def test_one_of_13_experts_works_at_any_constant_pace(frame_seconds, rests):
     test_seconds = range(0, 50 * frame_seconds + 120 * max(120, frame_seconds), frame_seconds // 2)
     poll_seconds = frame_seconds // 30
-    check_removal({"expert_count": 13}, [frame_seconds] * 40, [0], poll_seconds, test_seconds)
+    check_removal(
+        {"expert_count": 13}, [frame_seconds] * 40, [0], poll_seconds, test_seconds, rests
+    )
 
 
 @settings(derandomize=True, deadline=None, max_examples=30)

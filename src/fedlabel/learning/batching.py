@@ -37,7 +37,7 @@ _FIRST_EXCLUSIVE_SHARE = 0.6
 """A defect that filled the pool's outer bands took half of the first batch."""
 _MIN_FIRST_COUNT = 150
 """Fewer first labels show no class above the noise, so small teams get up to a day for them."""
-_MAX_GRACE_SECONDS = 5400
+_MAX_GRACE_SECONDS = 9000
 """If nobody works after a deadline, it is this much later, so that the last wait can end."""
 _MAX_LENGTHENED_DAYS = 4
 _LATE_PICK_DAYS = 5
@@ -81,8 +81,12 @@ def _is_anyone_working(federation: Federation, start_time: int, end_time: int) -
     return may_work or bool(compute_site_days(federation, start_time, [end_time]).any())
 
 
+def _get_grace(federation: Federation) -> int:
+    return _MAX_GRACE_SECONDS - _MAX_GRACE_SECONDS % federation.timing.round_seconds
+
+
 def _add_grace(federation: Federation, time: int) -> int:
-    later_time = time + _MAX_GRACE_SECONDS - _MAX_GRACE_SECONDS % federation.timing.round_seconds
+    later_time = time + _get_grace(federation)
     return time if _is_anyone_working(federation, time, later_time) else later_time
 
 
@@ -221,13 +225,15 @@ def _accepts_picks(federation: Federation, batch: Batch, time: int, is_scheduled
 
 def _compute_spare_capacities(federation: Federation, batch: Batch, round_time: int) -> np.ndarray:
     """Each site must finish all picks from each release on, between then and the next test."""
+    grace_start = batch.next_test_time - _get_grace(federation)
+    grace_seconds = _add_grace(federation, grace_start) - grace_start
 
     def compute_from(start_time: int) -> np.ndarray:
         (site_days,) = compute_site_days(federation, start_time, [batch.next_test_time])
         # Beyond a working day, a lengthened batch gains time, but no picks.
         stretch = np.clip(site_days.min(), 1, 2**batch.doubling_count)
         share = _LATE_PICK_SHARE if batch.is_late else 1 / stretch
-        return np.asarray(share * compute_capacities(federation, site_days))
+        return np.asarray(share * compute_capacities(federation, site_days, grace_seconds))
 
     capacities, shares = compute_from(round_time), compute_site_shares(federation)
     loads = np.zeros_like(capacities)

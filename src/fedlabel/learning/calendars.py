@@ -15,6 +15,7 @@ OPEN_PAGE_COUNT = 2
 _UNDECLARED_SHIFT_SECONDS = 8 * 3600
 _SHORT_SLOT_SECONDS = 30.0
 """The mean time for a frame. It keeps the wait of a fast site within one round."""
+_PACE_MARGIN = 1.1
 _LONG_SLOT_SECONDS = 120.0
 """Other sites have long batches, so a slot can cover nearly every answer."""
 
@@ -75,8 +76,23 @@ def compute_frame_seconds(member: Member) -> float:
     return compute_staffed_seconds(member) / max(1, get_daily_capacity(member))
 
 
+@functools.lru_cache(maxsize=64)
+def count_present_experts(member: Member) -> float:
+    """Return the experts who label at the same time."""
+    if member.hourly_label_capacity:
+        return min(OPEN_PAGE_COUNT, member.expert_count)
+    hours = compute_staffed_seconds(member) / 3600
+    return _compute_expert_hours(member) / hours if member.shifts else member.expert_count
+
+
+def compute_paced_slot_seconds(member: Member) -> float:
+    """Return the slot of experts who take all of the declared time for each frame."""
+    seconds = count_present_experts(member) * compute_frame_seconds(member)
+    return seconds if member.hourly_label_capacity else _PACE_MARGIN * seconds
+
+
 def _has_short_slots(member: Member) -> bool:
-    is_fast = member.shifts and compute_frame_seconds(member) < _SHORT_SLOT_SECONDS
+    is_fast = compute_paced_slot_seconds(member) < 2 * _LONG_SLOT_SECONDS
     return bool(member.hourly_label_capacity or is_fast)
 
 

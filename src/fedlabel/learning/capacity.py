@@ -11,9 +11,11 @@ from fedlabel.core.mechanisms.barrier import UNCOUNTED_SLOT_COUNT, compute_wait_
 from fedlabel.learning.calendars import (
     OPEN_PAGE_COUNT,
     compute_frame_seconds,
+    compute_paced_slot_seconds,
     compute_slot_seconds,
     compute_staffed_seconds,
     compute_working_days,
+    count_present_experts,
     get_daily_capacity,
     get_overrun_allowance,
 )
@@ -65,27 +67,38 @@ def compute_max_count(
     return np.asarray((capacities / compute_max_shares(federation, min_exclusive_share)).min(-1))
 
 
-def compute_capacities(federation: Federation, site_days: np.ndarray) -> np.ndarray:
+def compute_capacities(
+    federation: Federation, site_days: np.ndarray, grace_seconds: float = 0
+) -> np.ndarray:
     """Apply `compute_capacity` along the last axis of `site_days`."""
     pairs = zip(federation.staffed_members, site_days.T, strict=True)
-    return np.array([compute_capacity(federation, member, days) for member, days in pairs]).T
+    return np.array([compute_capacity(federation, *pair, grace_seconds) for pair in pairs]).T
 
 
-def compute_capacity(federation: Federation, member: Member, days: np.ndarray) -> np.ndarray:
-    """Return the expected picks that `member` can take in a batch of `days` working days."""
-    frame_seconds, slot_seconds = compute_frame_seconds(member), compute_slot_seconds(member)
+def compute_capacity(
+    federation: Federation, member: Member, days: np.ndarray, grace_seconds: float = 0
+) -> np.ndarray:
+    """Return the expected picks that `member` can take in a batch of `days` working days.
+
+    `grace_seconds` after the working time serve the barrier's wait, but label nothing.
+    """
+    frame_seconds, expert_count = compute_frame_seconds(member), count_present_experts(member)
     seconds = days * compute_staffed_seconds(member) - get_release_delay(federation)
-    idle_count, start_seconds = min(OPEN_PAGE_COUNT, member.expert_count), 0.0
+    slot_seconds, start_seconds = compute_slot_seconds(member), 0.0
     if member.hourly_label_capacity:
         start_seconds = min(_MAX_START_SECONDS, _MAX_START_SLOTS * slot_seconds)
-    slot_frames = slot_seconds / idle_count / frame_seconds
+    # Either a few open pages serve the wait, or the whole team does at its declared pace.
+    paced_seconds = compute_paced_slot_seconds(member)
+    page_seconds = slot_seconds / min(OPEN_PAGE_COUNT, expert_count)
+    slot_frames = max(page_seconds, paced_seconds / expert_count) / frame_seconds
     wait_mean, wait_std = compute_wait_moments(federation.privacy)
     allowance, pick_allowance = get_overrun_allowance(member)
-    allowance += idle_count * UNCOUNTED_SLOT_COUNT
+    wait_seconds = (wait_mean + allowance) * slot_frames * frame_seconds
+    wait_seconds += UNCOUNTED_SLOT_COUNT * max(slot_seconds, paced_seconds)
     capacity = _subtract_margin(
-        (seconds - start_seconds / 2) / frame_seconds - (wait_mean + allowance) * slot_frames,
+        (seconds - start_seconds / 2 - max(0, wait_seconds - grace_seconds)) / frame_seconds,
         _BATCH_MARGIN_STDS,
-        (wait_std * slot_frames) ** 2 + (start_seconds / frame_seconds) ** 2 / 12 / idle_count,
+        (wait_std * slot_frames) ** 2 + (start_seconds / frame_seconds) ** 2 / 12 / expert_count,
         pick_cost=1 + pick_allowance * slot_frames,
     )
     if not member.hourly_label_capacity:

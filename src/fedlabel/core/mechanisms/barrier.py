@@ -10,7 +10,7 @@ once. docs/privacy.md has the argument and its conditions.
 
 import math
 from collections.abc import Sequence
-from statistics import NormalDist, median_low
+from statistics import NormalDist
 from typing import NamedTuple
 
 import msgspec
@@ -34,10 +34,10 @@ class QueueProgress(NamedTuple):
     """
 
 
-def scale_slot(declared_seconds: float, answer_seconds: Sequence[float]) -> float:
-    """Double the slot until it is nearest to the median answer, for a team that is slower."""
-    ratio = max(1, median_low(answer_seconds or [0]) / declared_seconds)
-    return math.ldexp(declared_seconds, round(math.log2(ratio)))
+def scale_slot(base_seconds: float, frame_seconds: float) -> float:
+    """Return the shortest power of two times `base_seconds` that covers `frame_seconds`."""
+    exponent = math.ceil(math.log2(max(frame_seconds / base_seconds, 1e-6)))
+    return math.ldexp(base_seconds, exponent)
 
 
 def count_idle_slots(

@@ -1,6 +1,8 @@
 """What the barrier reads of the labeling queue. See `fedlabel.core.mechanisms.barrier`."""
 
+import itertools
 import math
+from statistics import median_low
 
 import msgspec
 from msgspec.structs import replace
@@ -19,17 +21,28 @@ from fedlabel.core.mechanisms.barrier import (
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
 from fedlabel.learning.batching import find_delayed_deadline
-from fedlabel.learning.calendars import compute_slot_seconds, get_overrun_allowance
+from fedlabel.learning.calendars import (
+    compute_paced_slot_seconds,
+    compute_slot_seconds,
+    get_overrun_allowance,
+)
 from fedlabel.learning.capacity import compute_site_shares
 from fedlabel.services.site.assignments import CLAIM_PREFIX, QUEUE_PREFIX, Assignment
 from fedlabel.storage.store.interface import Store, format_descending_key, iterate_items
 
 WAIT_KEY = "labeling/idle_slots"
 """Without it, the site has no wait to serve."""
-_DURATION_PREFIX = "labeling/answer_seconds/"
-"""The time from claim to answer of recent picks, latest round first."""
+_DURATION_PREFIX = "labeling/answer_times/"
+"""The `_AnswerTime` of recent picks, latest first."""
 _RECENT_ANSWER_COUNT = 63
 _MAX_WAIT_STDS = 8
+
+
+class _AnswerTime(msgspec.Struct, frozen=True, order=True):
+    expert: str
+    round_index: int
+    claimed_at: float
+    seconds: float
 
 
 class _Wait(msgspec.Struct, frozen=True):
@@ -44,6 +57,8 @@ class _Wait(msgspec.Struct, frozen=True):
     Otherwise the coordinator could measure a queue by shortening the time for it.
     """
     allowance: float = 0
+    pick_allowance: float = 0
+    paced_slot_seconds: float = 1
     release_revision: int = 0
     """The first empty claim sets it, and scales `slot_seconds`."""
     intervals: dict[str, list[tuple[float, float]]] = {}
@@ -77,7 +92,15 @@ async def create_release_writes(
     allowance, pick_allowance = get_overrun_allowance(member)
     allowance += pick_allowance * loads.item(federation.staffed_members.index(member))
     max_count = compute_max_idle_count(federation.privacy, allowance)
-    wait = _Wait(compute_slot_seconds(member), max_count, time, delay_seconds, allowance)
+    wait = _Wait(
+        compute_slot_seconds(member),
+        max_count,
+        time,
+        delay_seconds,
+        allowance,
+        pick_allowance,
+        compute_paced_slot_seconds(member),
+    )
     return {WAIT_KEY: codec.encode(wait)}
 
 
@@ -85,8 +108,24 @@ def create_answer_writes(claimed: Assignment, time: float | None) -> dict[str, b
     """Note how long the expert took for the first answer to an assignment."""
     if claimed.state != "claimed" or time is None or claimed.claimed_at is None:
         return {}
-    key = format_descending_key(_DURATION_PREFIX, claimed.round_index or 0) + claimed.assignment_id
-    return {key: codec.encode(float(time - claimed.claimed_at))}
+    round_index, start = claimed.round_index or 0, claimed.claimed_at
+    key = format_descending_key(format_descending_key(_DURATION_PREFIX, round_index), int(time))
+    answer = _AnswerTime(claimed.expert or "", round_index, float(start), float(time - start))
+    return {key + claimed.assignment_id: codec.encode(answer)}
+
+
+async def _measure_slot(store: Store, wait: _Wait) -> float:
+    """Fit the slot to the median answer, and to the median time between an expert's claims."""
+    items = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT)
+    answers = sorted(codec.decode(item.value, _AnswerTime) for item in items)
+    gaps = [
+        later.claimed_at - earlier.claimed_at
+        for earlier, later in itertools.pairwise(answers)
+        if (earlier.expert, earlier.round_index) == (later.expert, later.round_index)
+    ]
+    seconds = max(median_low([item.seconds for item in answers] or [0]), median_low(gaps or [0]))
+    scaled_seconds = scale_slot(wait.paced_slot_seconds, seconds / (1 + wait.pick_allowance))
+    return max(wait.slot_seconds, scaled_seconds)
 
 
 async def record_idle_claim(store: Store, expert: str, time: float) -> None:
@@ -94,8 +133,7 @@ async def record_idle_claim(store: Store, expert: str, time: float) -> None:
     while item := await store.get(WAIT_KEY):
         wait = codec.decode(item.value, _Wait)
         if not wait.release_revision:
-            recent = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT)
-            seconds = scale_slot(wait.slot_seconds, [codec.decode(i.value, float) for i in recent])
+            seconds = await _measure_slot(store, wait)
             wait = replace(wait, slot_seconds=seconds, release_revision=item.revision)
         slot_seconds, latest_time = wait.slot_seconds, time + MAX_CLOCK_SKEW_SECONDS
         own = [pair for pair in wait.intervals.get(expert, ()) if pair[0] <= latest_time]
@@ -127,7 +165,7 @@ async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> Queue
     if (count := _count_slots(wait, test.test_time)) >= wait.max_count:
         return QueueProgress(open_count, math.inf)
     answer_seconds = [
-        codec.decode(answer.value, float)
+        codec.decode(answer.value, _AnswerTime).seconds
         async for answer in iterate_items(store, _DURATION_PREFIX)
         if answer.revision > (wait.release_revision or item.revision)
     ]

@@ -6,7 +6,13 @@ import random
 from collections.abc import Callable, Iterator
 
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.learning.calendars import OPEN_PAGE_COUNT, compute_slot_seconds, get_overrun_allowance
+from fedlabel.core.mechanisms.barrier import UNCOUNTED_SLOT_COUNT
+from fedlabel.learning.calendars import (
+    OPEN_PAGE_COUNT,
+    compute_paced_slot_seconds,
+    compute_slot_seconds,
+    get_overrun_allowance,
+)
 from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.tools.simulation.engine import SiteHandle
 from fedlabel.tools.simulation.experts import ExpertTeam, Session
@@ -75,17 +81,23 @@ class SiteStaff:
             else:
                 self._is_queue_empty = True
                 break
+        interval, delay = compute_slot_seconds(self._member), 0.0
+        if session.is_paced:  # Each expert opens the page at their next turn.
+            interval = max(interval, compute_paced_slot_seconds(self._member) / 2)
+            delay = session.frame_seconds
         for expert_index in session.present_experts if self._is_queue_empty else ():
             is_new = expert_index not in self._polling_experts
-            if is_new and len(self._polling_experts) < OPEN_PAGE_COUNT:
+            if is_new and (session.is_paced or len(self._polling_experts) < OPEN_PAGE_COUNT):
                 self._polling_experts.add(expert_index)
-                self._start_process(time, self._poll_queue(site, expert_index, time))
+                self._start_process(time, self._poll_queue(site, expert_index, time, interval))
+                time += delay
 
-    def _poll_queue(self, site: SiteHandle, expert_index: int, time: float) -> Iterator[float]:
+    def _poll_queue(
+        self, site: SiteHandle, expert_index: int, time: float, interval_seconds: float
+    ) -> Iterator[float]:
         """Leave a page open until the next release. Further polls would not count."""
-        polling_experts = self._polling_experts
-        for _ in range(self._max_poll_count):
-            if expert_index not in polling_experts:
-                return
+        experts, slot_count = self._polling_experts, -float(UNCOUNTED_SLOT_COUNT)
+        while expert_index in experts and slot_count * len(experts) < self._max_poll_count:
             site.claim_frame(expert_index, time)
-            yield (time := time + compute_slot_seconds(self._member))
+            slot_count += 0.5
+            yield (time := time + interval_seconds)
