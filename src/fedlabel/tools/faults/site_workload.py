@@ -121,25 +121,24 @@ class SiteWorkload:
         self.busy_time = end_time
         self._busy_experts.add(expert_index)
         self._delay_answer(expert_index)
-        label, choice = parse_true_label(claim.frame_id), self._random.random()
-        if choice < 0.05:  # The expert reloads the page instead of answering.
-            return
-        save_label = partial(self._save_label, expert_index, claim.assignment_id)
         try:
-            save_label(None if choice < 0.08 else label, replace=False)
+            self._send_answers(expert_index, claim.assignment_id, parse_true_label(claim.frame_id))
         except ConflictError:
-            if claim.assignment_id in self.label_changes.changed_ids:
-                return
-            raise
+            if claim.assignment_id not in self.label_changes.changed_ids:
+                raise
+
+    def _send_answers(self, expert_index: int, assignment_id: str, label: int) -> None:
+        if (choice := self._random.random()) < 0.05:  # The expert reloads the page instead.
+            return
+        save_label = partial(self._save_label, expert_index, assignment_id)
+        save_label(None if choice < 0.08 else label, replace=False)
         self._busy_experts.discard(expert_index)
         if choice > 0.95:
             save_label(label, replace=False)
         elif choice > 0.85:
             # Recorded in advance, because a power loss leaves the outcome unknown.
             correction, now = (label + 1) % len(CLASSES), time.time()
-            self._record(
-                events.LabelSave(now, now, self.name, claim.assignment_id, correction, False)
-            )
+            self._record(events.LabelSave(now, now, self.name, assignment_id, correction, False))
             try:
                 save_label(correction, replace=True)
             except ConflictError:  # A round has used the first label, so that one must stay.

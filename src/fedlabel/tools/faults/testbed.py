@@ -127,10 +127,14 @@ class Testbed:
             time.sleep(self.random.uniform(0, _TYPICAL_ROUND_SECONDS))
 
     def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
+        """`timeout_seconds` counts from the start of the round."""
         workload, round_index = self.workload, self.workload.committed_round_index
-        self.wait_until(
-            "a round commits", lambda: workload.committed_round_index > round_index, timeout_seconds
-        )
+
+        def is_committed() -> bool:
+            return workload.committed_round_index > round_index
+
+        self.wait_until("a round starts", lambda: workload.is_round_running or is_committed())
+        self.wait_until("a round commits", is_committed, timeout_seconds)
 
     def wait_for_version(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
         workload, version = self.workload, self.workload.latest_version

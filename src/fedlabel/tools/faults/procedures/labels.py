@@ -27,11 +27,11 @@ def rename_class(operator: Operator) -> None:
 
 
 def cancel_picks(operator: Operator) -> str:
-    """The experts stay away, and the operator cancels what the next round has picked."""
+    """The experts leave after their first frame of a release, and the operator cancels the rest."""
     testbed = operator.testbed
     with operator.reserve_site(FEDERATION) as name, testbed.allow_refusals(name):
-        site, start_time = testbed.workload.sites[name], time.time()
-        testbed.wait_until("picks are released", lambda: testbed.workload.release_time > start_time)
+        site = testbed.workload.sites[name]
+        testbed.wait_for_frame(name, time.time())
         site.are_claims_paused = True
         operator.run_command(name, "queue cancel", "--confirm")
         site.are_claims_paused = False

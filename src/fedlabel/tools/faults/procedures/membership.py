@@ -63,7 +63,7 @@ def remove_sites(operator: Operator, evictions: Sequence[bool]) -> str:
                 testbed.collector.get_site(name).is_evicted = True
             operator.edit_federation("remove-site", name, *["--evict"] * is_evicted)
         # A leaver need not install the file, unless an eviction changes its last round's roster.
-        is_optional = not any(evictions) and testbed.random.random() < 0.5
+        is_optional = not testbed.cluster.federation.evicted_sites and testbed.random.random() < 0.5
         operator.install_federation(skipped_sites=names if is_optional else ())
     operator.wait_for_federation()
     for name in testbed.workload.sites.keys() & names:
