@@ -51,7 +51,9 @@ async def measure_recalls(allocation):
         assert (await alliance.run_next_round()).model_version
         state = alliance.driver.log.state
         strategy = DefaultStrategy(compute_learner_settings(state.federation))
-        _, scores = strategy.score_units(_read_model(state.learner), features, np.ones(len(labels)))
+        scores = strategy.score_units(_read_model(state.learner), features, np.ones(len(labels)))[
+            -1
+        ]
         is_member = (scores.argmax(axis=1) == 0) & ~is_picked
         ranked_rows = np.argsort(np.where(is_member, -scores[:, 0], np.inf))
         for site in alliance.sites.values():

@@ -16,7 +16,7 @@ from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.sections import join_columns
 
 OFFSETS = np.array([-28, -16, -10, -6, -3, -1.2, 0, 1.2, 3, 6, 12])
-GAINS = np.array([0, 0, 0, 0, 0.15, 0.6, 1, 1, 1, 0.6, 0.3])
+GAINS = np.array([0, 0, 0, 0.03, 0.25, 0.6, 1, 1, 1, 0.6, 0.3])
 MIN_SHARES = np.array([2e-5, 1e-4, *[3e-4] * 9])
 """Of the tail budget, for each threshold. Many units pay for the lower ones, so they are coarse."""
 SHARE_RANGE = (0.0012, 0.02)
@@ -28,7 +28,7 @@ RESERVE_SHARE = 0.2
 """A unit with less of its tail budget gets a lower weight, so it can always pay for being counted.
 """
 INITIAL_THRESHOLD = 30.0
-MAX_RESOLVED_CHANGE = 5.9
+MAX_RESOLVED_CHANGE = 2.9
 """It is not on the grid, so that rounding cannot decide the comparison."""
 
 

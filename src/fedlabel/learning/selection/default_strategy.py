@@ -86,6 +86,8 @@ class DefaultStrategy:
         # A young component's logits are low, but the units along it are mostly of its class.
         claims = frames.projections * components.is_confirmed
         is_claimed = claims.max(axis=1) > parameters.claimed_projection
+        # A candidate that points at an unknown cluster would take all of its picks from there.
+        is_claimed |= frames.cluster_rates < 1
         projections[np.ix_(is_claimed, ~components.is_confirmed)] = 0
 
         is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE

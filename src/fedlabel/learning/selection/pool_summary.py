@@ -17,6 +17,7 @@ CLUSTER_SHARE = 0.02
 CLUSTER_COSINE = 0.7
 """Between the frames of one defect and their mean."""
 _NOVELTY_EXPONENT = 0.7
+_MAX_CLUSTER_SHARE = 0.9
 _MASS_GAIN = 0.4
 
 
@@ -47,6 +48,7 @@ def apply_cluster_sum(pool: PoolSummary, total: np.ndarray, max_share: float) ->
     """`total` is in noise standard deviations. One class may be `max_share` of the picks."""
     vector, mass = total[:-1], max(total[-1], 1) / _MASS_GAIN
     signal = math.sqrt(max(vector @ vector - len(vector), 1e-9))
-    share = min(signal / (CLUSTER_COSINE * mass), 1)
-    rate = float(np.clip(max_share / share, 1e-3, 1))
+    share = min(signal / (CLUSTER_COSINE * mass), _MAX_CLUSTER_SHARE)
+    odds_ratio = max_share / max(1 - max_share, 1e-3) * (1 - share) / share
+    rate = float(np.clip(odds_ratio, 1e-3, 1))
     return replace(pool, cluster_direction=vector / np.linalg.norm(vector), cluster_rate=rate)

@@ -34,12 +34,13 @@ from fedlabel.learning.selection.strategies import create_strategy
 from fedlabel.learning.selection.tails import TailSample
 
 MAX_CALIBRATION_COUNT = 4
-MAX_UNRESOLVED_SHARE = 0.3
-"""The calibration is repeated while more of the picks have an imprecise threshold."""
+MAX_UNRESOLVED_COUNT = 45
+MAX_UNRESOLVED_SHARE = 0.4
+"""The calibration is repeated while more picks have an imprecise threshold."""
 MIN_COUNT_SHARE = 0.6
 """While a class is being learned, a release shrinks this far if that raises the class limit."""
 INITIAL_DAY_COUNT = 3
-MIN_LABEL_SHARE = 0.005
+MIN_LABEL_SHARE = 0.015
 """After those days, a class is being learned while a young component gets this share."""
 MIN_FIRST_UNIT_COUNT = 60
 """Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
@@ -234,6 +235,7 @@ def _is_calibrated(selection: Selection, context: RoundContext) -> bool:
     groups = selection.groups
     unresolved_count = groups.target_counts[~groups.is_resolved].sum()
     return selection.round_index == context.round_index and (
-        unresolved_count <= MAX_UNRESOLVED_SHARE * groups.pick_counts.sum()
+        unresolved_count
+        <= min(MAX_UNRESOLVED_SHARE * groups.pick_counts.sum(), MAX_UNRESOLVED_COUNT)
         or selection.calibration_count >= MAX_CALIBRATION_COUNT
     )
