@@ -11,6 +11,7 @@ import math
 import threading
 import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
@@ -71,10 +72,12 @@ def load_site(directory, site, frames):
     """Upload the frames of SITE."""
     cluster = LocalCluster(directory)
     workload, rows = create_workload(cluster, site, frames)
-    with cluster.create_site_client(site) as operator:
-        for first in rows[::UPLOAD_ROWS]:
-            upload_frames(operator, workload, first, min(UPLOAD_ROWS, rows.stop - first))
-            print_event("loaded", min(len(rows), first - rows.start + UPLOAD_ROWS), len(rows))
+
+    def upload_file(first):
+        upload_frames(operator, workload, first, min(UPLOAD_ROWS, rows.stop - first))
+
+    with cluster.create_site_client(site) as operator, ThreadPoolExecutor(4) as executor:
+        list(executor.map(upload_file, rows[::UPLOAD_ROWS]))
 
 
 def advance_clock(cluster, host, round_index, start_time):

@@ -47,6 +47,8 @@ from fedlabel.storage.store.log import ReplicatedLog
 POLL_SECONDS = 0.2
 IDLE_POLL_SECONDS = 0.5
 TAKEOVER_SECONDS = 1.0
+_LONG_HOLD_SECONDS = 2.0
+"""Added to it, since a held reply is no stall. Very short rounds have shorter holds."""
 DELIVERY_WAIT_SECONDS = 3.0
 _REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_sum")
 """Statuses with which a site will never answer the pending step."""
@@ -138,7 +140,7 @@ class RoundDriver:
                 async with asyncio.timeout(IDLE_POLL_SECONDS if is_idle else POLL_SECONDS):
                     await self._wake_event.wait()
             try:
-                if self._wake_event.is_set() or loop.time() - progress_time >= TAKEOVER_SECONDS:
+                if self._wake_event.is_set() or self._is_stalled(loop.time() - progress_time):
                     self._wake_event.clear()
                     await self._try_round()
                 stored = await self._rounds.get_current()
@@ -229,6 +231,13 @@ class RoundDriver:
         if not stored or stored.current.summary.is_delivered:
             return None
         return stored, await self.log.refresh()
+
+    def _is_stalled(self, idle_seconds: float) -> bool:
+        timing = self._get_federation().timing
+        hold_seconds = min(_LONG_HOLD_SECONDS, timing.round_seconds / 30) * (
+            not timing.manual_rounds
+        )
+        return idle_seconds >= TAKEOVER_SECONDS + hold_seconds
 
     def _notify_waiters(self) -> None:
         self._finish_event.set()

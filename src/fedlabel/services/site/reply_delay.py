@@ -1,6 +1,7 @@
 """Delays replies to public instants, so that their timing hides load and label counts."""
 
 import asyncio
+import logging
 import math
 import secrets
 
@@ -34,6 +35,8 @@ _REPEAT_ROUND_COUNT = 12
 _RECOVERY_ROUND_COUNT = 336
 _MAX_BACKOFF_FACTOR = 8
 
+_logger = logging.getLogger(__name__)
+
 
 class HoldBackoff:
     """Lengthens all holds of a server that keeps overrunning them.
@@ -51,6 +54,7 @@ class HoldBackoff:
         age = round_index - self._overrun_round_index
         if is_overrun and 0 < age <= _REPEAT_ROUND_COUNT:
             self.factor = min(2 * self.factor, _MAX_BACKOFF_FACTOR)
+            _logger.warning("replies keep overrunning; holds are now %d times as long", self.factor)
         if is_overrun:
             self._overrun_round_index = self._change_round_index = round_index
         elif round_index - self._change_round_index >= _RECOVERY_ROUND_COUNT:
