@@ -15,7 +15,6 @@ import click
 from benchmarks.hosts.layout import open_deployment
 from fedlabel.client import Client
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.tools.benchmark.resources import wait_for_idle_workers
 from fedlabel.tools.benchmark.results import format_percentiles
 from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.checker import check_promises
@@ -81,7 +80,6 @@ def record_history(directory: Path, seconds: float) -> None:
     recorded = events.read_history(history.path)
     for name in names:
         report_operations(recorded, name)
-    wait_for_idle_workers(cluster)
     collector = Collector(cluster, lambda _, read: read())
     collector.read_logs()
     for name in names:
