@@ -57,8 +57,13 @@ def alter_label_steps(transform):
     def alter(site, _):
         records = site.generations[0].records
         for index, record in enumerate(records):
-            if isinstance(getattr(record.proposal.entry.action, "query", None), LabelQuery):
-                records[index] = replace(record, contribution=transform(record.contribution))
+            if pairs := record.list_paid_queries():
+                first, *others = [
+                    transform(paid) if isinstance(query, LabelQuery) else paid
+                    for query, paid in pairs
+                ]
+                paid = Contribution(parts=(first, *others)) if others else first
+                records[index] = replace(record, contribution=paid)
 
     return alter
 

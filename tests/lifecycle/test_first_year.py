@@ -211,7 +211,8 @@ def list_defects(operators):
     expected = rows["probability_normal"].groupby(rows["group_id"]).min()
     listed = pyarrow.csv.read_csv(operators.directory / "defects.csv").to_pydict()
     # Uploads continue, so the list may also hold groups that `predict` has not seen.
-    required = set(expected.index[expected < 0.999 * expected.reindex(listed["group_id"]).max()])
+    limit = rows["probability_normal"][rows["frame_id"].isin(listed["frame_id"])].max()
+    required = set(expected.index[expected < 0.999 * limit])
     assert len(required) > 50
     assert required <= set(listed["group_id"])
 
