@@ -1,4 +1,4 @@
-"""Forecasts the cadence for other delay costs and exclusive shares. See journal/batches.md."""
+"""Forecasts the cadence of release 0.2.0 for other delay costs. Run it in a checkout of that."""
 
 import itertools
 

@@ -61,7 +61,7 @@ class SiteStaff:
         heapq.heappush(self._events, (time, next(self._process_numbers), process))
 
     def _run_session(self, site: SiteHandle, session: Session) -> Iterator[float]:
-        time = session.start_time
+        time, expert_index = session.start_time, 0
         for expert_index in () if self._is_queue_empty else session.turns:
             if time >= session.end_time:
                 break
@@ -85,7 +85,8 @@ class SiteStaff:
         if session.is_paced:  # Each expert opens the page at their next turn.
             interval = max(interval, compute_paced_slot_seconds(self._member) / 2)
             delay = session.frame_seconds
-        for expert_index in session.present_experts if self._is_queue_empty else ():
+        present = sorted(session.present_experts, key=expert_index.__gt__)
+        for expert_index in present if self._is_queue_empty else ():
             is_new = expert_index not in self._polling_experts
             if is_new and (session.is_paced or len(self._polling_experts) < OPEN_PAGE_COUNT):
                 self._polling_experts.add(expert_index)
