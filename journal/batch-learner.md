@@ -1,5 +1,8 @@
 # Learning from batches, and what the pool can add
 
+This describes release 0.2.0, whose source has the scripts that it names.
+[Running means](running-means.md) has what replaced most of it.
+
 ## Problem
 
 With real teams, feedback comes one to three times a day, in batches of 150 to 1,700 picks, and one
