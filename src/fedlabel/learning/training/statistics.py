@@ -7,6 +7,8 @@ from fedlabel.learning.model.components import Components
 
 MASS_GAIN = 0.3
 """Of the constant column that measures the labels in a sum. It takes 8% of their budget."""
+MIN_PRECISION = 0.01
+"""Without it, a barely significant first sum would make the result sensitive to rounding."""
 MAX_PRECISION = 3e5
 """That of about 1,000 labels. Beyond it old labels fade, so that the model follows drift."""
 SMOOTHING_RATE = 3.0
@@ -64,7 +66,7 @@ def update_means(
     weights = amplitudes * (np.maximum(masses - SMOOTHED_MASS_STD, 0) + prior_masses)
     retained = retentions * means.precisions
     retained *= 1 - recency_weight * weights**2 / (retained + weights**2 + 1e-9)
-    retained = np.minimum(retained, MAX_PRECISION) + 1e-9
+    retained = np.clip(retained, MIN_PRECISION, MAX_PRECISION)
     precisions = retained + weights**2
     return RunningMeans(
         values=((retained * means.values + weights * total) / precisions).astype(np.float32),
