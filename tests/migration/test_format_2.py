@@ -13,12 +13,11 @@ from fedlabel.operations.backup.alliance import read_checkpoint_file, rebuild_al
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.migration import format_2
 from fedlabel.operations.migration.old_log import decode_value, find_old_log
-from fedlabel.services.site.assignments import iterate_assignments
 from fedlabel.storage.node.checked_files import write_checked_file
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import RecordObserver, list_audit_violations, run_round
 from tests.support.old_releases import STOPS, list_items, upgrade_alliance
-from tests.support.protocol import read_site_records
+from tests.support.protocol import get_label_versions, read_site_records
 
 
 def check_stored_fields(actual, expected, path=""):
@@ -68,10 +67,14 @@ async def test_late_batch_keeps_its_noise_and_waits_for_the_late_site():
         assert first_test.contribution.wait_slot_count == old["ledger"]["wait_slot_count"][1]
 
 
-async def test_claim_that_the_release_no_longer_waited_for_is_cancelled():
-    site = (await upgrade_alliance(STOPS["2-finished"])).sites["b"]
-    assignments = [item async for item in iterate_assignments(site.store, "")]
-    assert [item.state for item in assignments if item.expert == "absent_expert"] == ["cancelled"]
+async def test_claim_from_a_closed_batch_delays_no_version_and_can_be_answered():
+    alliance = await upgrade_alliance(STOPS["2-finished"])
+    site, version = alliance.sites["b"], (await run_barrier_round(alliance)).model_version
+    claim = await site.queue.claim("absent_expert")
+    assert version and claim.round_index == 0
+    label = await site.queue.save_label(claim.assignment_id, "absent_expert", 1)
+    await run_barrier_round(alliance, "abcd")
+    assert await get_label_versions(site, [label]) == {version + 1}
 
 
 @pytest.mark.parametrize("step", ["ranges", "final_covariance", "norm"])

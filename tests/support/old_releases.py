@@ -36,7 +36,6 @@ async def read_answers(store):
     return {
         item.assignment_id: (item.frame.frame_id, item.state, item.label, item.first_model_version)
         async for item in iterate_assignments(store, "")
-        if item.expert != "absent_expert"
     }
 
 

@@ -37,7 +37,6 @@ class _Action(msgspec.Struct):
 
 class _Opening(msgspec.Struct):
     round_index: int
-    is_scheduled: bool
     federation: Federation | None
     leaving_sites: tuple[str, ...]
 
@@ -59,8 +58,6 @@ class Entry(msgspec.Struct):
 
 
 class _Round(msgspec.Struct):
-    time: int
-    is_scheduled: bool
     leaving_sites: tuple[str, ...]
     first_candidate_round: int
     has_label_step: bool = False
@@ -139,7 +136,7 @@ class OldPublicState(msgspec.Struct):
         budget = self.compute_budget(_BROAD_SEARCH_PERCENTAGE)
         round_count = max(SECONDS_PER_DAY, lifetime_seconds) / federation.timing.round_seconds
         first_round = self.cohorts.find_first_round(1, budget - budget // math.ceil(round_count))
-        self.round = _Round(self.time, opening.is_scheduled, opening.leaving_sites, first_round)
+        self.round = _Round(opening.leaving_sites, first_round)
         self.departed_sites = self.departed_sites if opening.leaving_sites else ()
 
     def _apply_query(self, current: _Round, query: Query) -> None:

@@ -14,8 +14,6 @@ from fedlabel.operations.migration.old_log import find_old_log, read_value
 from fedlabel.operations.migration.states import convert_public_state, convert_site_state
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.coordinator.rounds import RoundRegistry
-from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment, update_assignments
-from fedlabel.services.site.progress import list_indexed_ids
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import Store
 
@@ -46,17 +44,6 @@ async def migrate_site_store(store: Store) -> None:
             state = convert_site_state(await format_1.replay_site_state(store, found))
         else:
             state = convert_site_state(format_2.replay_site_state(found))
-        await _cancel_expired_claims(store, state.public.batch.first_round_index)
         # The next index, so that an old snapshot at the head is deleted with its frames.
         await log.initialize(state, found.record_count + 1, [], found.head_revision)
     await log.delete_compacted()
-
-
-async def _cancel_expired_claims(store: Store, first_round_index: int) -> None:
-    """The barrier now waits for every claim, so one from a closed batch would block it."""
-
-    def cancel_claim(_: str, old: Assignment | None) -> Assignment | None:
-        is_expired = old and old.state == "claimed" and (old.round_index or 0) < first_round_index
-        return replace(old, state="cancelled") if old and is_expired else None
-
-    await update_assignments(store, await list_indexed_ids(store, CLAIM_PREFIX), cancel_claim)

@@ -27,7 +27,12 @@ from fedlabel.learning.calendars import (
     get_overrun_allowance,
 )
 from fedlabel.learning.capacity import compute_site_shares
-from fedlabel.services.site.assignments import CLAIM_PREFIX, QUEUE_PREFIX, Assignment
+from fedlabel.services.site.assignments import (
+    CLAIM_PREFIX,
+    QUEUE_PREFIX,
+    Assignment,
+    read_assignments,
+)
 from fedlabel.storage.store.interface import Store, format_descending_key, iterate_items
 
 WAIT_KEY = "labeling/idle_slots"
@@ -154,7 +159,10 @@ def _count_slots(wait: _Wait, time: float) -> float:
 
 async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> QueueProgress:
     # A claim moves a pick from the first prefix to the second, so this order misses none.
-    open_count = await store.count_keys(QUEUE_PREFIX) + await store.count_keys(CLAIM_PREFIX)
+    open_count = await store.count_keys(QUEUE_PREFIX)
+    claims = await read_assignments(store, await list_indexed_ids(store, CLAIM_PREFIX))
+    # Release 0.2.0 closed batches with open claims.
+    open_count += sum((claim.round_index or 0) >= batch.first_round_index for claim in claims)
     item = await store.get(WAIT_KEY)
     if item is None:
         return QueueProgress(open_count, math.inf)
