@@ -120,8 +120,9 @@ async def test_old_backup_restores_after_the_upgrade(names, round_count):
     site.participant = site.create_participant()
     await observer.run_rounds(2)
     await observer.check_spend(site, stop["sites"]["b"]["unit_charges"])
-    for assignment_id, (*answer, version) in (await read_answers(site.store)).items():
-        assert expected[assignment_id] in ((*answer, version), (*answer, None))
+    for key, (frame_id, state, label, version) in (await read_answers(site.store)).items():
+        answer = frame_id, state.replace("cancelled", "claimed"), label  # A restore cancels claims.
+        assert expected[key] in ((*answer, version), (*answer, None))
 
 
 @pytest.mark.parametrize("name", ["1-new_units", "2-training-training.gradient"])

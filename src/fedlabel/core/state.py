@@ -56,7 +56,7 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
     next_index: int = 0
     head_digest: bytes = b""
     first_index: int = 0
-    """The number of entries of release 0.1.0. Every member held `min_member_index` of them."""
+    """The number of entries of old releases. Every member held `min_member_index` of them."""
     min_member_index: int = 0
     time: int = 0
     age_seconds: int = 0

@@ -15,6 +15,8 @@ from fedlabel.learning.training.optimizer import create_schedule
 _GRADIENT_PHASE = 2
 _RETAINED_VERSION_COUNT = 100
 _MIN_CONFIRMED_STRENGTH = 0.2
+_NARROW_DIRECTION_COUNT = 64
+"""With fewer, class means are worse than the old gradient steps. See journal/migration.md."""
 
 
 def convert_learner_state(
@@ -40,6 +42,8 @@ def convert_learner_state(
     schedule = replace(create_schedule(), ages=ages, version=version, label_count=assigned_estimate)
     state = write_sections(embedding, components, fit, schedule)
     state |= DefaultLearner(settings).update_state(state)  # It installs `fit.draft`.
+    # The old weights are sums of gradient steps, so further steps must start small.
+    state["Statistics.gradients.precisions"] = components.precisions
     # Units have paid for a running or announced fit of release 0.2.0, so it continues.
     fit = read_section(state | old if "EncoderFit.rho_left" in old else state, EncoderFit)
     fit = replace(
@@ -65,13 +69,14 @@ def convert_classifier(old: LearnerState) -> tuple[Embedding, Components]:
         is_additional = np.tril(classes[:, None] == classes, -1).any(axis=1)
         weights[-1] += 5 * (1 - confidences) * ~is_additional
         biases -= 3 * (1 - strengths) ** 3 * is_additional
+    is_confirmed = strengths > _MIN_CONFIRMED_STRENGTH
     return embedding, replace(
         create_components(embedding, classes),
         weights=weights,
         biases=biases,
-        is_confirmed=strengths > _MIN_CONFIRMED_STRENGTH,
+        is_confirmed=is_confirmed,
         logit_stds=np.maximum(norms / np.sqrt(size + 16), 1, dtype=np.float64),
         confidences=strengths,
-        precisions=information,
+        precisions=information * np.maximum(1, is_confirmed * _NARROW_DIRECTION_COUNT / size) ** 2,
         label_counts=np.sqrt(information),
     )
