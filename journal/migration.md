@@ -52,3 +52,47 @@ manual batch waits an hour for a claim.
 
 A site that missed the last commit stores that version from the converted state, so its weights can differ
 from the other sites' in the last bit.
+
+## From 0.2.0 to format 3
+
+Format 2 has a subset of the new fields, so its log could simply have been continued. Three things ruled
+that out: a pending step belongs to the old learner, the new admission rule replays old openings into other
+cohorts, and the barrier's noise has another key. So both old formats are replayed into the current types,
+and share one conversion and the snapshot installation above. Format 2 is replayed by the current rules
+with two corrections, and a test compares the result with the state that 0.2.0 computed at 27 stops. A copy
+of the old rules would have been about 400 lines.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The open batch's wait | A restart fails the first test for certain, and a second draw is a second charge. | Keep the noise and the counted slots. |
+| Claims that 0.2.0 no longer waited for | Cancelling them. The rolling upgrade then refused an expert's valid label with 409. | They stay answerable, and the barrier skips claims of earlier batches. |
+| A batch that was closed, with training interrupted | Trusting the coordinator, although a site may lack the barrier's sum. | Reopen it. The same test passes again. |
+| An interrupted encoder fit | A restart, for which the pool has too little budget left. | Continue it. |
+
+Real processes also showed that a new site never sent `version_mismatch` for a step of 0.2.0: the reply
+hold decoded the old entry and raised an error.
+
+### The model
+
+The old classifier is the prior of the new running means. That was enough at 64 and 128 features. At 9,
+`shuttle_rare` collapsed as the means replaced the prior. Average precision of seed 0, upgraded after three
+days at 0.957:
+
+| Learner | Conversion | First version | Day 1 | Day 4 |
+|---|---|---|---|---|
+| Running means | The old information as the precision | 0.957 | 0.598 | 0.795 |
+| | The same, with candidates removed from the export | 0.957 | 0.600 | 0.798 |
+| | 10 times the precision | 0.957 | 0.935 | 0.880 |
+| | 100 times | 0.957 | 0.958 | 0.928 |
+| With gradient steps between classes | The old information | 0.768 | 0.704 | 0.831 |
+| | 50 times | 0.768 | 0.858 | 0.906 |
+| | **(64 / width)² times, also as the precision of the gradient steps** | 0.957 | 0.962 | 0.838 |
+
+The first guess, that noisy candidates outranked the confirmed components, was wrong. A factor of 10 at all
+widths slowed the first days of `fashion` (0.698 against 0.725 on day 2), so only narrow models get one. It
+was chosen on these three scenarios, and tested on no other.
+
+The loss on day 4 remains. From scratch, the new learner reaches 0.69 and 0.89 on this scenario after 11
+days, and 0.2.0 reaches 0.95 and 0.98, so a conversion can only delay the gap. Without gradient steps seed 0
+stays at 0.958, but seed 1 still falls to 0.790. Keeping their precision through encoder changes altered
+nothing.
