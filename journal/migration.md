@@ -1,4 +1,4 @@
-# Migrating a running federation from 0.1.0
+# Migrating a running federation
 
 ## Problem
 
