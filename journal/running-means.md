@@ -32,7 +32,10 @@ and a label's weight may follow the current model. Its state is the remaining bu
 already has. The price: a label enters its first version, but gets its full weight only over later ones.
 An import is detected by a count, and gets a whole epoch at once.
 
-TRIAL_TABLE
+For comparison, an idealized simulation of correlated class sums, with exact whitening, thresholds and
+purities, reached 45 on `wardrobe` and 18 on `nonlinear` after 14 days of 16 versions (2 seeds). With
+half of the budget in refits it reached 51 and 11. The prototype had 48 on `wardrobe`, before the
+encoder was fixed, and 71 on `nonlinear`.
 
 ## What is summed
 
