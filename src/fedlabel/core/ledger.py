@@ -163,7 +163,9 @@ class Ledger(msgspec.Struct, frozen=True):
             # budget covers the excess.
             return ledger._charge_tails(public, picks)
         count = self.get_assigned_count(public) + len(picks.units)
-        units = self.units.add_step(public.round_index, picks.units, 0 * picks.charges, True)
+        # A pick may be labeled after the lost charge has expired, so its row keeps a copy.
+        charges = np.full_like(picks.charges, self.get_lost_tail_charge(public))
+        units = self.units.add_step(public.round_index, picks.units, charges, True)
         ledger = replace(ledger, units=units, assigned_count=(public.budget.period_index, count))
         return ledger.raise_max_charge(Purpose.BARRIER, _get_budget(public, Purpose.BARRIER))
 
