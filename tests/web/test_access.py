@@ -44,6 +44,7 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/labeled-frames": OPERATOR,
     "GET /v1/reviews": OPERATOR,
     "GET /v1/defects": OPERATOR,
+    "GET /v1/site-model/onnx": OPERATOR,
     "GET /v1/quality": READERS,
     "PUT /v1/quality/test-file": OPERATOR,
     "DELETE /v1/quality/test-file": OPERATOR,

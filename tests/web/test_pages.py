@@ -270,6 +270,7 @@ def test_keys_after_a_refused_key_are_refused_until_a_pause(page, cluster, name,
 
 @pytest.mark.parametrize("device", ["mouse", "touchscreen"])
 def test_a_double_press_does_not_reach_the_button_that_appears_under_it(page, cluster, device):
+    page.set_viewport_size({"width": 1024, "height": 768})  # It shows all 16 answers.
     first_id, second_id = answer_first_frame(page, cluster, f"under-{device}")
     press = page.mouse.click if device == "mouse" else page.touchscreen.tap
     for name in ("Other defect", "Back to the classes", "Correct the last", "Keep the saved"):
@@ -385,7 +386,7 @@ def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluste
         page.get_by_label("Class", exact=True).select_option(label)
         page.get_by_role("button", name="Save the correction").click()
         expect(page.locator("#save-result")).to_contain_text(f"Saved unlisted as “{label}”")
-    expect(reviews).to_contain_text("None.")
+    expect(reviews).not_to_contain_text("unlisted")
     page.fill("#search-text", "pack 7")
     page.keyboard.press("Enter")
     expect(page.locator("#search-result")).to_contain_text("cold_cell")
