@@ -25,7 +25,7 @@ class LearnerSettings(NamedTuple):
     statistics_rho: float
     """Each unit's lifetime budget for `CountQuery`, `SampleQuery` and `HistogramQuery`."""
     tail_rho: float
-    """The same for `TailHistogramQuery` and `TailQuery`."""
+    """The same for `TailQuery`."""
     training_rho: float
     """The same for `LabelQuery`. A label also gets what its unit has left of `tail_rho`."""
     noise_std: float
@@ -110,7 +110,7 @@ class LabelBatch(NamedTuple):
     features: np.ndarray
     labels: np.ndarray
     versions: np.ndarray
-    """The version that each label entered, or is about to enter with its full effect."""
+    """The version that each label entered, or is about to enter."""
     remaining_rho: np.ndarray
 
 
