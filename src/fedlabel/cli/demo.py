@@ -1,4 +1,4 @@
-"""`fedlabel demo`: one simulated day on a nine-site cluster."""
+"""`fedlabel demo`: one simulated day on a nine-site cluster, with experts on call."""
 
 import shutil
 import tempfile
@@ -35,7 +35,7 @@ def demo(rounds: int, sites: int) -> None:
     with tempfile.TemporaryDirectory(prefix="fedlabel-demo-") as directory:
         print_progress("Generating synthetic frames")
         scenario_directory = Path(directory, "scenario")
-        alliance = AllianceSettings(site_count=sites, round_count=rounds)
+        alliance = AllianceSettings(site_count=sites, round_count=rounds, profile="on-call")
         generate_scenario(scenario_directory, SyntheticSettings(), alliance)
         summary = run_simulation(scenario_directory, Path(directory, "output"), SimulationOptions())
         shutil.copyfile(summary.report, report_path)

@@ -14,12 +14,12 @@ from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import Allocation, PrivacySettings
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.settings import validate_settings
-from fedlabel.tools.simulation.baseline import compute_random_curve
+from fedlabel.tools.simulation.baseline import Baselines
 from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
 from fedlabel.tools.simulation.driver import Simulation
 from fedlabel.tools.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
 from fedlabel.tools.simulation.in_process_engine import create_federation, open_in_process_engine
-from fedlabel.tools.simulation.report import Summary, describe_baseline, write_report
+from fedlabel.tools.simulation.report import Summary, describe_quality, write_report
 from fedlabel.tools.simulation.scenario import Scenario, load_test_set
 
 _EngineOpener = Callable[[Scenario, SimulationOptions, Path], AbstractContextManager[Engine]]
@@ -57,7 +57,7 @@ _LOGGED_ROUND_INTERVAL = 4
 @click.option(
     "--baseline/--no-baseline",
     default=True,
-    help="Repeat the run with random sampling for the report, if the scenario has a test set.",
+    help="Compare with methods that have no privacy, if the scenario has a test set.",
 )
 def simulate(
     scenario: Path,
@@ -105,28 +105,22 @@ def run_simulation(
 
             simulation.run_rounds(engine, report_round)
         result = simulation.save_result(engine, output_directory)
-    random_curve = []
-    if has_baseline and test_set and options.strategy != "random":
-        print_progress("Repeating the run with random sampling, as the report's baseline")
-        random_curve = compute_random_curve(scenario_directory, options, test_set)
+    baselines = {}
+    if has_baseline and test_set and result.labels:
+        print_progress("Fitting the report's baselines, without privacy")
+        pool = Baselines(scenario_directory, scenario, test_set, options.seed)
+        baselines = pool.compute_curves(simulation.round_count)
     print_progress("Writing the report")
-    return write_report(result, test_set, random_curve)
+    return write_report(result, test_set, baselines)
 
 
 def print_summary(summary: Summary) -> None:
     lines = [
         f"{summary.round_count:,} rounds over {summary.frame_count:,} frames: "
         f"{summary.assignment_count:,} assigned, {summary.label_count:,} labeled, "
-        f"model version {summary.model_version}, epsilon spent {summary.epsilon_spent:.2f}"
+        f"model version {summary.model_version}, epsilon spent {summary.epsilon_spent:.2f}",
+        *describe_quality(summary),
     ]
-    if summary.macro_average_precision is not None:
-        lines.append(
-            f"Average precision: {summary.macro_average_precision:.3f} macro, "
-            f"{summary.worst_average_precision:.3f} for the worst class, "
-            f"with {summary.trained_label_count:,} labels in the model"
-        )
     if not summary.trained_label_count:
         lines.append("The run ended during its first batch: a trained model needs more --rounds")
-    if comparison := describe_baseline(summary):
-        lines.append(comparison)
     print_result(summary, "\n".join([*lines, f"Report: {summary.report}"]))

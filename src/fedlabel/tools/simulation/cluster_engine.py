@@ -72,8 +72,11 @@ class _SiteHandle:
     def get_latest_version(self) -> int:
         return int(self._operator.get_model()["version"])
 
-    def download_model(self, version: int) -> bytes:
-        return self._operator.download_model(version)
+    def download_model(self, version: int, with_threshold: bool = False) -> bytes:
+        return self._operator.download_model(version, with_threshold=with_threshold)
+
+    def download_site_model(self) -> bytes:
+        return self._operator.download_site_model()
 
 
 class ClusterEngine:

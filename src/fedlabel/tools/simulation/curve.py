@@ -1,25 +1,39 @@
-"""The learning curve: test-set quality of the exported models against their number of labels."""
+"""Learning curves: the test-set quality of models, by time and by their number of labels."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from onnx.reference import ReferenceEvaluator
 
 from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
-from fedlabel.learning.model.onnx_export import INPUT_NAME
+from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.tools.simulation.result import SimulationResult
 from fedlabel.tools.simulation.scenario import LabeledSet
 
-_MAX_POINT_COUNT = 40
+Predictor = Callable[[np.ndarray], np.ndarray]
+_MAX_POINT_COUNT = 30
 _BATCH_ROW_COUNT = 4096
 
 
 class CurvePoint(NamedTuple):
-    version: int
+    round_index: int
     label_count: int
     class_average_precision: list[float]
     macro_average_precision: float
     worst_average_precision: float
+
+
+def predict_in_batches(predict: Predictor, features: np.ndarray) -> np.ndarray:
+    batches = np.array_split(features, len(features) // _BATCH_ROW_COUNT + 1)
+    return np.concatenate([*map(predict, batches)])
+
+
+def evaluate_model(
+    predict: Predictor, test_set: LabeledSet, round_index: int, label_count: int
+) -> CurvePoint:
+    probabilities = predict_in_batches(predict, test_set.features)
+    precisions = compute_class_average_precision(test_set.labels, probabilities)
+    return CurvePoint(round_index, label_count, precisions.tolist(), *summarize_quality(precisions))
 
 
 def compute_learning_curve(result: SimulationResult, test_set: LabeledSet) -> list[CurvePoint]:
@@ -30,9 +44,6 @@ def compute_learning_curve(result: SimulationResult, test_set: LabeledSet) -> li
 
 
 def evaluate_version(result: SimulationResult, version: int, test_set: LabeledSet) -> CurvePoint:
-    evaluator = ReferenceEvaluator(result.get_model_path(version).read_bytes())
-    batches = np.array_split(test_set.features, len(test_set.features) // _BATCH_ROW_COUNT + 1)
-    outputs = [np.asarray(evaluator.run(None, {INPUT_NAME: batch}))[0] for batch in batches]
-    precisions = compute_class_average_precision(test_set.labels, np.concatenate(outputs))
+    predict = OnnxModel(result.get_model_path(version).read_bytes()).predict_probabilities
     label_count = sum(0 < (row.first_model_version or 0) <= version for row in result.labels)
-    return CurvePoint(version, label_count, precisions.tolist(), *summarize_quality(precisions))
+    return evaluate_model(predict, test_set, result.version_rounds[version], label_count)

@@ -37,11 +37,7 @@ class Simulation:
         self._version_rounds: dict[int, int] = {}
         self._ingestion = [IngestResult()] * len(scenario.sites)
         self._round_seconds: list[float] = []
-        self._labeling_rounds: dict[str, int] = {}
-
-    @property
-    def label_count(self) -> int:
-        return len(self._labeling_rounds)
+        self.label_count = 0
 
     def run_rounds(self, engine: Engine, on_round: Callable[[int], None] = lambda _: None) -> None:
         """Run all rounds. `on_round` gets each round's index after its labeling period."""
@@ -53,7 +49,8 @@ class Simulation:
             self._round_seconds.append(time.perf_counter() - start_time)
             if summary.model_version:
                 self._version_rounds[summary.model_version] = round_index
-            engine.map_sites(functools.partial(self._label_frames, engine, round_index, summary))
+            label_frames = functools.partial(self._label_frames, engine, round_index, summary)
+            self.label_count += sum(engine.map_sites(label_frames))
             on_round(round_index)
 
     def save_result(self, engine: Engine, output_directory: Path) -> SimulationResult:
@@ -65,20 +62,25 @@ class Simulation:
             engine.map_sites(functools.partial(self._collect_site, engine)),
             self._round_seconds,
             engine.sites[0].get_latest_version(),
-            self._labeling_rounds,
             self._version_rounds,
         )
-        model_directory = output_directory / MODEL_DIRECTORY_NAME
-        model_directory.mkdir(parents=True, exist_ok=True)
-        for stale_path in model_directory.glob("*.onnx"):
+        busiest = max(range(len(engine.sites)), key=lambda index: len(result.sites[index].labels))
+        download_model, last = engine.sites[busiest].download_model, result.version_count
+        for stale_path in output_directory.glob(f"{MODEL_DIRECTORY_NAME}/*.onnx"):
             if stale_path.stem.isdigit():
                 stale_path.unlink()
-        for version in range(1, result.version_count + 1):
-            content = engine.sites[0].download_model(version)
-            content = add_metadata(content, FEATURE_NAMES_KEY, self.scenario.feature_names)
-            result.get_model_path(version).write_bytes(content)
+        for version in range(1, last + 1):
+            content = download_model(version, with_threshold=version == last)
+            self._write_model(result.get_model_path(version), content)
+        for site, handle in zip(self.scenario.sites, engine.sites, strict=True):
+            path = output_directory / "site_models" / f"{site.name}.onnx".replace("/", "%2F")
+            self._write_model(path, handle.download_site_model())
         write_tables(result, self._truth.id_type)
         return result
+
+    def _write_model(self, path: Path, content: bytes) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(add_metadata(content, FEATURE_NAMES_KEY, self.scenario.feature_names))
 
     def _upload_arrivals(self, engine: Engine, round_index: int, site_index: int) -> None:
         site_number = self.scenario.sites[site_index].site
@@ -93,10 +95,9 @@ class Simulation:
 
     def _label_frames(
         self, engine: Engine, round_index: int, summary: RoundRow, site_index: int
-    ) -> None:
+    ) -> int:
         staff, site = self._staff[site_index], engine.sites[site_index]
-        frame_ids = staff.work_period(site, round_index, summary.releases_picks)
-        self._labeling_rounds.update(dict.fromkeys(frame_ids, round_index))
+        return len(staff.work_period(site, round_index, summary.releases_picks))
 
     def _collect_site(self, engine: Engine, site_index: int) -> SiteResult:
         site = engine.sites[site_index]

@@ -91,8 +91,10 @@ class SiteHandle(Protocol):
     def get_latest_version(self) -> int:
         """Return the latest version. Versions count from 1, which the first round publishes."""
 
-    def download_model(self, version: int) -> bytes:
+    def download_model(self, version: int, with_threshold: bool = False) -> bytes:
         """Return `version` in ONNX format."""
+
+    def download_site_model(self) -> bytes: ...
 
 
 class Engine(Protocol):

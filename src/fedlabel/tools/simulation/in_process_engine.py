@@ -14,9 +14,11 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Reply, Request, SiteLink
 from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.onnx_export import export_onnx
+from fedlabel.learning.model.onnx_inference import THRESHOLD_KEY, add_metadata
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.labeling import AssignmentPage
+from fedlabel.services.site.local_fits import create_site_model, get_version_threshold
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import IngestResult, read_frame_batches
 from fedlabel.tools.simulation.engine import (
@@ -103,8 +105,15 @@ class InProcessSiteHandle:
     def get_latest_version(self) -> int:
         return self._run(self._site.models.get_latest_version()) or 0
 
-    def download_model(self, version: int) -> bytes:
-        return export_onnx(self._run(self._site.models.get_classifier(version)))
+    def download_model(self, version: int, with_threshold: bool = False) -> bytes:
+        store, classifier = self._site.store, self._run(self._site.models.get_classifier(version))
+        threshold = self._run(get_version_threshold(store, version)) if with_threshold else None
+        return add_metadata(export_onnx(classifier), THRESHOLD_KEY, threshold)
+
+    def download_site_model(self) -> bytes:
+        site, version = self._site, self.get_latest_version()
+        classifier, threshold = self._run(create_site_model(site.store, site.pool, version))
+        return add_metadata(export_onnx(classifier), THRESHOLD_KEY, threshold)
 
     def _read_pages(
         self, list_page: Callable[[str | None], Awaitable[AssignmentPage]]

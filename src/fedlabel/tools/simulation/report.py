@@ -9,17 +9,15 @@ from pathlib import Path
 import msgspec
 
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.tools.simulation.baseline import (
-    BaselineComparison,
-    compare_curves,
-    describe_comparison,
-)
+from fedlabel.tools.simulation.baseline import BASELINE_TITLES
 from fedlabel.tools.simulation.charts import TEMPLATES, Series, render_chart
 from fedlabel.tools.simulation.curve import CurvePoint, compute_learning_curve
 from fedlabel.tools.simulation.result import SimulationResult
 from fedlabel.tools.simulation.scenario import LabeledSet
 
 REPORT_FILE_NAME = "report.html"
+_MIN_LEARNED_PRECISION = 0.1
+_Curves = dict[str, list[CurvePoint]]
 
 
 class Summary(msgspec.Struct, frozen=True):
@@ -40,27 +38,29 @@ class Summary(msgspec.Struct, frozen=True):
     macro_average_precision: float | None
     worst_average_precision: float | None
     class_average_precision: dict[str, float | None]
-    random_baseline: BaselineComparison | None
+    baseline_average_precision: dict[str, float]
+    unlearned_classes: list[str]
+    """The defects with an AP below 0.1, or below half of that of full supervision."""
 
 
 def write_report(
-    result: SimulationResult, test_set: LabeledSet | None, random_curve: list[CurvePoint]
+    result: SimulationResult, test_set: LabeledSet | None, baselines: _Curves
 ) -> Summary:
     """Evaluate the models on `test_set`, and write the report into the output directory."""
     curve = compute_learning_curve(result, test_set) if test_set else []
-    summary = _create_summary(result, curve, random_curve)
+    summary = _create_summary(result, curve, baselines)
     html = TEMPLATES.get_template("report.html.jinja").render(
         result=result,
         scenario=result.scenario,
         options=result.options,
         summary=summary,
         curve=curve,
-        comparison=describe_baseline(summary),
-        random_curve=random_curve,
+        comparisons=describe_quality(summary),
+        baselines={BASELINE_TITLES[name]: points[-1] for name, points in baselines.items()},
         label_counts=Counter(row.label for row in result.labels if row.first_model_version),
         test_counts=Counter(test_set.labels.tolist() if test_set else []),
         charts={
-            "learning": _render_learning_chart(curve, random_curve),
+            "learning": _render_learning_chart(result, {"fedlabel": curve, **baselines}),
             "classes": _render_class_chart(curve, result.scenario.classes),
             "budget": _render_budget_chart(result),
         },
@@ -69,18 +69,28 @@ def write_report(
     return summary
 
 
-def describe_baseline(summary: Summary) -> str | None:
-    if summary.random_baseline is None or summary.macro_average_precision is None:
-        return None
-    return describe_comparison(summary.random_baseline, summary.macro_average_precision)
+def describe_quality(summary: Summary) -> list[str]:
+    if summary.macro_average_precision is None:
+        return []
+    return [
+        f"Average precision: {summary.macro_average_precision:.3f} macro, "
+        f"{summary.worst_average_precision:.3f} for the worst class, "
+        f"with {summary.trained_label_count:,} labels in the model",
+        *(
+            f"{BASELINE_TITLES[name]}, without privacy: {precision:.3f} macro"
+            for name, precision in summary.baseline_average_precision.items()
+        ),
+        f"Classes not learned: {', '.join(summary.unlearned_classes) or 'none'}",
+    ]
 
 
 def _create_summary(
-    result: SimulationResult, curve: list[CurvePoint], random_curve: list[CurvePoint]
+    result: SimulationResult, curve: list[CurvePoint], baselines: _Curves
 ) -> Summary:
     final = curve[-1] if curve else None
     frame_ids = [row.frame_id for row in result.assignments]
-    precisions = map(_replace_nan, final.class_average_precision if final else [])
+    classes, precisions = result.scenario.classes, final.class_average_precision if final else []
+    full = baselines["full"][0].class_average_precision if "full" in baselines else precisions
     return Summary(
         report=result.output_directory / REPORT_FILE_NAME,
         frame_count=sum(site.ingestion.accepted_count for site in result.sites),
@@ -95,8 +105,15 @@ def _create_summary(
         median_round_seconds=statistics.median(result.round_seconds),
         macro_average_precision=_replace_nan(final.macro_average_precision) if final else None,
         worst_average_precision=_replace_nan(final.worst_average_precision) if final else None,
-        class_average_precision=dict(zip(result.scenario.classes, precisions, strict=False)),
-        random_baseline=compare_curves(curve, random_curve),
+        class_average_precision=dict(zip(classes, map(_replace_nan, precisions), strict=False)),
+        baseline_average_precision={
+            name: points[-1].macro_average_precision for name, points in baselines.items()
+        },
+        unlearned_classes=[
+            classes[index]
+            for index in range(1, len(precisions))
+            if precisions[index] < max(_MIN_LEARNED_PRECISION, full[index] / 2)
+        ],
     )
 
 
@@ -104,14 +121,13 @@ def _replace_nan(value: float) -> float | None:
     return None if math.isnan(value) else value
 
 
-def _render_learning_chart(curve: list[CurvePoint], random_curve: list[CurvePoint]) -> str:
-    macro = [(point.label_count, point.macro_average_precision) for point in curve]
-    worst = [(point.label_count, point.worst_average_precision) for point in curve]
-    series = [Series("Macro AP", macro), Series("Worst class", worst)]
-    if random_curve:
-        points = [(point.label_count, point.macro_average_precision) for point in random_curve]
-        series.append(Series("Random: macro AP", points, is_dashed=True))
-    return render_chart(series, "Labels in the model", "Average precision", 1)
+def _render_learning_chart(result: SimulationResult, curves: _Curves) -> str:
+    round_days, series = result.scenario.round_seconds / SECONDS_PER_DAY, []
+    for name, curve in curves.items():
+        points = [(item.round_index * round_days, item.macro_average_precision) for item in curve]
+        points += [(len(result.round_seconds) * round_days, value) for _, value in points[-1:]]
+        series.append(Series(BASELINE_TITLES.get(name, name), points, name in BASELINE_TITLES))
+    return render_chart(series, "Calendar days", "Macro average precision", 1)
 
 
 def _render_class_chart(curve: list[CurvePoint], classes: tuple[str, ...]) -> str:

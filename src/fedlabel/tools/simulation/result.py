@@ -35,8 +35,6 @@ class SimulationResult:
     sites: list[SiteResult]
     round_seconds: list[float]
     version_count: int
-    labeling_rounds: dict[str, int]
-    """The index of the round after which each frame was labeled, by frame id."""
     version_rounds: dict[int, int]
     """The index of the round that published each version."""
 

@@ -127,7 +127,7 @@ class LabeledSet(NamedTuple):
 
 
 class Truth:
-    """The true class of every frame. Only simulated experts may look one up."""
+    """The true class of every frame. Only simulated experts and the baselines may look one up."""
 
     def __init__(self, directory: Path, class_count: int) -> None:
         with name_file_in_errors(directory / TRUTH_FILE_NAME) as path:
@@ -147,6 +147,11 @@ class Truth:
         if row == len(self._ids) or str(self._ids[row]) != frame_id:
             raise InvalidInputError(f"{TRUTH_FILE_NAME} has no row for frame_id {frame_id!r}")
         return int(self._labels[row])
+
+    def get_labels(self, frame_ids: pa.Array) -> np.ndarray:
+        """A frame without a row counts as normal."""
+        rows = np.asarray(pc.index_in(frame_ids, self._ids).fill_null(-1))
+        return np.asarray(np.append(self._labels, 0)[rows])
 
 
 @contextmanager
