@@ -23,7 +23,7 @@ from benchmarks.quality.jobs import METHOD_STAFFINGS, has_breakdown, list_jobs
 from benchmarks.quality.measurement import Job, Measurement
 from benchmarks.quality.results import CLUSTER_DAY_COUNT
 from benchmarks.quality.scenarios.catalog import SCENARIOS, prepare_scenario
-from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, STAFFINGS
+from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, STAFFINGS
 from benchmarks.quality.simulated import measure_simulation
 
 BASELINES = {
@@ -37,7 +37,7 @@ SIMULATION_OPTIONS = {
     "release": "--engine in-process",
     "cluster": f"--engine cluster --rounds {CLUSTER_DAY_COUNT * ROUNDS_PER_DAY}",
 }
-_RELATIVE_DURATIONS = {"all-day": 8, "on-call": 3, "on-call-17": 3, "any": 3}
+_STAFFING_ORDER = "any", "on-call", "uneven", "rationed", "all-day", "sittings", "on-call-17"
 
 
 def prepare_inputs(name: str, data_directory: Path, has_baselines: bool) -> float:
@@ -55,10 +55,10 @@ def estimate_gigabytes(job: Job, pool_gigabytes: float) -> float:
     return (12 if job.method == "cluster" else 0.8) + 1.3 * pool_gigabytes
 
 
-def estimate_duration(job: Job, pool_gigabytes: float) -> float:
-    """Return a relative duration, by which the longest jobs start first."""
-    factor = _RELATIVE_DURATIONS.get(job.staffing, 1) + has_breakdown(job)
-    return (1 + pool_gigabytes) * factor * SCENARIOS[job.scenario].day_count / DAY_COUNT
+def rank_job(job: Job, pool_gigabytes: float) -> tuple[int, int, float]:
+    """Complete one seed and one staffing after another, and start their longest jobs first."""
+    relative_duration = (1 + pool_gigabytes) * SCENARIOS[job.scenario].day_count
+    return job.seed, _STAFFING_ORDER.index(job.staffing), -relative_duration
 
 
 def run_job(job: Job, data_directory: Path, result_directory: Path, executable: Path) -> str:
@@ -170,7 +170,7 @@ def main(
             for name in dict.fromkeys(job.scenario for job in jobs)
         }
         sizes = {name: future.result() for name, future in preparations.items()}
-        jobs.sort(key=lambda job: (job.seed > 0, -estimate_duration(job, sizes[job.scenario])))
+        jobs.sort(key=lambda job: rank_job(job, sizes[job.scenario]))
         job_gigabytes = {job: estimate_gigabytes(job, sizes[job.scenario]) for job in jobs}
         finished_jobs = schedule_jobs(job_gigabytes, submit_job, process_count, max_gigabytes)
         for number, (job, future) in enumerate(finished_jobs, 1):

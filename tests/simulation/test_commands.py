@@ -72,6 +72,11 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     session = onnxruntime.InferenceSession(output / "models" / f"{len(versions)}.onnx")
     inputs = {session.get_inputs()[0].name: np.zeros((4, 3), np.float32)}
     assert session.run(None, inputs)[0].shape == (4, 2)
+    assert 0 < float(session.get_modelmeta().custom_metadata_map["threshold"]) < 1
+    for number in SITE_NUMBERS:
+        session = onnxruntime.InferenceSession(output / "site_models" / f"Plant {number}.onnx")
+        (probabilities,) = session.run(None, {"features": np.float32([[0, 0, 0], [6, 0, 0]])})
+        assert probabilities.argmax(axis=1).tolist() == [0, 1]
 
     events = map(json.loads, (output / "transcript.jsonl").read_text().splitlines())
     assert {event.get("site") for event in events} == {None, "Plant 3", "Plant 5", "Plant 7"}

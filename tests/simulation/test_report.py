@@ -1,63 +1,48 @@
-"""The report's label counts and its comparison with random sampling."""
+"""The report's comparison with methods that have no privacy, on data with a known answer."""
 
-import math
+import json
 
+import numpy as np
 import pandas as pd
 import pytest
 
-from fedlabel.tools.simulation.baseline import compare_curves, describe_comparison
-from fedlabel.tools.simulation.curve import CurvePoint
-from tests.support.commands import run_json_command
+from fedlabel.tools.simulation.baseline import Baselines
+from fedlabel.tools.simulation.scenario import load_scenario, load_test_set
+from tests.support.commands import run_command
 
 
-def create_curve(*precisions):
-    return [
-        CurvePoint(index + 1, 100 * index, [], precision, precision)
-        for index, precision in enumerate(precisions)
-    ]
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    """`hot` is far from the normal rows, and nothing distinguishes `hidden` from them."""
+    directory, rng = tmp_path_factory.mktemp("report"), np.random.default_rng(0)
+    table = pd.DataFrame(rng.normal(size=(12_000, 4)), columns=list("abcd"))
+    table["label"] = rng.choice(["normal", "hot", "hidden"], len(table), p=[0.96, 0.03, 0.01])
+    table["a"] += 8 * (table["label"] == "hot")
+    table.to_csv(directory / "table.csv", index=False)
+    options = "--sites", 3, "--profile", "on-call", "--daily-label-budget", 1000
+    run_command("scenario", "from-table", directory / "table.csv", directory / "scenario", *options)
+    return directory / "scenario"
 
 
-@pytest.mark.parametrize(
-    ("selected", "random", "expected"),
-    [
-        ((0.01, 0.3, 0.5, 0.6), (0.01, 0.1, 0.1, 0.2), "random sampling 300: 200 labels saved"),
-        ((0.01, 0.1, 0.1, 0.2), (0.01, 0.1, 0.3, 0.4), "random sampling 200: 100 labels more"),
-        ((0.01, 0.3, 0.5, 0.6), (0.01, 0.01, 0.01, 0.01), "no saving is stated"),
-    ],
-)
-def test_comparison_states_a_gain_or_a_loss(selected, random, expected):
-    comparison = compare_curves(create_curve(*selected), create_curve(*random))
-    assert expected in describe_comparison(comparison, selected[-1])
-
-
-@pytest.mark.parametrize("random", [(), (0.01,), (math.nan, math.nan)])
-def test_no_comparison_without_a_trained_and_measured_baseline(random):
-    assert compare_curves(create_curve(0.01, 0.5), create_curve(*random)) is None
-
-
-def test_report_pairs_quality_with_trained_labels_and_a_real_random_run(tmp_path):
-    sizes = ("--units", 6000, "--test-units", 2000, "--feature-count", 8, "--sites", 3)
-    run_json_command("scenario", "generate", tmp_path, *sizes, "--rounds", 30)
-    summary, random_summary = (
-        run_json_command(
-            "simulate",
-            tmp_path,
-            "--output",
-            tmp_path / name,
-            "--engine",
-            "in-process",
-            "--strategy",
-            name,
-        )
-        for name in ("default", "random")
-    )
-    baseline = summary["random_baseline"]
-    assert baseline["macro_average_precision"] == random_summary["macro_average_precision"]
-    assert baseline["label_count"] == random_summary["trained_label_count"]
-    trained_count = pd.read_parquet(tmp_path / "default/labels.parquet")[
-        "first_model_version"
-    ].count()
+def test_report_compares_with_non_private_methods_and_names_unlearned_classes(directory, tmp_path):
+    arguments = "--output", tmp_path, "--engine", "in-process", "--rounds", 26, "--json"
+    summary = json.loads(run_command("simulate", directory, *arguments).stdout)
+    expected = dict.fromkeys(["random", "alone", "full"], 0.5)
+    assert summary["baseline_average_precision"] == pytest.approx(expected, abs=0.03)
+    assert summary["unlearned_classes"] == ["hidden"]
+    trained_count = pd.read_parquet(tmp_path / "labels.parquet")["first_model_version"].count()
     assert summary["trained_label_count"] == trained_count < summary["label_count"]
-    report = (tmp_path / "default/report.html").read_text("utf-8")
+    report = (tmp_path / "report.html").read_text("utf-8")
     assert f"Labels in this model</dt><dd>{trained_count:,} " in report
-    assert "<title>Random: macro AP</title>" in report
+    assert "Classes not learned: hidden" in report
+    for title in "Random sampling", "Largest site alone", "Full supervision":
+        assert f"<title>{title}</title>" in report
+
+
+def test_baselines_label_their_share_of_the_budget_during_the_shift(directory):
+    scenario = load_scenario(directory)
+    baselines = Baselines(directory, scenario, load_test_set(directory, scenario), seed=0)
+    assert list(baselines.compute_curves(round_count=15)) == ["full"]
+    curves, share = baselines.compute_curves(48), scenario.sites[0].expert_count / 120
+    assert curves["random"][-1][:2] == pytest.approx((30, 1000), abs=1)
+    assert curves["alone"][-1].label_count == pytest.approx(1000 * share, abs=1)
