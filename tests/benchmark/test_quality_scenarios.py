@@ -118,14 +118,16 @@ def test_only_the_kernel_reference_learns_a_curved_class():
 
 
 def test_a_simulation_is_measured_from_the_outputs_of_the_command(tmp_path):
-    dataset = write_dataset(tmp_path, "manifold", day_count=1, late_defect=None)
+    write_dataset(tmp_path, "manifold", day_count=1, late_defect=None)
+    dataset = Dataset(tmp_path, "on-call")
     executable = Path(sys.executable).with_name("fedlabel")
     measurement = measure_simulation(
-        dataset, executable, ["--engine", "in-process"], has_breakdown=True
+        dataset, executable, ["--engine", "in-process", "--rounds", "26"], has_breakdown=True
     )
     constant, *_, last = measurement.curve
     assert 0 < last.label_count <= measurement.operations.label_count <= 2000
     assert 0 < last.round_index < 48
     assert last.precisions != constant.precisions
+    assert len(measurement.sites) == 9
     assert measurement.stages["fedlabel"] == pytest.approx(last.macro_precision)
     assert measurement.stages["embedding"] > 2 * constant.macro_precision

@@ -27,6 +27,7 @@ def foreign_scenario(tmp_path):
     for index, site in enumerate(SITE_NUMBERS):
         frames[index::3].to_csv(tmp_path / f"{site}.csv", index=False)
     shift = {"start_hour_utc": 0, "duration_hours": 24, "expert_count": 4, "name": "unknown field"}
+    team = {"expert_count": 4, "shifts": [shift], "hourly_label_capacity": 240}
     document = {
         "description": "an unknown field",
         "classes": CLASSES,
@@ -34,10 +35,7 @@ def foreign_scenario(tmp_path):
         "start_time": "2027-12-31T23:00:00Z",
         "round_count": 9,
         "max_labels_per_expert_per_day": 400,
-        "sites": [
-            {"site": n, "name": f"Plant {n}", "expert_count": 4, "shifts": [shift]}
-            for n in SITE_NUMBERS
-        ],
+        "sites": [{"site": n, "name": f"Plant {n}", **team} for n in SITE_NUMBERS],
         "arrival_schedule": [
             {"round_index": 0, "site": n, "path": f"{n}.csv"} for n in SITE_NUMBERS
         ],
@@ -100,9 +98,11 @@ def test_simulate_reports_the_cadence(foreign_scenario):
     path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
     document = json.loads(path.read_text()) | {"round_seconds": 8 * 3600, "round_count": 4}
     document["sites"][0]["shifts"][0]["duration_hours"] = 8
+    for site in document["sites"]:
+        del site["hourly_label_capacity"]
     path.write_text(json.dumps(document))
     result = run_command("simulate", foreign_scenario, "--output", output, "--engine", "in-process")
-    assert "1.0 models a day, at most 24 hours apart" in result.stderr
+    assert "1.0 models a working day, at most 24 hours apart" in result.stderr
     assert "model version 2," in result.stdout
 
 

@@ -118,7 +118,7 @@ class Participant:
             await guard(request, reply)
         public, backoff = self.log.state.public, self._backoff
         interval_seconds = get_reply_interval(federation.timing, public, request, backoff.factor)
-        is_overrun = asyncio.get_running_loop().time() > start_time + interval_seconds
+        is_overrun = asyncio.get_running_loop().time() - start_time > interval_seconds > 0
         if reply.status == "ok":  # A stale request waits for the lock through a later hold.
             backoff.record_reply((request.opening or public).round_index, is_overrun)
         await wait_for_reply_time(start_time, interval_seconds)
