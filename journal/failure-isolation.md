@@ -63,3 +63,7 @@ open question was what a rolled-back import leaves. Putting the pick back into t
 barrier may already have seen the queue without it. And a backup taken during the import would bring the pick
 back after the restore had cancelled the queue, for a second expert. So the pick stays cancelled, and repeating the
 import stores its label.
+
+A review then showed that this is a cancellation in every respect. Which of the import's picks the experts had reached
+depends on the other units in the queue, so one unit moved three labels with their full budgets. A rollback now writes
+the cancellation record, and those labels share one budget.

@@ -47,6 +47,16 @@ async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
     return count
 
 
+async def record_failed_import(store: Store, records: Sequence[Assignment]) -> None:
+    """An import that leaves picks cancelled counts as a cancellation of their rounds."""
+    picks = [item for item in records if item.round_index is not None and not item.was_published]
+    if any(item.state == "cancelled" for item in picks):
+        first, last = (select(item.round_index or 0 for item in picks) for select in (min, max))
+        # This key precedes an operator's, which covers the whole batch and so must prevail.
+        key = f"{_CANCELLATION_PREFIX}-{first:012d}-{last:012d}"
+        await store.commit({}, {key: codec.encode((first, last))})
+
+
 async def find_cancelled_batches(store: Store, labels: Sequence[Assignment]) -> np.ndarray:
     """Return the first round of each label's batch if a cancellation covers it, or else -1."""
     round_indexes = np.array([item.round_index for item in labels], float)

@@ -28,9 +28,11 @@ from fedlabel.services.site.assignments import (
     count_states,
     format_assignment_id,
     format_import_key,
+    read_assignments,
     revert_import,
     update_assignments,
 )
+from fedlabel.services.site.cancellation import record_failed_import
 from fedlabel.services.site.corrections import Correction, apply_correction
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.pool.interface import Frame
@@ -179,7 +181,9 @@ class LabelImporter:
         if revision is None or (units_item := await self._store.get(_UNITS_KEY)) is None:
             return
         units = codec.decode(units_item.value, np.ndarray).tolist()
-        await update_assignments(self._store, list(map(format_assignment_id, units)), revert_record)
+        assignment_ids = list(map(format_assignment_id, units))
+        await record_failed_import(self._store, await read_assignments(self._store, assignment_ids))
+        await update_assignments(self._store, assignment_ids, revert_record)
         # A concurrent rollback of the same import may have rewritten the lock again.
         if (lock := await self._store.get(_LOCK_KEY)) and lock.value == stale_lock.value:
             await self._store.commit({_LOCK_KEY: lock.revision}, _RELEASE_WRITES)
