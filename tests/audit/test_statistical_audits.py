@@ -67,13 +67,16 @@ def test_unit_changes_the_sums_by_at_most_its_charges_only_with_the_barrier(
 @pytest.mark.parametrize("setting", ["open-frames", "cancellations"])
 def test_open_frames_and_cancellations_change_nothing_that_is_not_charged(setting):
     options = WorldOptions(setting, round_count=110, frames_per_site=3000, feature_count=8)
-    result = audit_removal(options, range(1), 1)
-    assert (result.replay_count, result.violation_count) == (6, 0)
+    # A trial whose frame stays open throughout closes no batch, and so has no unit to remove.
+    result = audit_removal(options, range(2), 1)
+    assert result.replay_count >= 6 and result.max_rho > 0.01
+    assert result.violation_count == 0
 
 
 def test_closed_day_does_not_show_where_a_defect_arrives():
     options = WorldOptions("closed-arrivals", True, 170, 800, frames_per_site=3000, feature_count=8)
     result = audit_location(options, range(1), 1)
+    assert result.test_count >= 2
     assert (result.max_rho < 1e-4, result.differing_trial_count) == (True, 0)
 
 

@@ -198,7 +198,7 @@ async def test_cancelling_an_open_frame_closes_the_batch_within_one_units_budget
     accounts = site.participant.log.state.ledger.labels
     norms = np.sqrt(accounts.limits - accounts.charges)
     budget = compute_budgets(alliance.federation.privacy)[Purpose.TRAINING]
-    assert 0 < 16 * norms.sum() <= np.sqrt(budget)
+    assert 0 < 2 * norms.sum() <= np.sqrt(budget)
     with pytest.raises(ConflictError, match="cancelled"):
         await site.queue.save_label(claim.assignment_id, "removed", 1)
 

@@ -25,18 +25,23 @@ RELEASES = (Release(MIDNIGHT, Forecast(45, 4, 0, 0)),)
 BATCH = Batch(0, MIDNIGHT, MIDNIGHT, MIDNIGHT, is_timed=True, is_closed=False, releases=RELEASES)
 
 
+async def create_queue(fields, units):
+    members = tuple(Member(name, name, shifts=(Shift(0, 8, 13),), **fields) for name in "abc")
+    public = PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
+    store = MemoryStore()
+    frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in units]
+    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
+    await create_assignments(store, picks)
+    await store.commit({}, await create_release_writes(store, public, "a", MIDNIGHT))
+    return store
+
+
 async def trace_counts(
     fields, answer_seconds, start_seconds, poll_seconds, test_seconds, rests=False
 ):
     """Return the count at each test. An expert who `rests` saves at once, and pauses afterwards."""
-    members = tuple(Member(name, name, shifts=(Shift(0, 8, 13),), **fields) for name in "abc")
-    public = PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
-    store = MemoryStore()
+    store = await create_queue(fields, answer_seconds)
     queue, counts = LabelingQueue(store), []
-    frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in answer_seconds]
-    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
-    await create_assignments(store, picks)
-    await store.commit({}, await create_release_writes(store, public, "a", MIDNIGHT))
     events = [
         (MIDNIGHT + start, f"expert_{index}", "") for index, start in enumerate(start_seconds)
     ]
@@ -76,6 +81,23 @@ def test_one_of_13_experts_works_at_any_constant_pace(frame_seconds, rests):
     check_removal(
         {"expert_count": 13}, [frame_seconds] * 40, [0], poll_seconds, test_seconds, rests
     )
+
+
+@pytest.mark.parametrize("frame_seconds", [44, 88])
+def test_experts_on_call_pause_after_each_answer(frame_seconds):
+    fields = {"expert_count": 13, "hourly_label_capacity": 240}
+    check_removal(fields, [frame_seconds] * 40, [0, 100], 4, range(0, 6000, 40), True)
+
+
+async def test_frame_that_was_open_at_the_tests_time_counts_if_the_request_comes_later():
+    store = await create_queue({"expert_count": 13}, [1])
+    queue = LabelingQueue(store)
+    claim = await queue.claim("absent", MIDNIGHT)
+    for seconds in range(0, 9000, 60):
+        await queue.claim("present", MIDNIGHT + seconds)
+    await queue.save_label(claim.assignment_id, "absent", 0, now=MIDNIGHT + 9100)
+    tests = [BarrierQuery(MIDNIGHT + seconds, True) for seconds in (9000, 9200)]
+    assert [(await read_progress(store, BATCH, test)).open_count for test in tests] == [1, 0]
 
 
 @settings(derandomize=True, deadline=None, max_examples=30)

@@ -442,6 +442,25 @@ def test_no_frame_is_claimed_for_an_absent_expert(page, cluster, absence):
     assert wait_for_frame(page) == absence
 
 
+def test_unattended_page_that_let_a_frame_wait_makes_no_empty_claims(page, cluster):
+    page.clock.install()
+    open_labeling_page(page, cluster)
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+    page.clock.fast_forward("10:00")
+    for path in "queue", "claims":
+        with page.expect_response(f"**/v1/{path}"):
+            pass
+    queue_frames(cluster, "site_0", ["for-a-colleague"])
+    expect(page.get_by_text("Frames are waiting")).to_be_visible()
+    urls, colleague = [], cluster.create_site_client("site_0", 1)
+    page.on("request", lambda request: urls.append(request.url))
+    colleague.save_label(colleague.claim_assignment()["assignment_id"], CLASSES[0])
+    expect(page.get_by_text("Are you on duty?")).to_be_visible()
+    assert not any(url.endswith("/v1/claims") for url in urls)
+    with page.expect_request("**/v1/claims"):
+        page.mouse.click(100, 300)
+
+
 def test_caps_lock_does_not_change_a_key(page, cluster):
     queue_frames(cluster, "site_0", ["caps-lock"])
     open_labeling_page(page, cluster)

@@ -110,19 +110,18 @@ class Ledger(msgspec.Struct, frozen=True):
         return LabelAccounts(units, zeros, is_unused * limits, labels, versions)
 
     def share_training_budget(
-        self, public: PublicState, labels: LabelAccounts, batches: np.ndarray, is_import: np.ndarray
+        self, public: PublicState, labels: LabelAccounts, batches: np.ndarray
     ) -> LabelAccounts:
         """Charge the labels of cancelled `batches` (else -1) for any change of their set.
 
-        The experts' labels then add up to 1/16 of the norm that the training budget allows, so two
-        sets differ by 1/8. An import keeps under 7/8, and an answer that comes later gets nothing.
+        They then add up to half of the norm that the training budget allows, so two sets differ by
+        at most that budget. A label that comes after the batch's first sum gets nothing.
         """
-        budget = _get_budget(public, Purpose.TRAINING)
-        is_shared = (batches == public.batch.first_round_index) & ~is_import
+        is_shared = batches == public.batch.first_round_index
         is_shared &= not self.labels.find_rows(labels.units[is_shared])[1].any()
-        share = budget // max(1, 16 * int(is_shared.sum())) ** 2
-        charges = labels.limits - is_shared * share - is_import * (budget * 3 // 4)
-        return replace(labels, charges=(batches >= 0) * np.maximum(0, charges))
+        share = _get_budget(public, Purpose.TRAINING) // max(1, 2 * int(is_shared.sum())) ** 2
+        charges = np.maximum(0, labels.limits - is_shared * share)
+        return replace(labels, charges=(batches >= 0) * charges)
 
     def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
         """If the round that has just opened has a cohort, pin the uploads up to `sequence`."""

@@ -119,5 +119,4 @@ class LabelReader:
             is_unused=np.array([not item.was_published for item in saved], np.bool_),
         )
         batches = await find_cancelled_batches(self._store, saved)
-        is_import = np.array([bool(item.import_id and not item.history) for item in saved], bool)
-        return state.ledger.share_training_budget(public, labels, batches, is_import)
+        return state.ledger.share_training_budget(public, labels, batches)

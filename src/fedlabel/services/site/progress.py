@@ -41,6 +41,7 @@ _DURATION_PREFIX = "labeling/answer_times/"
 """The `_AnswerTime` of recent picks, latest first."""
 _RECENT_ANSWER_COUNT = 63
 _MAX_WAIT_STDS = 8
+_MAX_PAUSE_SLOTS = 4
 
 
 class _AnswerTime(msgspec.Struct, frozen=True, order=True):
@@ -157,6 +158,17 @@ def _count_slots(wait: _Wait, time: float) -> float:
     return sum(counts) + sum(slot_time <= time for slot_time in wait.times)
 
 
+def _list_pick_seconds(wait: _Wait, answers: list[_AnswerTime]) -> list[float]:
+    """Return the time from each claim to the expert's next one, or to the answer before a break."""
+    next_claims, seconds = {expert: own[0][0] for expert, own in wait.intervals.items()}, []
+    for answer in sorted(answers, reverse=True):
+        pause = next_claims.get(answer.expert, math.inf) - answer.claimed_at - answer.seconds
+        is_pause = 0 < pause <= _MAX_PAUSE_SLOTS * wait.slot_seconds
+        seconds.append(answer.seconds + (pause if is_pause else 0))
+        next_claims[answer.expert] = answer.claimed_at
+    return seconds
+
+
 async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> QueueProgress:
     # A claim moves a pick from the first prefix to the second, so this order misses none.
     open_count = await store.count_keys(QUEUE_PREFIX)
@@ -170,14 +182,17 @@ async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> Queue
     # A receipt after the test has no idle slots before it, unless a clock was wrong.
     if wait.received_at <= test.test_time < batch.deadline + wait.delay_seconds:
         return QueueProgress(open_count, -math.inf)
-    if (count := _count_slots(wait, test.test_time)) >= wait.max_count:
-        return QueueProgress(open_count, math.inf)
-    answer_seconds = [
-        codec.decode(answer.value, _AnswerTime).seconds
+    answers = [
+        codec.decode(answer.value, _AnswerTime)
         async for answer in iterate_items(store, _DURATION_PREFIX)
         if answer.revision > (wait.release_revision or item.revision)
     ]
-    unused_count = count_unused_allowance(wait.allowance, answer_seconds, wait.slot_seconds)
+    if wait.received_at <= test.test_time:
+        open_count += sum(item.claimed_at + item.seconds > test.test_time for item in answers)
+    if (count := _count_slots(wait, test.test_time)) >= wait.max_count:
+        return QueueProgress(open_count, math.inf)
+    pick_seconds = _list_pick_seconds(wait, answers)
+    unused_count = count_unused_allowance(wait.allowance, pick_seconds, wait.slot_seconds)
     return QueueProgress(open_count, max(0, count - unused_count))
 
 

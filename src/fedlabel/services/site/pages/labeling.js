@@ -27,6 +27,7 @@ let viewController = new AbortController();
 let shownAssignment = null;
 let hasOpenFrame = false;
 let lastInputTime = Date.now();
+let lastDeclineTime = -Infinity;
 let pendingSave = Promise.resolve();
 
 function showSaveState(tone, textContent) {
@@ -92,7 +93,10 @@ async function claimFrame(signal) {
   const isOffDuty = getElement("stop").checked || document.hidden;
   const mayBeAbsent = isOffDuty || Date.now() - lastInputTime > UNATTENDED_MS;
   let queue = mayBeAbsent ? await callSite("GET", "/v1/queue", signal) : null;
-  if (!isOffDuty && !queue?.queued_count) {
+  // Only an expert who would have taken a frame may count as idle. See docs/privacy.md.
+  if (!isOffDuty && queue?.queued_count) lastDeclineTime = Date.now() - UNATTENDED_MS;
+  const hasDeclined = lastDeclineTime > lastInputTime;
+  if (!isOffDuty && !hasDeclined && !queue?.queued_count) {
     const assignment = await callSite("POST", "/v1/claims", signal);
     if (assignment) return assignment;
   }
@@ -101,6 +105,8 @@ async function claimFrame(signal) {
     showMessage("You have stopped", "Close the page, or clear “Stop after this frame” to go on.");
   } else if (queue.queued_count) {
     showMessage("● Frames are waiting", "Click anywhere or press Enter to start.");
+  } else if (hasDeclined) {
+    showMessage("● Are you on duty?", "Click anywhere or press Enter, so that the batch can close.");
   } else {
     showMessage("No frames to label", ...describeEmptyQueue(queue));
   }
