@@ -50,7 +50,7 @@ def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
 
 
 def _create_site_spec(name: str, expert_count: int, worker_count: int = 2) -> SiteSpec:
-    calendar = Member("", "", shifts=(ALL_DAY,), daily_label_capacity=_DAILY_LABEL_BUDGET)
+    calendar = Member("", "", shifts=(ALL_DAY,), daily_label_capacity=4 * _DAILY_LABEL_BUDGET)
     calendar = replace(calendar, monthly_frame_count=int(2e6 * get_site_weight(name)))
     return SiteSpec(name, worker_count, expert_count, calendar)
 

@@ -19,7 +19,7 @@ _MEAN_THINK_SECONDS = 0.5
 _FAST_THINK_SECONDS = 0.03
 _POLL_SECONDS = 0.1
 _IDLE_SECONDS = 1.0
-_ABSENCE_PROBABILITY = 0.03
+_ABSENCE_PROBABILITY = 0.005
 _ABSENCE_SECONDS = 7 * 3600
 _INITIAL_UPLOAD_COUNT = 10
 
@@ -65,8 +65,8 @@ class SiteWorkload:
         self.clients.start_loop(self.read_privacy, _IDLE_SECONDS)
         self.clients.start_loop(self._read_model, _POLL_SECONDS)
         for index in range(self._expert_count):
-            # Expert 0 hardly pauses, which measures the length of every outage.
-            pause_seconds = _IDLE_SECONDS if index else _FAST_THINK_SECONDS
+            # Two experts hardly pause, which serves the barrier's wait and measures every outage.
+            pause_seconds = _IDLE_SECONDS if index > 1 else _FAST_THINK_SECONDS
             self.clients.start_loop(partial(self._label_frame, index), pause_seconds)
 
     def start_label_changes(self) -> None:

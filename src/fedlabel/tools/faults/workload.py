@@ -16,8 +16,8 @@ _ROUND_POLL_SECONDS = 0.2
 _MAX_SCHEDULER_WAIT_SECONDS = 5.0
 _MAX_QUEUE_WAIT_SECONDS = 30.0
 _MAX_SKIPPED_ROUND_COUNT = 15
-_IDLE_STEP_COUNT = 48
-_IDLE_STEP_SECONDS = 300
+_IDLE_STEP_COUNT = 72
+_IDLE_STEP_SECONDS = 150
 """The calendar advances in such steps, so that the barrier sees the experts idle for hours."""
 
 
