@@ -133,6 +133,7 @@ class LearnerRun:
             # A manual round admits the uploads at once.
             opening = Opening(self.site.public.round_index + 1, not rows, self.federation)
             picks = asyncio.run(self._run_steps(opening, max_step_count))
+        assert not self.forecast or self.forecast.pick_count <= limits.max_count
         self._time += round(days * SECONDS_PER_DAY)
         picked_rows = np.array([int(frame.frame_id) for frame in picks], int)
         self.save_labels(picked_rows)

@@ -1,5 +1,6 @@
 """The audit of one site's own store and outbound logs."""
 
+import hashlib
 import math
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -70,5 +71,8 @@ async def audit_site(
             f"the ledger reports epsilon {ledger.epsilon_spent}, but the log gives "
             f"{recomputed.epsilon_spent}"
         )
-    counts = first_state.public.next_index, len(auditor.message_digests), len(sent)
+    # The empty answer that ends a round without picks is sent as an acknowledgement.
+    empty_digest = hashlib.sha256().hexdigest()
+    stored_count = sum(digest != empty_digest for digest in auditor.message_digests.values())
+    counts = first_state.public.next_index, stored_count, len(sent)
     return SiteAudit(*counts, recomputed, ledger, violations)
