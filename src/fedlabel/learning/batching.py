@@ -39,6 +39,8 @@ _MIN_FIRST_COUNT = 150
 """Fewer first labels show no class above the noise, so small teams get up to a day for them."""
 _MAX_GRACE_SECONDS = 9000
 """If nobody works after a deadline, it is this much later, so that the last wait can end."""
+_PLANNED_GRACE_SHARE = 0.6
+"""The rest is a margin for the error of a plan, which the budget does not bound for slow teams."""
 _MAX_LENGTHENED_DAYS = 4
 _LATE_PICK_DAYS = 5
 _LATE_PICK_SHARE = 0.9
@@ -226,7 +228,7 @@ def _accepts_picks(federation: Federation, batch: Batch, time: int, is_scheduled
 def _compute_spare_capacities(federation: Federation, batch: Batch, round_time: int) -> np.ndarray:
     """Each site must finish all picks from each release on, between then and the next test."""
     grace_start = batch.next_test_time - _get_grace(federation)
-    grace_seconds = _add_grace(federation, grace_start) - grace_start
+    grace_seconds = _PLANNED_GRACE_SHARE * (_add_grace(federation, grace_start) - grace_start)
 
     def compute_from(start_time: int) -> np.ndarray:
         (site_days,) = compute_site_days(federation, start_time, [batch.next_test_time])
