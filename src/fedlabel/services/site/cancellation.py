@@ -48,9 +48,9 @@ async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
 
 
 async def record_failed_import(store: Store, records: Sequence[Assignment]) -> None:
-    """An import that leaves picks cancelled counts as a cancellation of their rounds."""
+    """A failed import cancels its picks. It counts so even if the experts had answered them all."""
     picks = [item for item in records if item.round_index is not None and not item.was_published]
-    if any(item.state == "cancelled" for item in picks):
+    if picks:
         first, last = (select(item.round_index or 0 for item in picks) for select in (min, max))
         # This key precedes an operator's, which covers the whole batch and so must prevail.
         key = f"{_CANCELLATION_PREFIX}-{first:012d}-{last:012d}"
