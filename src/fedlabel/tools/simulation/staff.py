@@ -34,6 +34,8 @@ class SiteStaff:
         allowance, pick_allowance = get_overrun_allowance(self._member)
         allowance += pick_allowance * scenario.daily_label_budget / len(scenario.sites)
         self._max_poll_count = compute_max_idle_count(privacy, allowance)
+        if not (site.hourly_label_capacity or site.works_in_sittings):
+            self._max_poll_count *= 4  # The site lengthens its slot if the pace is uneven.
         self._polling_experts: set[int] = set()
         self._is_queue_empty = True
         self._events: list[tuple[float, int, Iterator[float]]] = []
