@@ -101,10 +101,6 @@ def whiten_compressed(embedding: Embedding, compressed: np.ndarray) -> np.ndarra
     return whitened
 
 
-def whiten_features(embedding: Embedding, raw: np.ndarray) -> np.ndarray:
-    return whiten_compressed(embedding, compress_features(embedding, raw))
-
-
 def _compute_products(directions: np.ndarray) -> np.ndarray:
     first, second, means, gains = create_product_terms(directions.shape[1])
     products: np.ndarray = (directions[:, first] * directions[:, second] - means) * gains

@@ -1,7 +1,7 @@
 """Exports a classifier as an ONNX model that takes raw features."""
 
 import numpy as np
-from onnx import NodeProto, TensorProto, helper, numpy_helper
+from onnx import NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
 
 from fedlabel.learning.model.classifier import Classifier, KernelTerm
 from fedlabel.learning.model.embedding import (
@@ -84,6 +84,10 @@ def _add_probabilities(graph: _GraphBuilder, classifier: Classifier, embedded: s
     return add_node("Min", add_node("MatMul", softmax, classifier.create_class_indicators()), 1.0)
 
 
+def _describe_matrix(name: str, column_count: int) -> ValueInfoProto:
+    return helper.make_tensor_value_info(name, TensorProto.FLOAT, ["N", column_count])
+
+
 def export_onnx(classifier: Classifier) -> bytes:
     """Return a model from float32 `[N, feature_count]` to `[N, class_count]` probabilities."""
     builder = _GraphBuilder()
@@ -91,16 +95,8 @@ def export_onnx(classifier: Classifier) -> bytes:
     graph = helper.make_graph(
         [*builder.nodes, helper.make_node("Identity", [output], [OUTPUT_NAME])],
         "fedlabel",
-        [
-            helper.make_tensor_value_info(
-                INPUT_NAME, TensorProto.FLOAT, ["N", classifier.feature_count]
-            )
-        ],
-        [
-            helper.make_tensor_value_info(
-                OUTPUT_NAME, TensorProto.FLOAT, ["N", classifier.class_count]
-            )
-        ],
+        [_describe_matrix(INPUT_NAME, classifier.feature_count)],
+        [_describe_matrix(OUTPUT_NAME, classifier.class_count)],
         builder.initializers,
     )
     model = helper.make_model(

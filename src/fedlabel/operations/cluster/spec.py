@@ -10,7 +10,7 @@ import msgspec
 from fedlabel.core.federation import Member
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import Role
-from fedlabel.storage.node.files import write_private_json
+from fedlabel.storage.node.files import read_json, write_private_json
 
 DEFAULT_SITE_COUNT = 9
 DEFAULT_WORKER_COUNT = 2
@@ -98,16 +98,13 @@ def get_description_file(directory: Path) -> Path:
 
 
 def read_description(directory: Path) -> ClusterDescription:
-    path = get_description_file(directory)
     try:
-        return msgspec.json.decode(path.read_bytes(), type=ClusterDescription)
+        return read_json(get_description_file(directory), ClusterDescription)
     except FileNotFoundError as error:
         raise InvalidInputError(
             f"{directory} holds no cluster; create one with `fedlabel cluster up --directory DIR "
             "--classes A,B --feature-count N`"
         ) from error
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"{path} is invalid: {error}") from error
 
 
 def write_description(directory: Path, description: ClusterDescription) -> None:

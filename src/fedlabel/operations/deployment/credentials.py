@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
@@ -11,12 +11,10 @@ from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.config import generate_token
-from fedlabel.storage.node.files import write_private_json
+from fedlabel.storage.node.files import read_json, write_private_json
 
 CLIENT_FILE_NAME = "client.json"
 RETRY_SECONDS = 10
-
-T = TypeVar("T")
 
 
 class Service(msgspec.Struct, omit_defaults=True):
@@ -36,13 +34,6 @@ class _Cluster(msgspec.Struct):
     sites: list[Service]
 
 
-def _read_json(path: Path, value_type: type[T]) -> T:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"{path} is invalid: {error}") from error
-
-
 class StoredCredentials:
     """`is_coordinator` selects a local cluster's coordinator if `site_name` is absent."""
 
@@ -52,7 +43,7 @@ class StoredCredentials:
         self.path = directory / CLIENT_FILE_NAME
         self._json_keys: Sequence[str | int] = ()
         if self.path.exists():
-            self._service = _read_json(self.path, Service)
+            self._service = read_json(self.path, Service)
             self.ca_file = directory / self._service.ca_file
         else:
             self._read_cluster_file(directory, site_name, is_coordinator)
@@ -62,7 +53,7 @@ class StoredCredentials:
         self.path = directory / "cluster.json"
         if not self.path.exists():
             raise InvalidInputError(f"--directory {directory} holds no cluster.json or client.json")
-        cluster = _read_json(self.path, _Cluster)
+        cluster = read_json(self.path, _Cluster)
         names = [service.name for service in cluster.sites]
         self.ca_file = directory / cluster.ca_file
         if is_coordinator and not site:
@@ -109,7 +100,7 @@ class StoredCredentials:
 
     def _store_tokens(self, token: str, pending_token: str) -> None:
         self._service.operator_token, self._service.pending_operator_token = token, pending_token
-        document = _read_json(self.path, dict[str, Any])
+        document = read_json(self.path, dict[str, Any])
         fields: Any = document
         for key in self._json_keys:
             fields = fields[key]

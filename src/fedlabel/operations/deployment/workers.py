@@ -28,10 +28,6 @@ def _read_server(organization: Organization) -> NodeConfig:
     raise InvalidInputError(f"{organization.directory} is not a site; only sites have workers")
 
 
-def _get_peer(config: NodeConfig) -> Peer:
-    return Peer(config.name, Address(config.host, config.listen_address.port))
-
-
 def _create_worker(organization: Organization, host: str, port: int | None) -> NodeConfig:
     server, configs = _read_server(organization), organization.read_configs()
     ports = [(node.control_listen_address or node.listen_address).port for node in configs]
@@ -67,7 +63,8 @@ def add_worker(organization: Organization, host: str | None, port: int | None = 
         ]
         config = unlisted[0] if unlisted else _create_worker(organization, host, port)
         write_units(organization)
-        workers = (*current.workers, _get_peer(config))
+        peer = Peer(config.name, Address(config.host, config.listen_address.port))
+        workers = (*current.workers, peer)
         write_toml(get_worker_list_file(server), replace(current, workers=workers))
         return config
 

@@ -146,10 +146,6 @@ def format_assignment_id(unit: int) -> str:
     return f"{unit:016x}"
 
 
-def format_queue_prefix(round_index: int) -> str:
-    return f"{QUEUE_PREFIX}{round_index:012d}/"
-
-
 def check_guards(regression: Item | None, departure: Item | None) -> None:
     if regression:
         raise ConflictError(REGRESSION_MESSAGE)
@@ -167,7 +163,7 @@ def create_writes(old: Assignment | None, new: Assignment) -> dict[str, bytes | 
 def _create_index_entries(assignment: Assignment) -> dict[str, bytes]:
     assignment_id = assignment.assignment_id
     if assignment.state == "queued":
-        queue_prefix = format_queue_prefix(assignment.round_index or 0)
+        queue_prefix = f"{QUEUE_PREFIX}{assignment.round_index or 0:012d}/"
         return {queue_prefix + assignment_id: codec.encode(assignment_id)}
     if assignment.state == "claimed":
         return {f"{CLAIM_PREFIX}{assignment.expert}": codec.encode(assignment_id)}

@@ -62,7 +62,7 @@ class LabelingQueue:
         while True:
             if not is_known_idle and (assignment := await self._resume_claim(expert)):
                 return assignment
-            if item := await self._take_queued_item(expert):
+            if item := await self._take_queued_item():
                 if assignment := await self._commit_claim(item, expert, now):
                     return assignment
             elif not is_known_idle:
@@ -205,7 +205,7 @@ class LabelingQueue:
     async def get_counts(self) -> LabelingCounts:
         return await self.importer.get_counts()
 
-    async def _take_queued_item(self, expert: str) -> Item | None:
+    async def _take_queued_item(self) -> Item | None:
         """Return the first queued assignment, which may be stale, or `None` if there is none now.
 
         The order is fixed, so that one more pick only delays the others. Claims share one listing.

@@ -45,6 +45,13 @@ def write_private_json(path: Path, document: object) -> None:
     write_file(path, msgspec.json.format(msgspec.json.encode(document)), PRIVATE_MODE)
 
 
+def read_json(path: Path, value_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{path} is invalid: {error}") from error
+
+
 def _drop_nulls(value: Any) -> Any:
     if isinstance(value, dict):
         return {key: _drop_nulls(item) for key, item in value.items() if item is not None}

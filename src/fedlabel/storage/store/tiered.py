@@ -49,7 +49,6 @@ def _drop_internal_items(items: Iterable[Item]) -> list[Item]:
 class TieredStore(EtcdStore):
     def __init__(self, config: NodeConfig, gateway: Gateway) -> None:
         super().__init__(gateway)
-        self._etcd = EtcdStore(gateway)
         self._archive = ArchiveReader(config, gateway)
         self._is_archive_in_use = False
 
