@@ -35,3 +35,13 @@ async def test_prefetch_changes_no_entry_and_no_pick():
         units = sorted(item.frame.unit for item in await list_assignments(alliance))
         results.append((alliance.driver.log.state.head_digest, units))
     assert results[0] == results[1] and results[0][1]
+
+
+async def test_prefetch_fills_the_caches_that_replace_those_of_an_erasure():
+    alliance = await create_scheduled_alliance()
+    site = alliance.sites["a"]
+    prefetcher = RoundPrefetcher(site.participant, site.pool, ExactNoise(), lambda: alliance.time)
+    await site.participant.release_frames()
+    empty_reader = site.participant.builder.pool_reader
+    await prefetcher.prefetch_round()
+    assert site.participant.builder.pool_reader is not empty_reader

@@ -120,7 +120,7 @@ class Participant:
         interval_seconds = get_reply_interval(federation.timing, public, request, backoff.factor)
         is_overrun = asyncio.get_running_loop().time() - start_time > interval_seconds > 0
         if reply.status == "ok":  # A stale request waits for the lock through a later hold.
-            backoff.record_reply((request.opening or public).round_index, is_overrun)
+            backoff.record_reply(public.round_index, is_overrun)
         await wait_for_reply_time(start_time, interval_seconds)
         return reply
 

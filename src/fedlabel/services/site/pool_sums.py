@@ -225,5 +225,5 @@ class PoolReader:
     async def _get_scan(self, state: SiteState, query: Query) -> Scan:
         request, public = create_scan_request(state, self._site_name, query), state.public
         scored = replace(request, scorer=replace(request.scorer, next_encoder=None))
-        key = _compute_key(scored, public.round_index, public.federation)
+        key = _compute_key(scored, public.lineage, public.federation)
         return await self._memoize_call(key, lambda: self._pool.scan(request))

@@ -49,7 +49,7 @@ class RoundPrefetcher:
     def __init__(
         self, participant: Participant, pool: Pool, noise: ExactNoise, clock: Clock
     ) -> None:
-        self._builder = participant.builder
+        self._participant = participant
         self._log = participant.log
         self._pool = pool
         self._noise = noise
@@ -77,7 +77,7 @@ class RoundPrefetcher:
             await self._fill_caches(state, tick_time)
 
     async def _fill_caches(self, head: SiteState, tick_time: int) -> None:
-        sequence, builder = await self._pool.get_sequence(), self._builder
+        sequence, builder = await self._pool.get_sequence(), self._participant.builder
         state, step = await asyncio.to_thread(predict_step, head, tick_time, sequence)
         honest_site_count = state.public.get_federation().honest_site_count
         self._noise.reserve_gaussian(step.get_length(), honest_site_count)

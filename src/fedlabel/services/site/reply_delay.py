@@ -48,9 +48,13 @@ class HoldBackoff:
     def __init__(self) -> None:
         self.factor = 1
         self._overrun_round_index = -math.inf
-        self._change_round_index = -1
+        self._change_round_index = self._last_round_index = -1
+        self._round_count = 0
 
-    def record_reply(self, round_index: int, is_overrun: bool) -> None:
+    def record_reply(self, logged_round_index: int, is_overrun: bool) -> None:
+        """Rounds are counted here, because the coordinator may skip indexes."""
+        self._round_count += logged_round_index != self._last_round_index
+        round_index, self._last_round_index = self._round_count, logged_round_index
         age = round_index - self._overrun_round_index
         if is_overrun and 0 < age <= _REPEAT_ROUND_COUNT:
             self.factor = min(2 * self.factor, _MAX_BACKOFF_FACTOR)
