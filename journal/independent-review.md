@@ -4,7 +4,7 @@ Release 0.3.0 changed the barrier, cancellations, the verification of sums, repl
 the learner together. A model that wrote none of this code compared `docs/privacy.md` with the source,
 step by step, and then read the fixes. This is not an external review, and it proves nothing.
 
-The first pass read commit 9a81f41, and the last one d212454. Reproductions ran the real queue, barrier
+The first pass read commit 9a81f41, and the last one f345919. Reproductions ran the real queue, barrier
 count and ledger on an in-memory store, each twice: with and without one pick. They ran no whole round,
 cluster or browser, and measured no reply time. B is the training budget.
 
@@ -18,8 +18,8 @@ cluster or browser, and measured no reply time. B is the training budget.
 | An expert on call pauses between frames. The slot covered two thirds of the median gap, and the allowance counted no pause. | 1.47 slots at 44 s and 88 s a frame, with all stated conditions true | Pauses of up to four slots count. Now 1.00. |
 | A test read the open frames when its request arrived, not at its public time. | The same test saw one open frame on time, and none 100 s later. | Later answers count as open. Now one in both. |
 | The charge for a restore's lost tail step expired with the pool, while a pick could still inherit its tail budget. | Read only | The pick's row keeps the charge. |
-| Each erasure replaced the participant's `RecordBuilder`, and the prefetcher kept filling the old one. Every later round had cold caches. | Read only | Open at d212454. |
-| The page described replies of 5 s, and sums that every site verifies whole. | Read only | Open at d212454. |
+| Each erasure replaced the participant's `RecordBuilder`, and the prefetcher kept filling the old one. Every later round had cold caches. | Read only | It now fills the current one. |
+| The page described replies of 5 s, and sums that every site verifies whole. | Read only | Open at f345919. |
 
 The first fix for failed imports recorded a cancellation only if a pick was still unanswered. One more
 pick could decide that, and so move every label of the round. The record is now unconditional.
@@ -49,7 +49,7 @@ These follow from reading, and none was reproduced.
 
 - A site runs the step after a sum that is false outside its own part. A deviating coordinator can so
   choose a stratum's tail, and see from a doubled reply time whether that site has many units in it. It
-  can also cause cold caches by skipping a round index. No sum is opened, but the time is that of one site.
+  can also empty the caches by an abort. No sum is opened, but the time is that of one site.
 - An import that answers an open frame between the prepare phase and the test lets the batch close
   without that label. Which frame is open depends on the other picks.
 - A label that is imported for a cancelled pick after the batch's first sum has no budget. It is listed
