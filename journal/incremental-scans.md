@@ -51,3 +51,24 @@ Workers apply `Scorer.next_encoder` to both replicas in a low-priority thread. A
 scheduled rounds have none. So a site server scans an empty view after the announcement. A worker keeps
 the scorer on disk across restarts, and a new one fetches it from the peer that repairs it. Only the
 first encoder is still applied inside a round.
+
+## Scanning before the tick
+
+The scorer and the tails of a round follow from the previous round's state. So each site server now runs the
+planner for the next tick, assumes that the barrier passes, and computes the first learner step into caches that
+are keyed by content. It does so after each round and again a minute before the tick. That needs nothing from
+the learner, and it replaced the scan of an empty view. I preferred it to rescoring only the changed strata,
+which shortens a scan but leaves it inside the round. Its gain was not measured by itself; `--no-prefetch` does
+that. After a new scorer, the tails depend on that round's histogram, so their candidates are still fetched
+inside the round.
+
+The sampling salt of the tails now changes with each admission instead of each round. Otherwise up to 40,000
+new units would enter the ledgers in every round. In 20 rounds on 500,000 units, one site's ledger reached 57,000
+rows and grew only with a new scorer, by about 3,000. A month or a year of that was not run.
+
+For the first encoder, announcing it and picking one round later would cost 1,800 s, and picking with a default
+encoder needs the same pass over all frames. So the first round waits instead: a worker that is still encoding at
+the deadline says so, and is asked again.
+
+The kernel assumed at most 128 columns, and gave wrong products beyond them. It now loops over spans, and was
+exact at 255 columns with all three instruction sets.

@@ -76,3 +76,30 @@ Written before the cluster was started.
 The smallest cluster that answers them has three hosts of 4 cores for each site, because a host's disk has
 32 GB, and one for the coordinator. The timing audit needs 1,500 rounds of about 6 s, so it runs a dozen
 small alliances on one machine of 32 cores.
+
+## Results
+
+`docs/performance.md` has the figures: 5.0 s at p50 and 9.0 s at worst for 43 rounds that trained and picked,
+and 18.5 s after the loss of three hosts. Ordinary rounds meet the target, at 4.6 s. One round in three has a new
+scorer and a sixth exchange, which moves the median to the limit.
+
+What went wrong:
+
+- Loading took 8 minutes, at 80,000 frames a second on the slowest hosts, which left time for 113 rounds.
+- 36 of 79 rounds did not train. The simulated clock ran through a period in 1.5 s, probably too fast for the
+  experts' idle claims to cover the barrier's wait, and late batches were then lengthened. The script now takes
+  4 s for it, which has not been run.
+- The first six rounds showed a fault of the backoff (`reply-holds.md`).
+- The hosts were partitioned at a fixed time instead of destroyed in a scan, so that their outbound logs could
+  be read. The second scan ran on those hosts too, and then differed in 56 of 717 picks. I did not confirm that
+  all 56 were on their shards.
+- One upload took 5.4 s, at the site that lost its first server. The one that lost its upload server needed
+  4.8 s, against 37 s before the client probed `/health`. I rejected `TCP_USER_TIMEOUT` for that, because it can
+  also end an upload that the server is merely pausing, and it misses a frozen process.
+- One server answered eight experts' requests with an internal error while it was being stopped.
+
+## The earlier slowdown
+
+Rounds with five exchanges took 4.3 s at the start and 4.4 to 4.5 s some 45 rounds later, with congestion windows
+of 54 to 264 packets early in the run. So the rise from 2.8 to 3.7 s did not recur. Forty-five bursts over
+emulated links showed no steady rise either (`sum-traffic.md`). Its cause remains unknown.

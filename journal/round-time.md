@@ -134,3 +134,19 @@ Written before the changes were measured, for nine sites, 360M frames of 64 feat
 
 So the floor is about 0.2 s without holds or network, and 1.0 s with the network. The target of 5 s leaves
 4 s for five holds. One hold for the whole round would not do: the coordinator times each reply.
+
+## What each change gave
+
+At 18M frames on 32 cores, without holds or network delay, in alternating runs:
+
+| State | Training round | Release 0.2.0 in the same series |
+|---|---|---|
+| Prefetch and partial verification, with the old learner's 12 exchanges | 0.71 to 0.78 s | 0.66 to 0.73 s |
+| Several queries in a step, with the new learner: five exchanges | 0.35 and 0.37 s | 0.57 and 0.59 s |
+| The same with six exchanges | 0.42 to 0.57 s | |
+
+So at this size the gain is the number of exchanges, at about 70 ms each, against a floor of 40 ms. With holds
+and the network, five exchanges take 4.2 to 4.6 s, of which 3.4 s are holds.
+
+Two series at 360M frames and against `cab022d` were lost: the machine's cores waited for their host up to 12 s in
+each second, and my timeouts ended the runs. The run on two cores timed out before its first round ended.

@@ -41,3 +41,9 @@ in the next sum, and no commit has its tag. So the coordinator opens and release
 before. What differs is that the other members answer that next step and pay for it, which they also did when
 the step came with an abort. Vectors of up to 64 values, which include the barrier and the budget, are still
 verified by everyone.
+
+I first concluded that nothing else changes. A review corrected that: the other members also *run* that step, on
+tails that the false sum chose, and their reply times are their own. With short holds, that is a timing probe
+which full verification did not allow. It costs the coordinator a visible refusal. The learner that followed has
+only 1,000 to 2,000 values in a step, so nine sites could afford full verification again (140 KB). Raising
+`_MAX_FULLY_CHECKED_LENGTH` does that, and was not measured.
