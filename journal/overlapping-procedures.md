@@ -12,7 +12,7 @@ what an alliance does: it added a class while a site was leaving, and it importe
 |---|---|
 | Clocks at 1,200 times real speed, as before | A round of 6 s lasts two hours of the calendar, so its picks always arrive late. It also distorts the protocol; see `slow-site` below. |
 | Real speed, with rounds of a few seconds | Not built. Reply holds shrink with such rounds, and a run would never see a midnight or a second admission. |
-| Real speed during a round and while experts label. Then 48 steps of 5 minutes, each after an empty claim at every site, and a jump to the next tick | Chosen. The barrier sees real idle time, and the coordinators' own scheduler starts the round. |
+| Real speed during a round and while experts label. Then 72 steps of 150 s, each after an empty claim at every site, and a jump to the next tick | Chosen. The barrier sees real idle time, and the coordinators' own scheduler starts the round. |
 
 The first version took 30 s from one round to the next, and about 100 s for one fault. Of those 30 s, 15 to 20 were
 the experts' think time, so its mean fell from 3 s to 0.5 s. Faults at different organizations now share a step,
@@ -42,7 +42,8 @@ of about 25 on 8 cores. The longest round took 40 s, and the outbound logs showe
 every site, so each step was sent about 2.5 times. The harness's clock is one cause. The coordinator repeats an
 exchange whose replies are over 10 s apart, and at 1,200 times real speed that is 8 ms. The standby coordinator, which
 takes over after a second, adds its own requests. The slow site did all this in a tenth of a saturated machine. The old
-histories were not kept, so this is the mechanism on a repeat, not in those four runs. The limit is unchanged.
+histories were not kept, so this is the mechanism on a repeat, not in those four runs. The limit is still 60 s. It now
+counts from the round's start, because the experts' idle time between rounds belongs to the harness.
 
 **Two reports against P5 under `shifts`.** The partition fell outside the site's shift, so its experts sent no claim,
 and the check found no answer. The check is unchanged. The experts of a site that is cut off now work outside their shift.
@@ -60,6 +61,17 @@ and the check found no answer. The check is unchanged. The experts of a site tha
 - Two saves that overlap in time may take effect in either order. Before, only one client wrote each label.
 - A correction of a trained label must enter a sum in time, but may have no budget left for a non-zero vector.
 - The expert who answered after three more versions is gone, because the barrier now waits for open frames.
+
+## The campaign
+
+It was meant to have 8 runs of 4 cores each. The 32-core machine also ran the quality suite and the timing audit, at load
+averages of 110 to 410, so it had room for two. Six runs were stopped for that reason or for the fault below.
+
+Two runs timed out waiting for a version. I first blamed only the load, since a claim took 0.55 s instead of 0.02 s. But a
+run on another machine stalled too. The barrier's wait had grown to 18 slots plus half a slot for each pick, and the
+simulated experts idled for 48 steps, which a large batch exceeds. The planner had also moved to batches of a day. The
+sites now declare 2,400 labels a day instead of 600, and two experts idle for 72 steps. One expert leaves a frame open
+with a probability of 0.5% instead of 3%, because that expert now takes far more frames. No limit changed.
 
 ## Size
 
