@@ -51,3 +51,12 @@ pool on `thermal_raw`, and by at most 0.04 elsewhere.
 - The transcript's JSON and the simulated experts were expected to slow the in-process engine. In a profile
   of three days of `heating` on call they took 1% and 3% of the samples. Sums over pool units took 25%, and
   the first compilation of the kernels 29%.
+- Simulated pages stopped polling after the number of slots that any wait needs, to save time. That number
+  assumed the declared slot, but a site lengthens its slot when experts are slow. In the first run with uneven
+  teams, day shifts therefore closed few batches: `combined` (unseen) published nothing, and `nonlinear` had 3
+  versions and AP 0.14 after six days. Polling four times as long gave 7 versions and 0.52. The manual's pages
+  stay open until the next release, so this was the simulator's fault. The uneven and rationed runs were
+  repeated at 4d963aa, which also has two later changes to the barrier and its margin. The 24 runs on call
+  precede those two changes, and were not repeated. The learner's defaults did not change in between.
+- Full supervision was taken for a ceiling. On `thermal_raw` the new private embedding beats all five of its
+  candidates, 0.61 against 0.52. The target's definition was kept, and docs/quality.md gives both figures.
