@@ -41,8 +41,16 @@ last two were 0 of 5 and 0 of 4.
 
 An absence shows the holder exactly if the remaining capacity lies between the site's load without the
 class and with it. That interval is as wide as the class, so the limit is now a quarter of the smallest
-capacity, or 3% of the budget if that is more. This moves the interval away from half a team. It does not
-remove it: a smaller absence still falls into it.
+capacity, or 3% of the budget if that is more. I hoped that this would move the interval away from half a team.
+Those first samples were too small, and the wait changed afterwards. The final code differs in 10 to 20 of
+20 half-sick weeks, against 13 of 54 for 0.2.0 with its 13 picks of a class a day. (That figure is from whole
+rounds, whose class does not use its limit all week.) Without any absence, it differs in 11 of 60 weeks on call
+at 68 picks a day, and in 0 of 60 at 30. The likely cause is that the planner counts a defect as one frame,
+while it takes two and has a long tail. So the target of 60 picks a day and that of 2% of weeks are not
+both met.
+
+Teams that spread their frames over the day need a wait of almost three hours. Counting all of the 150
+minutes after the shift towards it gave 8 differing weeks of 50. Counting 60% gave none, for 14% fewer picks.
 
 | Other design | Why not |
 |---|---|
