@@ -45,5 +45,7 @@ verified by everyone.
 I first concluded that nothing else changes. A review corrected that: the other members also *run* that step, on
 tails that the false sum chose, and their reply times are their own. With short holds, that is a timing probe
 which full verification did not allow. It costs the coordinator a visible refusal. The learner that followed has
-only 1,000 to 2,000 values in a step, so nine sites could afford full verification again (140 KB). Raising
-`_MAX_FULLY_CHECKED_LENGTH` does that, and was not measured.
+only 1,000 to 2,000 values in a step, so nine sites could afford full verification again (140 KB).
+
+**Partial verification was therefore removed,** since speed may not be bought with privacy. Commit 93ffe37
+has its code. The run on 28 machines still used it, so the traffic goal is open again.

@@ -42,7 +42,7 @@ class Reply(msgspec.Struct, frozen=True):
     vector: np.ndarray = np.zeros(0, np.uint64)
     """Masked and noised. The plan alone determines its length."""
     tags: dict[str, bytes] = {}
-    """By member, a MAC of `time`, `restore_id` and the part of `vector` that it verifies."""
+    """For each member, a MAC with which it can verify `time`, `vector` and `restore_id`."""
     versions: Versions | None = None
     restore_id: bytes = b""
     """Random bytes that a restored site repeats until it has taken part in a round."""

@@ -12,13 +12,12 @@ from fedlabel.core import codec
 from fedlabel.core.entries import Opening, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey
-from fedlabel.core.messages import Proposal, Reply
+from fedlabel.core.messages import Reply
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState
 
 _GUARDED_MASK_COUNT = 256
-_MAX_FULLY_CHECKED_LENGTH = 64
 
 
 def seal_vector(
@@ -67,31 +66,6 @@ def compute_restored_context(restore_id: bytes) -> bytes:
     return codec.compute_digest(("restored", restore_id))
 
 
-def select_checked_values(vector: np.ndarray, federation: Federation, name: str) -> np.ndarray:
-    """Return the part of a vector whose sum the member `name` verifies.
-
-    More members than may collude verify each value. The refusal of one keeps its masks in the next
-    sum, so nothing is opened or committed after a false sum. See journal/sum-traffic.md.
-    """
-    if len(vector) <= _MAX_FULLY_CHECKED_LENGTH:
-        return vector
-    index, count = federation.site_names.index(name), len(federation.members)
-    end_index = index + count - federation.honest_site_count + 1
-    positions = np.arange(index * len(vector) // count, end_index * len(vector) // count)
-    return vector.take(positions, mode="wrap")
-
-
-def trim_replies(proposal: Proposal, federation: Federation, name: str) -> Proposal:
-    """Reduce the long replies of `proposal` to what the member `name` verifies."""
-    if len(proposal.entry.total) <= _MAX_FULLY_CHECKED_LENGTH:
-        return proposal
-    replies = {}
-    for sender, reply in proposal.replies.items():
-        vector = select_checked_values(reply.vector, federation, name)
-        replies[sender] = replace(reply, vector=vector, tags={name: reply.tags.get(name, b"")})
-    return proposal.replace_replies(replies)
-
-
 def _encode_statement(reply: Reply, sender_key: str, context: bytes) -> bytes:
     vector = reply.vector
     digest = hashlib.sha256(vector.data).digest()
@@ -104,11 +78,8 @@ def compute_receipt(reply: Reply, key: MaskingKey) -> bytes:
 
 
 def sign_reply(reply: Reply, context: bytes, federation: Federation, key: MaskingKey) -> Reply:
-    tags = {}
-    for site in federation.members:
-        checked = replace(reply, vector=select_checked_values(reply.vector, federation, site.name))
-        statement = _encode_statement(checked, key.public_key, context)
-        tags[site.name] = key.compute_tag(site.masking_key, statement)
+    statement = _encode_statement(reply, key.public_key, context)
+    tags = {site.name: key.compute_tag(site.masking_key, statement) for site in federation.members}
     return replace(reply, tags=tags, receipt=compute_receipt(reply, key))
 
 

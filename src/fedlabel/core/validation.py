@@ -21,7 +21,7 @@ from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.refusals import require
-from fedlabel.core.replies import compute_sync_context, list_signers, select_checked_values
+from fedlabel.core.replies import compute_sync_context, list_signers
 from fedlabel.core.state import PublicState, apply_results
 
 MAX_LEARNER_QUERY_COUNT = 256
@@ -158,8 +158,7 @@ def verify_replies(
         "invalid_sum",
     )
     total = open_sum(reply.vector for reply in replies.values())
-    checked_total = select_checked_values(entry.total, federation, name)
-    require(np.array_equal(checked_total, total), "the replies give another sum", "invalid_sum")
+    require(np.array_equal(entry.total, total), "the replies give another sum", "invalid_sum")
     times = {signer: reply.time for signer, reply in replies.items()}
     require(
         entry.time == compute_entry_time(previous, times.values())

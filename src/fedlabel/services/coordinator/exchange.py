@@ -13,11 +13,9 @@ from fedlabel.core.messages import (
     Request,
     SiteLink,
     Snapshot,
-    StepRequest,
     SyncRequest,
     Versions,
 )
-from fedlabel.core.replies import trim_replies
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import list_clock_outliers
 from fedlabel.errors import UnavailableError
@@ -68,9 +66,6 @@ class Exchange:
 
     async def call_site(self, site_name: str, request: Request | None = None) -> Reply:
         request = request or self._request
-        if isinstance(request, StepRequest):
-            proposal = trim_replies(request.proposal, self._state.get_federation(), site_name)
-            request = replace(request, proposal=proposal)
         reply = await self._link.call(site_name, request)
         if reply.versions != request.versions:  # Release 0.1.0 does not compare them.
             reply = replace(reply, status="version_mismatch")
