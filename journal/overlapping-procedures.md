@@ -65,13 +65,17 @@ and the check found no answer. The check is unchanged. The experts of a site tha
 ## The campaign
 
 It was meant to have 8 runs of 4 cores each. The 32-core machine also ran the quality suite and the timing audit, at load
-averages of 110 to 410, so it had room for two. Six runs were stopped for that reason or for the fault below.
+averages of 90 to 410, so it had room for two. Six runs were stopped for that reason or for the fault below.
 
 Two runs timed out waiting for a version. I first blamed only the load, since a claim took 0.55 s instead of 0.02 s. But a
 run on another machine stalled too. The barrier's wait had grown to 18 slots plus half a slot for each pick, and the
 simulated experts idled for 48 steps, which a large batch exceeds. The planner had also moved to batches of a day. The
 sites now declare 2,400 labels a day instead of 600, and two experts idle for 72 steps. One expert leaves a frame open
 with a probability of 0.5% instead of 3%, because that expert now takes far more frames. No limit changed.
+
+After that, one run was clean and one timed out after 22 faults. In it, two rounds of 20 s left a batch open, although no
+expert was absent. The largest site labeled 109 frames in the 51 s before the first of them. It may have exceeded the 30 s
+after which the calendar moves on without a site, or earlier lateness may have lengthened the batch. I did not isolate it.
 
 ## Size
 
