@@ -17,6 +17,7 @@ from experiments.black_box.history import History, has_overlap, is_within
 
 EPSILON_CAP = 8
 CLIENT_RETRY_SECONDS = 30
+EXPECTED_REASONS = {None, "unreachable", "unavailable", "unapproved_federation", "diverged_log"}
 EXPECTED_STATUSES = defaultdict(
     lambda: {200},
     account={200, 201, 204},
@@ -64,7 +65,8 @@ def check_labels(history):
             continue
         version = item["first_model_version"] or math.inf
         if event["reply"].get("training") != "none":
-            due_version = next((due for start, due in versions if start > event["end"]), math.inf)
+            save_time = history.get_recovery_time(event) or event["end"]
+            due_version = next((due for start, due in versions if start > save_time), math.inf)
             yield "P1 label late", version > due_version, (due_version, event["site"], item)
         is_early = first_read_times.get(version, math.inf) < first_event["start"]
         yield "P1 label listed in an earlier version", is_early, item
@@ -93,7 +95,10 @@ def check_files(history):
 def check_assignments(history):
     label_times = {}
     for frame_id, writes in history.writes.items():
-        label_times[get_group_id(frame_id)] = writes[0][1]["end"]
+        event = writes[0][1]
+        # No expert has seen the group of an import that was lost with the store.
+        if event["operation"] == "save" or not history.may_be_missing(event):
+            label_times[get_group_id(frame_id)] = event["end"]
     owners, open_frame_ids = {}, {}
     claims = history.select("claim", status=200)
     for claim in claims:
@@ -133,7 +138,7 @@ def count_daily_assignments(history):
 
 
 def check_budget(history):
-    budget = history.select("settings")[-1]["daily_label_budget"]
+    budget = history.budget_settings["daily_label_budget"]
     bounds = {item["budget_day"]: item["budget_upper_bound"] for item in history.commits}
     for day, count in count_daily_assignments(history).items():
         yield "P2 budget exceeded", count > budget, (count, budget)
@@ -211,6 +216,12 @@ def check_procedures(history):
     for erasure in history.select("erasure"):
         group_ids = {item["group_id"] for item in history.assignments.values()}
         yield "erased group remains", erasure["files"] or erasure["group_id"] in group_ids, erasure
+    for backup in history.select("older_backup"):
+        count_before, count_after = backup["frame_counts"]
+        yield "pool lost with the store", count_after < count_before, backup
+    for read in history.select("alliance_status", status=200):
+        reasons = {site["waiting_reason"] for site in read["reply"]["sites"]}
+        yield "site named without a fault", not reasons <= EXPECTED_REASONS, read["reply"]["sites"]
     for command in history.select("command"):
         yield "command failed", command["exit_status"] != 0, command
     for wait in history.select("wait"):
@@ -231,7 +242,7 @@ def check_statuses(history):
             is_cancelled = claim and is_across_restore(history, claim, event)
             if event["operation"] == "correction":
                 writes = history.writes.get(event["frame_id"], ())
-                is_cancelled = any(history.may_be_lost(save) for _, save in writes)
+                is_cancelled = any(history.may_be_missing(save) for _, save in writes)
             is_expected = is_cancelled or history.may_be_refused(event)
         yield "unexpected status", not is_expected, event
         if status >= 400:
@@ -281,7 +292,7 @@ def print_summary(history):
         "committed rounds": len(history.commits),
         "versions": sum(bool(item["model_version"]) for item in history.commits),
         "assignments by day": dict(count_daily_assignments(history)),
-        "budget": history.select("settings")[-1]["daily_label_budget"],
+        "budget": history.budget_settings["daily_label_budget"],
     }
     for operation in "save", "import", "correction", "upload":
         figures[f"{operation}s"] = len(history.select(operation, status=200))

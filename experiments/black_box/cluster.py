@@ -139,6 +139,10 @@ class Cluster:
         return {"status": response.status, "media_type": media_type, "reply": reply}
 
     def read_pages(self, operation, site, path):
-        request_line = f"GET {path}?limit=1000"
-        while cursor := self.send_request(operation, site, request_line)["reply"]["next_cursor"]:
+        request_line, items = f"GET {path}?limit=1000", []
+        while True:
+            page = self.send_request(operation, site, request_line)["reply"]
+            items += page["items"]
+            if not (cursor := page["next_cursor"]):
+                return items
             request_line = f"GET {path}?limit=1000&cursor={cursor}"

@@ -3,6 +3,7 @@
 import random
 
 CLASSES = ["normal", "hot_spot", "cold_cell"]
+ADDED_CLASS = "swelling"
 FEATURE_COUNT = 8
 
 
@@ -16,14 +17,15 @@ def get_group_id(frame_id):
 
 def compute_features(frame_id):
     """Return multiples of 1/1024, which CSV, JSON and float32 all represent exactly."""
-    generator, class_index = random.Random(frame_id), CLASSES.index(get_true_label(frame_id))
+    generator = random.Random(frame_id)
+    class_index = [*CLASSES, ADDED_CLASS].index(get_true_label(frame_id))
     means = [4 * (0 < class_index == axis) for axis in range(FEATURE_COUNT)]
     return [round(1024 * generator.gauss(mean, 1)) / 1024 for mean in means]
 
 
-def create_frame_ids(group_count):
-    """Return one frame_id for each of `group_count` new groups."""
-    labels = random.choices(CLASSES, [92, 6, 2], k=group_count)
+def create_frame_ids(group_count, label=None):
+    """Return one frame_id for each of `group_count` new groups, of `label` if it is set."""
+    labels = [label] * group_count if label else random.choices(CLASSES, [92, 6, 2], k=group_count)
     return [f"{label}-g{random.getrandbits(64):016x}-0" for label in labels]
 
 

@@ -47,16 +47,22 @@ class History:
 
     @cached_property
     def round_starts(self):
-        """A lower bound on each round's start: the first request that can have started it."""
-        requests = self.select("start_round", status=200)
-        starts = [(request["reply"]["round_index"], request["start"]) for request in requests]
+        """A lower bound on each round's start: the last request that did not list it yet."""
+        reads = [
+            (max((item["round_index"] for item in read["reply"]["items"]), default=-1), read)
+            for read in self.select("newest_round", status=200)
+        ]
         return {
-            item["round_index"]: min(
-                (start for index, start in starts if index >= item["round_index"]),
-                default=requests[-1]["end"],
+            item["round_index"]: max(
+                (read["last_start"] for index, read in reads if index < item["round_index"]),
+                default=0,
             )
             for item in self.commits
         }
+
+    @cached_property
+    def budget_settings(self):
+        return [event for event in self.select("settings") if "daily_label_budget" in event][-1]
 
     @cached_property
     def writes(self):
@@ -79,6 +85,16 @@ class History:
             and has_overlap(event, restore["start"], restore["loss_time"])
             for restore in self.select("restore", site=event["site"])
         )
+
+    def get_recovery_time(self, event):
+        """If only the newer of two restored backups holds `event`, return when it was restored."""
+        for backup in self.select("older_backup", site=event["site"]):
+            if has_overlap(event, backup["start"], backup["loss_time"]):
+                return backup["end"]
+        return None
+
+    def may_be_missing(self, event):
+        return self.may_be_lost(event) or self.get_recovery_time(event) is not None
 
     def may_be_refused(self, event):
         """Whether the site of `event` had left, or had lost its disks and was being restored."""

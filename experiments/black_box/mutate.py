@@ -116,8 +116,8 @@ MUTATIONS = {
     "P2 claim has other features": edit_reply("claim", features=[]),
     "P2 assignment not listed": lambda history: remove_item(history, find_assignment(history)),
     "P2 open assignment replaced": replace_open_assignment,
-    "P2 budget exceeded": edit_event("settings", daily_label_budget=1000),
-    "P2 upper bound too low": lambda history: history.commits[-1].update(budget_upper_bound=1000),
+    "P2 budget exceeded": lambda history: history.budget_settings.update(daily_label_budget=100),
+    "P2 upper bound too low": lambda history: history.commits[-1].update(budget_upper_bound=100),
     "P3 cap exceeded": edit_reply("privacy", epsilon_spent=8.001),
     "P3 spend fell": edit_reply("privacy", epsilon_spent=1),
     "P3 commit without a site": commit_without_site,
@@ -135,11 +135,15 @@ MUTATIONS = {
     "absent site did not refuse": claim_at_absent_site,
     "labeling did not resume": edit_event("restore", end=sys.float_info.max),
     "erased group remains": edit_event("erasure", files=["segment"]),
+    "pool lost with the store": edit_event("older_backup", frame_counts=[1000, 0]),
+    "site named without a fault": edit_event(
+        "alliance_status", reply={"sites": [{"waiting_reason": "failed"}]}
+    ),
     "command failed": edit_event("command", exit_status=1),
     "no progress within 120 s": edit_event("wait", is_satisfied=False),
     "failover above 30 s": delay_failover,
-    "unexpected status": edit_event("revoked_token", status=200),
-    "error without a problem document": edit_event("revoked_token", media_type="text/plain"),
+    "unexpected status": edit_event("invalid_import", status=200),
+    "error without a problem document": edit_event("invalid_import", media_type="text/plain"),
 }
 
 

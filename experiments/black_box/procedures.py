@@ -11,17 +11,19 @@ import psutil
 
 from experiments.black_box import frames
 from experiments.black_box.cluster import erase_disks, kill_nodes, list_processes, wait_until
+from experiments.black_box.workload import UPLOAD_GROUP_COUNTS
 
 OUTAGE_SECONDS = 10
+MANUAL_ROUND_SECONDS = 300
 
 
 class Procedures:
     def __init__(self, cluster, workload):
         self.cluster, self.workload = cluster, workload
 
-    def wait_for_condition(self, description, condition):
+    def wait_for_condition(self, description, condition, timeout_seconds=120):
         with self.cluster.record_event("wait", condition=description) as event:
-            event["is_satisfied"] = wait_until(condition)
+            event["is_satisfied"] = wait_until(condition, timeout_seconds)
 
     def wait_for_random_step(self):
         """Return within a round, or while the experts label its picks."""
@@ -45,7 +47,33 @@ class Procedures:
                 yield
         if kind == "erase":
             erase_disks(nodes)
-        self.cluster.start_nodes()
+        if kind != "pause":
+            self.cluster.start_nodes()
+
+    def upload_after_empty_round(self):
+        """Let the scheduler commit a round without frames, then upload and start a round."""
+        self.wait_for_condition(
+            "a scheduled commit without frames",
+            lambda: any(item["state"] == "committed" for item in self.workload.list_newest_round()),
+        )
+        for site, group_count in UPLOAD_GROUP_COUNTS.items():
+            self.workload.upload_frames(site, frames.create_frame_ids(15 * group_count))
+
+        def start_round():
+            """Return False if the request only joined a scheduled round, which admits nothing."""
+            request = self.cluster.send_request("start_round", None, "POST /v1/rounds")
+            return not request["reply"]["is_scheduled"]
+
+        self.cluster.run_command("rounds", "pause", "--directory", self.cluster.directory)
+        self.wait_for_condition("an operator's round", start_round)
+        self.cluster.run_command("rounds", "resume", "--directory", self.cluster.directory)
+
+    def fail_scheduled_rounds(self, *arguments):
+        """Run `fail_replicas` under the scheduler, and then switch to manual rounds."""
+        self.fail_replicas(*arguments)
+        self.wait_for_condition("a scheduled pick", lambda: self.list_claims(*self.sites), 10)
+        self.edit_federation(manual_rounds="true", round_seconds=MANUAL_ROUND_SECONDS)
+        self.workload.is_scheduled = False
 
     def fail_replicas(self, kind, *name_parts):
         """Fail one replica of each named role in every organization. Rounds must continue."""
@@ -63,9 +91,12 @@ class Procedures:
         is_healthy = all(node["is_healthy"] for node in status["nodes"])
         return is_healthy and not status["pool"]["under_replicated_shard_count"]
 
-    def fail_site(self, kind, site):
+    def fail_site(self, kind, site, erasing_site=None):
+        """Fail all nodes of `site`. An erasure at `erasing_site` must finish meanwhile."""
         self.wait_for_random_step()
-        with self.inject_fault(kind, site, absent_site=site):
+        with self.inject_fault(kind, site, absent_site=site), contextlib.ExitStack() as stack:
+            if erasing_site:
+                stack.enter_context(self.run_erasure(erasing_site))
             for _ in range(OUTAGE_SECONDS):
                 time.sleep(1)
                 self.cluster.send_request("start_round", None, "POST /v1/rounds")
@@ -81,11 +112,17 @@ class Procedures:
         time.sleep(2)
         self.workload.wait_for_commit("releases_picks")
         with self.inject_fault("pause", "alliance-server", is_partition=True):
+            self.import_queued_picks("site_0")
             time.sleep(OUTAGE_SECONDS)
             for site in self.sites:
                 self.cluster.send_request("queue", site, "GET /v1/queue")
             self.workload.is_labeling_paused = False
             time.sleep(5)
+
+    def import_queued_picks(self, site):
+        items = self.cluster.read_pages("assignments", site, "/v1/assignments")
+        if frame_ids := [item["frame_id"] for item in items if item["state"] == "queued"][:3]:
+            self.workload.import_labels(site, frame_ids)["is_for_picks"] = True
 
     def interrupt_import(self, site):
         """Kill both servers of `site` during a series of imports that are not retried."""
@@ -102,23 +139,82 @@ class Procedures:
                 for future in futures:
                     future.result()
 
-    def erase_group(self, site):
-        """Erase a labeled group. One worker is killed as soon as the erasure has started."""
-        self.wait_for_condition("an answer to erase", lambda: len(self.workload.answers[site]) > 1)
-        group_id = self.workload.answers[site].pop(0)["group_id"]
+    def find_files(self, site, group_id):
+        paths = []
+        for path in (self.cluster.directory / site).rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if path.is_file() and group_id.encode() in path.read_bytes():
+                    paths.append(str(path))
+        return paths
+
+    @contextlib.contextmanager
+    def run_erasure(self, site, is_restored=False):
+        """Start erasing a labeled group. On exit, upload it again and search the site's files."""
+        self.wait_for_condition("an answer to erase", lambda: self.workload.erasable.get(site))
+        answer = self.workload.erasable.pop(site)
+        group_id = answer["group_id"]
         send_request = partial(self.cluster.send_request, "erasure_status", site)
         with self.cluster.record_event("erasure", site=site, group_id=group_id, files=[]) as event:
             erasure = send_request("POST /v1/erasures", json={"group_id": group_id})["reply"]
-            with self.inject_fault("kill", f"{site}-worker-0"):
-                time.sleep(OUTAGE_SECONDS)
-            request_line = f"GET /v1/erasures/{erasure['erasure_id']}"
-            self.wait_for_condition(
-                "erasure", lambda: send_request(request_line)["reply"]["stage"] == "done"
-            )
-            for path in (self.cluster.directory / site).rglob("*"):
-                with contextlib.suppress(FileNotFoundError):
-                    if path.is_file() and group_id.encode() in path.read_bytes():
-                        event["files"].append(str(path))
+            yield
+            self.workload.upload_frames(site, frames.create_sibling_ids([answer["frame_id"]]))
+            if not is_restored:  # A restore loses erasure_id. The run's final search covers it.
+                request_line = f"GET /v1/erasures/{erasure['erasure_id']}"
+                self.wait_for_condition(
+                    "erasure", lambda: send_request(request_line)["reply"]["stage"] == "done"
+                )
+                event["files"] = self.find_files(site, group_id)
+
+    def search_erased_groups(self):
+        for event in self.cluster.events:
+            if event["operation"] == "erasure":
+                event["files"] += self.find_files(event["site"], event["group_id"])
+
+    def erase_without_worker(self, site):
+        """Start an erasure while a worker is down. It must finish when the worker is back."""
+        with contextlib.ExitStack() as stack, self.inject_fault("kill", f"{site}-worker-0"):
+            stack.enter_context(self.run_erasure(site))
+            time.sleep(OUTAGE_SECONDS)
+
+    def restore_backup(self, event, backup_directory):
+        """Erase the disks of `event["lost_roles"]`, restore, and add the times to `event`."""
+        cluster, site, lost_roles = self.cluster, event["site"], event["lost_roles"]
+        event["stop_time"] = time.monotonic()
+        lost_names = [f"{site}-{role}" for role in lost_roles]
+        kill_nodes(cluster.find_nodes(f"{site}-server", *lost_names))
+        event["loss_time"] = time.monotonic()
+        if lost_roles:
+            # A local cluster can only start all nodes, so its servers briefly see the loss.
+            erase_disks(cluster.find_nodes(*lost_names))
+            cluster.start_nodes()
+            kill_nodes(cluster.find_nodes(f"{site}-server"))
+        options = [] if "worker" in lost_roles else ["--workers-intact"]
+        with self.inject_fault("kill", "alliance-server-1"):
+            cluster.run_command("restore", backup_directory, *options, site=site)
+            event["restart_time"] = time.monotonic()
+
+    def count_frames(self, site):
+        status = self.cluster.send_request("status", site, "GET /v1/status")["reply"]
+        return status["pool"]["frame_count"]
+
+    def restore_two_backups(self, site):
+        """Back up, import, back up, erase a group, lose the store, and restore both in order."""
+        cluster = self.cluster
+        older, newer = (cluster.output_directory / f"{site}-{name}" for name in ("older", "newer"))
+        with cluster.record_event("older_backup", site=site) as older_backup:
+            cluster.run_command("backup", older, site=site)
+            self.workload.import_labels(site, frames.create_frame_ids(50))
+            with cluster.record_event("restore", site=site, lost_roles=["store"]) as event:
+                cluster.run_command("backup", newer, site=site)
+                older_backup["frame_counts"] = [self.count_frames(site)]
+                with self.run_erasure(site, is_restored=True):
+                    self.restore_backup(event, older)
+            older_backup["loss_time"] = event["loss_time"]
+            self.workload.wait_for_commit("model_version")
+            with cluster.record_event("restore", site=site, lost_roles=[]) as event:
+                self.restore_backup(event, newer)
+        self.upload_claimed_groups(site)
+        older_backup["frame_counts"].append(self.count_frames(site))
 
     def restore_site(self, site, *lost_roles):
         """Back up `site`, publish a version, erase the disks of `lost_roles`, and restore."""
@@ -132,19 +228,7 @@ class Procedures:
             self.workload.revoked_tokens.append((site, token["token"]))
             self.workload.wait_for_commit("model_version")
             self.wait_for_random_step()
-            event["stop_time"] = time.monotonic()
-            lost_names = [f"{site}-{role}" for role in lost_roles]
-            kill_nodes(cluster.find_nodes(f"{site}-server", *lost_names))
-            event["loss_time"] = time.monotonic()
-            if lost_roles:
-                # A local cluster can only start all nodes, so its servers briefly see the loss.
-                erase_disks(cluster.find_nodes(*lost_names))
-                cluster.start_nodes()
-                kill_nodes(cluster.find_nodes(f"{site}-server"))
-            options = [] if "worker" in lost_roles else ["--workers-intact"]
-            cluster.run_command("restore", backup_directory, *options, site=site)
-            event["restart_time"] = time.monotonic()
-            cluster.start_nodes()
+            self.restore_backup(event, backup_directory)
             if "worker" in lost_roles:
                 self.resume_uploads(site)
         self.upload_claimed_groups(site)
@@ -156,10 +240,13 @@ class Procedures:
             path.write_bytes(frames.encode_csv(frame_ids, has_labels=path.stem == "labels"))
         self.cluster.run_command("resume-uploads", paths[0], "--labels", paths[1], site=site)
 
+    def list_claims(self, *sites):
+        claims = [event for event in list(self.cluster.events) if event["operation"] == "claim"]
+        return [claim for claim in claims if claim["site"] in sites and claim["status"] == 200]
+
     def upload_claimed_groups(self, site):
         """Upload a new frame of each group that an expert has seen. None may be picked again."""
-        claims = [event for event in list(self.cluster.events) if event["operation"] == "claim"]
-        claims = [claim for claim in claims if (claim["site"], claim["status"]) == (site, 200)]
+        claims = self.list_claims(site)
         frame_ids = frames.create_sibling_ids(claim["reply"]["frame_id"] for claim in claims)
         self.workload.upload_frames(site, frame_ids)
 
@@ -171,20 +258,35 @@ class Procedures:
         self.wait_for_condition(f"{site} is_member={is_member}", has_expected_members)
 
     @contextlib.contextmanager
-    def exclude_site(self, command, site):
-        """Run `federation COMMAND`, and kill a coordinator and a server while it takes effect."""
+    def exclude_site(self, command, site, class_holder=None):
+        """Run `federation COMMAND`, and kill a coordinator and a server while it takes effect.
+
+        With `class_holder`, also add a class and import labels of it at that site only.
+        """
         with self.cluster.record_event("absence", site=site) as event:
             self.cluster.run_command("federation", command, self.cluster.federation_file, site)
-            self.wait_for_random_step()
+            if class_holder:
+                self.add_class(class_holder)
             with self.inject_fault("kill", "alliance-server-0", f"{site}-server-0"):
-                self.wait_for_membership(site, False)
+                self.wait_for_condition(
+                    "is_federation_pending=False",
+                    lambda: not self.workload.read_alliance_status()["is_federation_pending"],
+                )
                 event["absent_from"] = time.monotonic()
+                names = (f"{site}-{role}" for role in ("server-1", "store", "worker"))
+                kill_nodes(self.cluster.find_nodes(*names))
+                self.workload.wait_for_commit("model_version")
+            self.wait_for_membership(site, False)
             yield event
 
-    def suspend_site(self, site):
-        with self.exclude_site("suspend-site", site) as event:
-            with self.inject_fault("kill", site):
-                self.workload.wait_for_commit("model_version")
+    def add_class(self, site):
+        name = frames.ADDED_CLASS
+        self.cluster.run_command("federation", "add-class", self.cluster.federation_file, name)
+        self.workload.import_labels(site, frames.create_frame_ids(1, name))
+
+    def restore_during_suspension(self, site, class_holder, restored_site):
+        with self.exclude_site("suspend-site", site, class_holder) as event:
+            self.restore_two_backups(restored_site)
             event["absent_until"] = time.monotonic()
             arguments = "federation", "resume-site", self.cluster.federation_file, site
             self.cluster.run_command(*arguments)

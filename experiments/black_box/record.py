@@ -1,6 +1,9 @@
 """Records plain HTTPS clients, written from the manual, during faults and operators' procedures.
 
-Usage: python -m experiments.black_box.record OUTPUT_DIRECTORY. It imports nothing from fedlabel.
+Usage: python -m experiments.black_box.record OUTPUT_DIRECTORY [MAX_SECONDS]
+
+Steps that would start after MAX_SECONDS are skipped, except the last. `check` lists them.
+Nothing is imported from fedlabel.
 """
 
 import json
@@ -14,25 +17,22 @@ from experiments.black_box.frames import CLASSES, FEATURE_COUNT
 from experiments.black_box.procedures import Procedures
 from experiments.black_box.workload import UPLOAD_GROUP_COUNTS, Workload
 
-# A round aims at 100 picks, so the budget lasts until the last step lowers it.
+# A manual round aims at 100 picks, so the budget lasts until the last step lowers it.
 DAILY_LABEL_BUDGET = 28_800
-ROUND_SECONDS = 300
-
-MAX_STEP_START_SECONDS = 560
-"""Steps that would start later are skipped, except the last. `check` lists them."""
+SCHEDULED_ROUND_SECONDS = 10
 
 STEPS = [
-    (Procedures.fail_replicas, "kill", "server-0", "store-0", "worker-0"),
+    (Procedures.fail_scheduled_rounds, "kill", "server-0", "store-0", "worker-0"),
     (Procedures.partition_sites,),
-    (Procedures.fail_site, "kill", "site_0"),
+    (Procedures.restore_during_suspension, "site_2", "site_3", "site_1"),
+    (Procedures.fail_site, "kill", "site_3", "site_0"),
     (Procedures.interrupt_import, "site_0"),
-    (Procedures.suspend_site, "site_2"),
-    (Procedures.restore_site, "site_1", "store"),
-    (Procedures.fail_replicas, "pause", "server-0", "store-0", "worker-0"),
     (Procedures.restore_site, "site_3", "store", "worker", "server"),
+    (Procedures.fail_replicas, "pause", "server-0", "store-0", "worker-0"),
+    (Procedures.restore_site, "site_1", "store"),
     (Procedures.kill_all_nodes,),
     (Procedures.fail_replicas, "erase", "server-1", "store-1", "worker-1"),
-    (Procedures.erase_group, "site_0"),
+    (Procedures.erase_without_worker, "site_0"),
     (Procedures.restore_site, "site_2"),
     (Procedures.fail_site, "pause", "site_1"),
     (Procedures.fail_replicas, "kill", "server-1", "store-2", "worker-1"),
@@ -41,17 +41,18 @@ STEPS = [
 ]
 
 
-def record_history(cluster):
+def record_history(cluster, deadline):
     cluster.create(
-        *("--classes", ",".join(CLASSES), "--feature-count", FEATURE_COUNT, "--manual-rounds"),
+        *("--classes", ",".join(CLASSES), "--feature-count", FEATURE_COUNT),
         *("--sites", len(UPLOAD_GROUP_COUNTS), "--daily-label-budget", DAILY_LABEL_BUDGET),
     )
     workload = Workload(cluster)
     procedures = Procedures(cluster, workload)
-    procedures.edit_federation(daily_label_budget=DAILY_LABEL_BUDGET, round_seconds=ROUND_SECONDS)
-    deadline = time.monotonic() + MAX_STEP_START_SECONDS
+    procedures.edit_federation(
+        daily_label_budget=DAILY_LABEL_BUDGET, round_seconds=SCHEDULED_ROUND_SECONDS
+    )
+    procedures.upload_after_empty_round()
     with workload.run_clients():
-        workload.wait_for_commit("model_version")
         for procedure, *arguments in STEPS:
             is_skipped = time.monotonic() > deadline and procedure is not STEPS[-1][0]
             name = " ".join([procedure.__name__, *arguments])
@@ -60,17 +61,19 @@ def record_history(cluster):
                     print(time.strftime("%X"), name, flush=True)
                     procedure(procedures, *arguments)
                     workload.wait_for_commit("model_version")
+    workload.list_newest_round()
     cluster.run_command("rounds", "start", "--directory", cluster.directory)
     cluster.read_pages("final_rounds", None, "/v1/rounds")
     with ThreadPoolExecutor() as executor:
         list(executor.map(workload.read_final_state, cluster.sites))
+    procedures.search_erased_groups()
 
 
 def main():
     cluster = Cluster(Path(sys.argv[1]).resolve())
     cluster.output_directory.mkdir(parents=True)
     try:
-        record_history(cluster)
+        record_history(cluster, time.monotonic() + float([*sys.argv, "inf"][2]))
     finally:
         (cluster.output_directory / "history.json").write_text(json.dumps(cluster.events))
         cluster.run_command("cluster", "down", "--directory", cluster.directory)

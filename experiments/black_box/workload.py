@@ -6,11 +6,13 @@ import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from experiments.black_box import frames
 from experiments.black_box.cluster import wait_until
 
 UPLOAD_GROUP_COUNTS = {"site_0": 200, "site_1": 100, "site_2": 50, "site_3": 30}
+EXPERT_COUNTS = {"site_0": 12, "site_1": 8, "site_2": 4, "site_3": 6}
 
 
 def choose_other_label(label):
@@ -24,6 +26,8 @@ class Workload:
         # By site: the frame ids of each file that was sent, and the answers not yet corrected.
         self.uploads, self.imports, self.answers = (defaultdict(list) for _ in range(3))
         self.round_start, self.finished_rounds, self.revoked_tokens = 0, [], []
+        self.is_scheduled = True
+        self.erasable = {}  # By site, one answer that is never corrected.
 
     def label_frame(self, site, expert):
         token = self.cluster.sites[site]["expert_tokens"][expert]
@@ -55,7 +59,7 @@ class Workload:
             save_label("conflicting_save", choose_other_label(label))
         elif variant == "replace":
             save_label("replace", random.choice([None, choose_other_label(label)]), replace=True)
-        else:
+        elif self.erasable.setdefault(site, save["reply"]) is not save["reply"]:
             self.answers[site].append(save["reply"])
 
     def upload_frames(self, site, frame_ids, operation="upload"):
@@ -120,14 +124,31 @@ class Workload:
         counts = read["reply"]["labeling"] if read["status"] == 200 else {}
         return not counts.get("queued_count") and not counts.get("claimed_count")
 
+    def read_alliance_status(self):
+        read = self.send_request("alliance_status", None, "GET /v1/status")
+        time.sleep(1)
+        return read["reply"]
+
+    def list_newest_round(self):
+        return self.send_request("newest_round", None, "GET /v1/rounds?limit=1")["reply"]["items"]
+
     def run_round(self):
-        self.round_start = time.monotonic()
-        summary = self.send_request("start_round", None, "POST /v1/rounds")["reply"]
+        """Start a round, or poll for the scheduler's next one, and wait until it has ended."""
+        start = time.monotonic()
+        known_indexes = [item["round_index"] for item in self.list_newest_round()]
+        if self.is_scheduled:
+            time.sleep(2)
+            (summary,) = self.list_newest_round()
+            if summary["round_index"] in known_indexes:
+                return
+        else:
+            summary = self.send_request("start_round", None, "POST /v1/rounds")["reply"]
+        self.round_start = start
         while summary["state"] == "running" and not self.is_stopping.is_set():
             request_line = f"GET /v1/rounds/{summary['round_index']}?wait_seconds=1"
             summary = self.send_request("round", None, request_line)["reply"]
         self.finished_rounds.append(summary | {"start": self.round_start})
-        if random.random() < 0.85:
+        if not self.is_scheduled and random.random() < 0.85:
             wait_until(lambda: all(map(self.is_queue_finished, self.cluster.sites)), 15)
 
     def list_commits(self, start):
@@ -148,12 +169,11 @@ class Workload:
 
     @contextlib.contextmanager
     def run_clients(self):
-        calls = [(self.run_round,), (self.send_revoked_tokens,), *3 * [(self.read_model,)]]
-        for name, site in self.cluster.sites.items():
-            for _ in range(5):
-                self.upload_frames(name, frames.create_frame_ids(3 * UPLOAD_GROUP_COUNTS[name]))
+        calls = [(self.run_round,), (self.send_revoked_tokens,), (self.read_alliance_status,)]
+        calls += 3 * [(self.read_model,)]
+        for name in self.cluster.sites:
             calls += [(self.run_camera, name), (self.run_operator, name)]
-            calls += [(self.label_frame, name, i) for i in range(len(site["expert_tokens"]))]
+            calls += [(self.label_frame, name, i) for i in range(EXPERT_COUNTS[name])]
         with ThreadPoolExecutor(len(calls)) as executor:
             futures = [executor.submit(self.repeat_call, *call) for call in calls]
             try:
@@ -166,5 +186,6 @@ class Workload:
     def read_final_state(self, site):
         self.cluster.read_pages("final_assignments", site, "/v1/assignments")
         self.cluster.read_pages("final_labels", site, "/v1/labeled-frames")
-        for frame_ids in self.uploads[site]:
-            self.upload_frames(site, frame_ids, "repeat_upload")
+        with ThreadPoolExecutor(3) as executor:
+            repeat_upload = partial(self.upload_frames, site, operation="repeat_upload")
+            list(executor.map(repeat_upload, self.uploads[site]))
