@@ -52,3 +52,35 @@ after the erasure began. The check was left as it is, so it fails whenever the w
 | A lost record that was never sent may be answered again | Right, but "never sent" meant "absent from a rotated log at the end of the run", so missing evidence excused a reuse of masks. | The log is read whenever servers stop, and after each recovery. |
 | A wrong clock at a whole organization need not let rounds commit | It asserted nothing in its place, and also excused the coordinator's clocks. | A site must be awaited with `invalid_time`. Rounds must commit with wrong coordinator clocks. |
 | Recovery requires a new version | Stricter than a commit, but an empty manual batch also publishes. | Picks must be released too, and a restored site must get a frame. |
+
+## Overlapping procedures (0.3.0)
+
+The 0.2.0 clients ran one procedure at a time under manual rounds, and missed every fault that needs two.
+The run now starts under the scheduler, and nests a class change, an erasure and two restores inside a
+suspension. Procedures are nested and not run in parallel threads, because `cluster up` restarts all
+stopped nodes, including the servers that a restore needs stopped. With the real clock, the first
+scheduled batch has its deadline a day later, so the run switches to manual rounds to get versions.
+
+The clients follow the manual. The source was read only for the timing fields of the federation file and
+for the meaning of the waiting reason `pending`.
+
+A trial run, which was stopped early, got no scheduled pick. `rounds start` had joined a scheduled round
+that was in progress, exited with status 0, and admitted no upload. The API page documents the join, but
+the deployment guide's advice fails in that case. It is likely with a round every 10 s, and rare with one
+every 30 minutes. The client now pauses the schedule first, so it no longer tests this case.
+
+The last run used 2c3200b, at load averages of 30 to 80. It had 27,251 requests, 9 faults, 3 restores, 2
+erasures and 48 committed rounds, of which 7 were scheduled, in 731 s. P1 to P5 held. The day ended at 4,789
+assignments with a budget of 6,487. The longest claim or save during the failure of a replica took 5.0 s.
+
+Nine of the 16 steps were skipped at the time limit: paused replicas, a paused site, empty replica disks,
+the second set of killed replicas, the kill of all nodes, two single restores, the removal of a site, and
+the erasure with a stopped worker. The last of these has never run in its present form.
+
+The new check `site named without a fault` was corrected twice after it had reported. It took its list of
+waiting reasons from the runbook, which omits two:
+
+| Reason | Seen | Now |
+|---|---|---|
+| `pending` | In the trial run, for sites that had not replied yet | Allowed |
+| `restored` | Once in the last run, at the site that had just been restored | Allowed only for that site, until 30 s after its restore |

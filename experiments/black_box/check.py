@@ -17,7 +17,14 @@ from experiments.black_box.history import History, has_overlap, is_within
 
 EPSILON_CAP = 8
 CLIENT_RETRY_SECONDS = 30
-EXPECTED_REASONS = {None, "unreachable", "unavailable", "unapproved_federation", "diverged_log"}
+EXPECTED_REASONS = {
+    None,
+    "pending",
+    "unreachable",
+    "unavailable",
+    "unapproved_federation",
+    "diverged_log",
+}
 EXPECTED_STATUSES = defaultdict(
     lambda: {200},
     account={200, 201, 204},
@@ -220,8 +227,13 @@ def check_procedures(history):
         count_before, count_after = backup["frame_counts"]
         yield "pool lost with the store", count_after < count_before, backup
     for read in history.select("alliance_status", status=200):
-        reasons = {site["waiting_reason"] for site in read["reply"]["sites"]}
-        yield "site named without a fault", not reasons <= EXPECTED_REASONS, read["reply"]["sites"]
+        for site in read["reply"]["sites"]:
+            is_restored = site["waiting_reason"] == "restored" and any(
+                has_overlap(read, restore["restart_time"], restore["end"] + CLIENT_RETRY_SECONDS)
+                for restore in history.select("restore", site=site["name"])
+            )
+            is_expected = is_restored or site["waiting_reason"] in EXPECTED_REASONS
+            yield "site named without a fault", not is_expected, site
     for command in history.select("command"):
         yield "command failed", command["exit_status"] != 0, command
     for wait in history.select("wait"):

@@ -137,7 +137,7 @@ MUTATIONS = {
     "erased group remains": edit_event("erasure", files=["segment"]),
     "pool lost with the store": edit_event("older_backup", frame_counts=[1000, 0]),
     "site named without a fault": edit_event(
-        "alliance_status", reply={"sites": [{"waiting_reason": "failed"}]}
+        "alliance_status", reply={"sites": [{"name": SITE, "waiting_reason": "failed"}]}
     ),
     "command failed": edit_event("command", exit_status=1),
     "no progress within 120 s": edit_event("wait", is_satisfied=False),
