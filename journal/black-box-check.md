@@ -84,3 +84,6 @@ waiting reasons from the runbook, which omits two:
 |---|---|---|
 | `pending` | In the trial run, for sites that had not replied yet | Allowed |
 | `restored` | Once in the last run, at the site that had just been restored | Allowed only for that site, until 30 s after its restore |
+
+All 34 checks examined at least one case, and each has a mutation. But `mutate` hit a timeout of 110 s on
+this history, so it has not yet shown that the changed checker detects them.
