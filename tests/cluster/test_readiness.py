@@ -39,9 +39,10 @@ def test_up_waits_until_every_shard_is_available(cluster):
 
 async def test_a_full_store_is_reported_as_full_and_not_as_down(cluster, monkeypatch):
     async with open_store(cluster.configs["site_0-server-0"]) as store:
+        # Larger values leave over 20% of the file free, and maintenance then clears the alarm.
         with pytest.raises(UnavailableError) as error:
-            for index in range(100):
-                await store.commit({}, {f"filler/{index}": bytes(1_000_000)})
+            for index in range(1000):
+                await store.commit({}, {f"filler/{index}": bytes(100_000)})
         status = run_command("status", "--directory", cluster.directory, "--site", "site_0").stdout
         assert ("DOWN" in status, status.count("FULL"), QUOTA_VARIABLE in status) == (
             False,
