@@ -8,7 +8,11 @@ from pathlib import Path
 
 import pytest
 
-pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="fault runs need Linux")
+pytestmark = [
+    pytest.mark.skipif(sys.platform != "linux", reason="fault runs need Linux"),
+    pytest.mark.exclusive,
+    pytest.mark.timeout(1200),
+]
 
 EXPECTED_VIOLATIONS = {
     "P1": "is not that of the recorded labels",
