@@ -268,6 +268,7 @@ def erase_group(operators):
     assert find_files(operators.north_directory, patterns) | find_files(backup, patterns) == set()
 
 
+@pytest.mark.exclusive
 @pytest.mark.timeout(1200)
 def test_first_year(tmp_path, monkeypatch):
     monkeypatch.setenv(THRESHOLD_VARIABLE, "0")

@@ -203,6 +203,8 @@ def upgrade_organizations(old, testbed):
             )
 
 
+@pytest.mark.exclusive
+@pytest.mark.timeout(1200)
 @pytest.mark.parametrize("create_old", [OldCluster, OldDeployment])
 def test_organizations_upgrade_one_at_a_time_while_experts_label(create_old, old_program, tmp_path):
     history_file = events.HistoryFile(tmp_path / "history.jsonl")
