@@ -14,7 +14,8 @@ from fedlabel.services.site.assignments import REGRESSION_KEY
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults.frames import create_upload
-from fedlabel.tools.faults.layout import read_sent_messages
+from fedlabel.tools.faults.history import SentMessage
+from fedlabel.tools.faults.layout import read_replies
 from tests.support.api import queue_frames
 from tests.support.cluster import wait_until
 from tests.support.commands import run_command, run_json_command
@@ -76,6 +77,10 @@ def test_workers_stop_the_server_that_missed_the_first_claim(cluster):
         cluster.create_site_client(SITE, 1).claim_assignment()
 
 
+def read_sent_messages(cluster):
+    return {event for event in read_replies(cluster, SITE) if isinstance(event, SentMessage)}
+
+
 def test_the_other_server_does_not_answer_a_lost_step_again(cluster):
     names, servers = find_nodes(cluster, Role.SITE_STORE), find_nodes(cluster, Role.SITE_SERVER)
     copy_disks(cluster, names, "data", "copy")
@@ -83,7 +88,7 @@ def test_the_other_server_does_not_answer_a_lost_step_again(cluster):
     for name in cluster.find_nodes(Role.WORKER, "site_1"):  # The round stays at its first step.
         cluster.send_signal(name, signal.SIGSTOP)
     cluster.create_coordinator_client().start_round()
-    sent = wait_until(lambda: set(read_sent_messages(cluster, SITE)))
+    sent = wait_until(lambda: read_sent_messages(cluster))
     coordinators = cluster.find_nodes(Role.COORDINATOR)
     cluster.kill(servers + coordinators)
     copy_disks(cluster, names, "copy", "data")
@@ -92,7 +97,7 @@ def test_the_other_server_does_not_answer_a_lost_step_again(cluster):
     wait_until(
         lambda: outbound_log.exists() and re.search('diverged|"vector"', outbound_log.read_text())
     )
-    assert set(read_sent_messages(cluster, SITE)) == sent
+    assert read_sent_messages(cluster) == sent
 
 
 def test_lost_label_is_detected(cluster):
