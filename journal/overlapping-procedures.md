@@ -81,3 +81,11 @@ after which the calendar moves on without a site, or earlier lateness may have l
 
 The simulated schedules also have joins, restores and rebuilds, and removing those would have saved about 150 lines. They
 stay, because only they put a crash at a chosen write, and a schedule with three restores takes seconds.
+
+## The fault tests in CI
+
+Two clusters with the fault workload saturate 8 cores. Beside two others, at load 50 to 110, a round of
+`test_runner.py` took about a minute, against a limit of 120 s for a version, and the test had not ended after
+590 s. So `./run test` runs the tests of that workload alone, after the parallel ones. Their time limits are
+unchanged, and pytest's timeout for them is 1,200 s. Most requests are empty claims: that run had 23,969 claims for
+2,596 saves. Slower polling by idle experts has not been tried.
