@@ -89,3 +89,7 @@ Two clusters with the fault workload saturate 8 cores. Beside two others, at loa
 590 s. So `./run test` runs the tests of that workload alone, after the parallel ones. Their time limits are
 unchanged, and pytest's timeout for them is 1,200 s. Most requests are empty claims: that run had 23,969 claims for
 2,596 saves. Slower polling by idle experts has not been tried.
+
+Under that load, the check of replies found a fault in `test_first_year`. A server that was stopping closed its
+connections to the store during a step, and the library's `RuntimeError` made it answer `failed`. A closed connection
+pool now counts as an unavailable store.

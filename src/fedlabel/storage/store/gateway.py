@@ -64,6 +64,8 @@ class Gateway:
         self, url: str, path: str, request: object, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> bytes:
         """Send `request` once to the server at `url`, and return the response body."""
+        if self._session.closed:
+            raise UnavailableError("this server is stopping")
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
