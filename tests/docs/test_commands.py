@@ -89,8 +89,13 @@ def run_line(words, directory, environment):
     assert process.returncode == 0
 
 
+def create_page_parameter(page):
+    marks = [pytest.mark.exclusive] if page.name == "faults.md" else []
+    return pytest.param(page, id=page.name, marks=marks)
+
+
 @pytest.mark.timeout(1200)
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", [create_page_parameter(page) for page in PAGES])
 def test_page_commands_succeed(page, tmp_path):
     lines = read_shell_lines(page)
     environment = dict(os.environ)
