@@ -10,6 +10,18 @@ import pytest
 from fedlabel.learning import batching
 from tests.support.cluster import create_test_cluster
 
+MAX_RETAINED_FILE_BYTES = 64 * 1024
+
+
+@pytest.fixture(scope="module", autouse=True)
+def delete_large_files(tmp_path_factory):
+    """Free the disk after each module, whose clusters take about 1 GB each. Logs are kept."""
+    yield
+    for path in tmp_path_factory.getbasetemp().rglob("*"):
+        is_data_file = path.is_file() and path.suffix not in (".log", ".jsonl")
+        if is_data_file and path.lstat().st_size > MAX_RETAINED_FILE_BYTES:
+            path.unlink()
+
 
 @pytest.fixture
 def stopped_cluster(tmp_path):

@@ -8,7 +8,7 @@ from tests.support.cluster import create_test_cluster
 from tests.support.worker_site import WorkerSite
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def worker_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     cluster = create_test_cluster(tmp_path_factory.mktemp("workers"), worker_count=5)
     yield cluster
