@@ -5,14 +5,9 @@ from pathlib import Path
 
 import click
 
-from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option
+from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option, site_option
 from fedlabel.cli.output import print_result
-from fedlabel.cli.site_servers import (
-    find_coordinator,
-    find_site_servers,
-    save_operator_token,
-    site_option,
-)
+from fedlabel.cli.site_servers import find_coordinator, find_site_servers, save_operator_token
 from fedlabel.core.state import PublicState
 from fedlabel.operations.backup.accounts import recover_accounts
 from fedlabel.operations.backup.alliance import (

@@ -1,16 +1,23 @@
 """`fedlabel audit`."""
 
 import asyncio
-import functools
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import click
 
-from fedlabel.cli.options import DIRECTORY, FiniteFloatRange
+from fedlabel.cli.options import (
+    COUNT,
+    DIRECTORY,
+    SEED,
+    FiniteFloatRange,
+    OptionTable,
+    processes_option,
+    settings_options,
+    site_option,
+)
 from fedlabel.cli.output import format_table, print_result
-from fedlabel.cli.site_servers import find_site_servers, site_option
+from fedlabel.cli.site_servers import find_site_servers
 from fedlabel.core.federation import TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.config import NodeConfig
@@ -24,15 +31,30 @@ from fedlabel.tools.audit.settings import SETTINGS, WorldOptions
 from fedlabel.tools.audit.site import SiteAudit, audit_site, read_outbound_records
 from fedlabel.tools.audit.timing import audit_timing
 
-_MIN_TRIAL_COUNT = 10
-
-_trials_option = click.option(
-    "--trials", "trial_count", type=click.IntRange(_MIN_TRIAL_COUNT), default=400
-)
-_seed_option = click.option("--seed", type=click.IntRange(0), default=0, help="Of the first trial.")
-_processes_option = click.option(
-    "--processes", "process_count", type=click.IntRange(1), help="Default: one for each core."
-)
+_WORLD_OPTIONS: OptionTable = {
+    "--setting": ("setting", click.Choice(list(SETTINGS)), None),
+    "--barrier/--no-barrier": ("has_barrier", bool, "Without it, the audit must find a leak."),
+    "--rounds": ("round_count", click.IntRange(2), None),
+    "--defects": ("defect_count", COUNT, "Frames of the rare defect."),
+    "--camera-offset": (
+        "camera_offset",
+        FiniteFloatRange(0, 100),
+        "The difference of one feature between the two sites, in standard deviations.",
+    ),
+    "--features": ("feature_count", click.IntRange(8, 4096), None),
+    "--strategy": ("strategy", click.Choice(["default", "margin"]), None),
+}
+_MEMBERSHIP_OPTIONS: OptionTable = {
+    "--noise-scale": (
+        "noise_scale",
+        FiniteFloatRange(0.001, 1),
+        "Simulate a faulty build with this fraction of the noise.",
+    ),
+    "--rounds": ("round_count", COUNT, None),
+}
+_seed_option = click.option("--seed", type=SEED, default=0, help="Of the first trial.")
+_trials_option = click.option("--trials", type=click.IntRange(10), default=400)
+_paired_trials_option = click.option("--trials", type=COUNT, default=8)
 
 
 @click.group(invoke_without_command=True)
@@ -83,54 +105,16 @@ def _print_verdict(document: object, summary: str, violations: list[str]) -> Non
         raise SystemExit(1)
 
 
-_WorldAudit = Callable[[WorldOptions, range, int | None], None]
-
-
-def _world_options(trial_count: int, round_count: int) -> Callable[[_WorldAudit], Any]:
-    """Add the options of the audits in which one of two sites holds a defect."""
-
-    def decorate(run_audit: _WorldAudit) -> Any:
-        @click.option("--setting", type=click.Choice(list(SETTINGS)), default="equal")
-        @click.option(
-            "--barrier/--no-barrier",
-            "--window/--no-window",
-            "has_barrier",
-            default=True,
-            help="Without the barrier, the audit must find a leak.",
-        )
-        @click.option("--rounds", "round_count", type=click.IntRange(2), default=round_count)
-        @click.option(
-            "--defects",
-            "defect_count",
-            type=click.IntRange(1),
-            default=WorldOptions.defect_count,
-            help="Frames of the rare defect.",
-        )
-        @click.option(
-            "--camera-offset",
-            type=FiniteFloatRange(0, 100),
-            default=0.0,
-            help="The difference of one feature between the two sites, in standard deviations.",
-        )
-        @click.option("--features", "feature_count", type=click.IntRange(8, 4096), default=48)
-        @click.option("--strategy", type=click.Choice(["default", "margin"]), default="default")
-        @click.option("--trials", type=click.IntRange(1), default=trial_count)
-        @_seed_option
-        @_processes_option
-        @functools.wraps(run_audit)
-        def run_command(trials: int, seed: int, process_count: int | None, **options: Any) -> None:
-            run_audit(WorldOptions(**options), range(seed, seed + trials), process_count)
-
-        return run_command
-
-    return decorate
-
-
 @audit.command("location")
-@_world_options(trial_count=8, round_count=WorldOptions.round_count)
-def run_location_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
+@settings_options("options", WorldOptions("equal"), _WORLD_OPTIONS)
+@_paired_trials_option
+@_seed_option
+@processes_option
+def run_location_audit(
+    options: WorldOptions, trials: int, seed: int, process_count: int | None
+) -> None:
     """Move a defect between two simulated sites, and measure the change of all that is opened."""
-    result = audit_location(options, seeds, process_count)
+    result = audit_location(options, range(seed, seed + trials), process_count)
     summary = (
         f"Largest rho {result.max_rho:.2g}. The barrier differed in {result.differing_trial_count} "
         f"of {result.trial_count} trials. {result.late_test_count} of {result.test_count} tests "
@@ -140,10 +124,15 @@ def run_location_audit(options: WorldOptions, seeds: range, process_count: int |
 
 
 @audit.command("removal")
-@_world_options(trial_count=8, round_count=192)
-def run_removal_audit(options: WorldOptions, seeds: range, process_count: int | None) -> None:
+@settings_options("options", WorldOptions("equal", round_count=192), _WORLD_OPTIONS)
+@_paired_trials_option
+@_seed_option
+@processes_option
+def run_removal_audit(
+    options: WorldOptions, trials: int, seed: int, process_count: int | None
+) -> None:
     """Remove one labeled unit at a time, and compare all that changes with its charges."""
-    result = audit_removal(options, seeds, process_count)
+    result = audit_removal(options, range(seed, seed + trials), process_count)
     summary = (
         f"In {result.replay_count} replays, the largest change was rho {result.max_rho:.3f}, and "
         f"at most {result.max_ratio:.1%} of the unit's charges for sums and "
@@ -161,35 +150,22 @@ def run_removal_audit(options: WorldOptions, seeds: range, process_count: int | 
 @_trials_option
 @_seed_option
 @click.option("--clusters", "cluster_count", type=click.IntRange(1), default=1, help="In parallel.")
-def run_timing_audit(trial_count: int, seed: int, cluster_count: int, **delays: Any) -> None:
+def run_timing_audit(trials: int, seed: int, cluster_count: int, **delays: Any) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
-    accuracies = audit_timing(trial_count, seed, TimingSettings(**delays), cluster_count)
+    accuracies = audit_timing(trials, seed, TimingSettings(**delays), cluster_count)
     print_result(accuracies, format_table(list(accuracies.items())))
 
 
 @audit.command("membership")
-@click.option(
-    "--noise-scale",
-    type=FiniteFloatRange(0.001, 1),
-    default=1.0,
-    help="Simulate a faulty build with this fraction of the noise.",
-)
-@click.option(
-    "--rounds", "round_count", type=click.IntRange(1), default=MembershipOptions.round_count
-)
+@settings_options("options", MembershipOptions(), _MEMBERSHIP_OPTIONS)
 @_trials_option
 @_seed_option
-@_processes_option
+@processes_option
 def run_membership_audit(
-    noise_scale: float,
-    round_count: int,
-    trial_count: int,
-    seed: int,
-    process_count: int | None,
+    options: MembershipOptions, trials: int, seed: int, process_count: int | None
 ) -> None:
     """Bound epsilon from below by testing for a canary unit. Exits with 1 above the cap."""
-    options = MembershipOptions(noise_scale, round_count)
-    result = audit_membership(options, range(seed, seed + trial_count), process_count)
+    result = audit_membership(options, range(seed, seed + trials), process_count)
     summary = (
         f"Accuracy {result.accuracy}. Epsilon is at least {result.epsilon_lower_bound:.2f} "
         f"({result.distribution_free_lower_bound:.2f} without assuming Gaussian noise)."

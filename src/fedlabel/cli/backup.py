@@ -10,9 +10,9 @@ import msgspec
 
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, require_files
-from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option
+from fedlabel.cli.options import DIRECTORY, INPUT_FILE, organization_option, site_option
 from fedlabel.cli.output import print_progress, print_result
-from fedlabel.cli.site_servers import find_site_servers, save_operator_token, site_option
+from fedlabel.cli.site_servers import find_site_servers, save_operator_token
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.create import create_backup
 from fedlabel.operations.backup.restore import restore_site

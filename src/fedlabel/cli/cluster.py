@@ -1,6 +1,7 @@
 """`fedlabel cluster`."""
 
 from pathlib import Path
+from typing import Any
 
 import click
 from click.core import ParameterSource
@@ -8,17 +9,13 @@ from click.core import ParameterSource
 from fedlabel.cli.extractor_options import pin_options
 from fedlabel.cli.options import (
     DIRECTORY,
+    SITE_COUNT,
     feature_names_option,
     image_directory_option,
     parse_names,
 )
 from fedlabel.cli.output import print_progress, print_result
-from fedlabel.core.federation import (
-    MAX_SITE_COUNT,
-    MIN_SITE_COUNT,
-    ExtractorSettings,
-    TimingSettings,
-)
+from fedlabel.core.federation import ExtractorSettings, TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import (
@@ -73,12 +70,7 @@ def _reject_changed_options(
 )
 @pin_options
 @feature_names_option
-@click.option(
-    "--sites",
-    type=click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT),
-    default=DEFAULT_SITE_COUNT,
-    help="Number of sites.",
-)
+@click.option("--sites", type=SITE_COUNT, default=DEFAULT_SITE_COUNT, help="Number of sites.")
 @click.option(
     "--workers",
     type=click.IntRange(1, MAX_WORKER_COUNT),
@@ -96,30 +88,23 @@ def start_cluster(
     directory: Path,
     classes: tuple[str, ...] | None,
     feature_count: int | None,
-    extractor: ExtractorSettings | None,
-    feature_names: tuple[str, ...] | None,
     sites: int,
     workers: int,
-    daily_label_budget: int,
     manual_rounds: bool,
     image_directory: Path | None,
+    **overrides: Any,
 ) -> None:
     """Create and start a cluster, or restart the nodes that are not running."""
     description_file = get_description_file(directory)
     if description_file.exists():
         local_cluster = LocalCluster(directory)
-        _reject_changed_options(local_cluster, extractor)
+        _reject_changed_options(local_cluster, overrides["extractor"])
     elif classes is None or feature_count is None:
         raise InvalidInputError(
             f"{directory} holds no cluster; pass --classes and --feature-count to create one"
         )
     else:
-        overrides = {
-            "feature_names": feature_names or (),
-            "extractor": extractor,
-            "daily_label_budget": daily_label_budget,
-            "timing": _MANUAL_TIMING if manual_rounds else TimingSettings(),
-        }
+        overrides["timing"] = _MANUAL_TIMING if manual_rounds else TimingSettings()
         site_specs = create_site_specs(sites, workers)
         spec = ClusterSpec(
             classes, feature_count, site_specs, overrides, image_directory=image_directory

@@ -7,10 +7,9 @@ from typing import Any
 
 import click
 
+from fedlabel.cli.options import Command, site_option
 from fedlabel.client import Client
 from fedlabel.operations.deployment.credentials import RETRY_SECONDS, StoredCredentials
-
-Command = Callable[..., None]
 
 
 def get_stored_credentials() -> StoredCredentials | None:
@@ -41,7 +40,7 @@ _OPTIONS = [
         show_envvar=True,
         help="The organization's certificate authority.",
     ),
-    click.option("--site", metavar="NAME", help="The site, if --directory is a local cluster."),
+    site_option,
 ]
 
 
@@ -74,9 +73,8 @@ def client_options(*, is_coordinator: bool = False) -> Callable[[Command], Comma
             with client:
                 command(client=client, **arguments)
 
-        decorated: Command = run_command
         for add_option in reversed(_OPTIONS):
-            decorated = add_option(decorated)
-        return decorated
+            add_option(run_command)
+        return run_command
 
     return decorate_command

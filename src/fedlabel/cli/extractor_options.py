@@ -13,14 +13,12 @@ import click
 import msgspec
 
 from fedlabel.cli.input_files import find_common_directory
-from fedlabel.cli.options import INPUT_DIRECTORY, INPUT_FILE
+from fedlabel.cli.options import INPUT_DIRECTORY, INPUT_FILE, Command
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from fedlabel.storage.images.frames import ImageReader
-
-Command = Callable[..., None]
 
 
 def check_feature_count(extractor_count: int, expected_count: int | None) -> None:

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import multiprocessing
 import pickle
 import shutil
 import sys
@@ -10,10 +9,10 @@ import tempfile
 from pathlib import Path
 
 import click
-from tqdm import tqdm
 
-from fedlabel.cli.options import FiniteFloatRange
+from fedlabel.cli.options import SITE_COUNT, FiniteFloatRange, processes_option
 from fedlabel.cli.output import print_progress, print_result
+from fedlabel.tools.audit.statistics import run_trials
 from fedlabel.tools.faults.catalog import FAULT_NAMES, plan_faults
 from fedlabel.tools.faults.history import HistoryFile, read_history
 from fedlabel.tools.faults.layout import open_cluster
@@ -33,7 +32,7 @@ def faults() -> None:
 @click.option("--faults", "fault_count", type=click.IntRange(0), help="Default: every kind once.")
 @click.option("--minutes", type=FiniteFloatRange(0), help="Start no fault after this time.")
 @click.option("--manual-rounds", is_flag=True, help="Start rounds on request, not on a schedule.")
-@click.option("--sites", "site_count", type=click.IntRange(3, 32), default=3)
+@click.option("--sites", "site_count", type=SITE_COUNT, default=3)
 @click.option("--experts", "expert_count", type=click.IntRange(1, 1000), default=120)
 @click.option("--workers", "worker_count", type=click.IntRange(2), default=2, help="At each site.")
 @click.option(
@@ -93,16 +92,13 @@ def run_faults(
     "--workload", type=click.Choice(list(VARIANTS)), default="basic", help="See docs/faults.md."
 )
 @click.option("--seed", type=click.IntRange(0), default=0, help="Equal seeds give equal runs.")
-@click.option(
-    "--processes", "process_count", type=click.IntRange(1), help="Default: one for each core."
-)
+@processes_option
 def simulate_schedules(
     schedule_count: int, workload: str, seed: int, process_count: int | None
 ) -> None:
     """Crash or pause simulated nodes before and after every durable write and every send."""
     schedules = list(itertools.islice(generate_schedules(seed, workload), schedule_count))
-    with multiprocessing.get_context("spawn").Pool(process_count) as pool:
-        results = list(tqdm(pool.imap(run_schedule, schedules), total=schedule_count, disable=None))
+    results = run_trials(run_schedule, schedules, process_count)
     fault_count = sum(result.fault_count for result in results)
     violations = [f"{result.schedule}: {text}" for result in results for text in result.violations]
     document = {

@@ -2,6 +2,7 @@
 
 import time
 from pathlib import Path
+from typing import Any
 
 import click
 from msgspec.structs import asdict, replace
@@ -153,26 +154,18 @@ def create_file(
     file: Path,
     member_files: tuple[Path, ...],
     coordinator: Path,
-    classes: tuple[str, ...],
-    feature_count: int | None,
-    extractor: ExtractorSettings | None,
-    feature_names: tuple[str, ...] | None,
-    daily_label_budget: int,
     epsilon: float,
     round_seconds: int,
+    **fields: Any,
 ) -> None:
     """Write FILE from the public files of the coordinator and of at least three sites."""
     if file.exists():
         raise InvalidInputError(f"{file} already exists; the first argument must be a new file")
-    if feature_count is None:
+    if fields["feature_count"] is None:
         raise click.UsageError("give --feature-count or --extractor")
     settings = Federation(
-        classes=classes,
-        feature_count=feature_count,
-        feature_names=feature_names or (),
-        extractor=extractor,
+        **fields,
         members=tuple(map(_read_new_member, member_files)),
-        daily_label_budget=daily_label_budget,
         privacy=PrivacySettings(epsilon=epsilon),
         timing=TimingSettings(round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),

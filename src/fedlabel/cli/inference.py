@@ -1,6 +1,5 @@
 """`fedlabel predict` and `evaluate`."""
 
-import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -33,7 +32,7 @@ from fedlabel.storage.tables.frames import (
     read_frame_batches,
 )
 from fedlabel.storage.tables.labeled import read_labeled_frames
-from fedlabel.storage.tables.source import open_table
+from fedlabel.storage.tables.source import name_file_in_errors, open_table
 
 _model_option = click.option(
     "--model",
@@ -78,7 +77,7 @@ class _FrameInput:
         rule = FeatureOrder(self._classifier.feature_names).create_rule()
         for file in files:
             result = IngestResult()
-            with _name_file(file):
+            with name_file_in_errors(file):
                 feature_count = self._classifier.feature_count
                 for batch in read_frame_batches(file, feature_count, len(files) > 1, rule):
                     result += batch.create_result(len(batch))
@@ -104,16 +103,8 @@ class _FrameInput:
                 yield batch
 
 
-@contextlib.contextmanager
-def _name_file(file: Path) -> Iterator[None]:
-    try:
-        yield
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{file}: {error}") from error
-
-
 def _has_column(file: Path, name: str) -> bool:
-    with _name_file(file), open_table(file, RESERVED_COLUMNS) as table:
+    with name_file_in_errors(file), open_table(file, RESERVED_COLUMNS) as table:
         return name in table.column_types
 
 

@@ -21,11 +21,7 @@ model = click.Group("model")
 @click.option("--site-model", is_flag=True, help="Refit the version on this site's own labels.")
 @client_options()
 def export_model(
-    client: Client,
-    output: Path,
-    version: int | None,
-    approved: bool,
-    site_model: bool,
+    client: Client, output: Path, version: int | None, approved: bool, site_model: bool
 ) -> None:
     """Write a model version to OUTPUT as ONNX: raw features in, class probabilities out."""
     if approved and version:

@@ -1,18 +1,27 @@
-"""Parameter types that several commands share."""
+"""Parameter types and options that several commands share."""
 
+import dataclasses
+import functools
 import math
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import click
+
+from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
 
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path)
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
+COUNT = click.IntRange(1)
+SEED = click.IntRange(0)
+SITE_COUNT = click.IntRange(MIN_SITE_COUNT, MAX_SITE_COUNT)
 
-Command = TypeVar("Command", bound=Callable[..., Any])
+Command = Callable[..., None]
+OptionTable = dict[str, tuple[str, Any, str | None]]
+"""For each option: the field that it sets, its type and its help text."""
 
 
 class FiniteFloatRange(click.FloatRange):
@@ -25,6 +34,25 @@ class FiniteFloatRange(click.FloatRange):
         if not math.isfinite(number):
             self.fail(f"{number} is not a finite number.", param, ctx)
         return number
+
+
+def settings_options(
+    parameter_name: str, defaults: Any, options: OptionTable
+) -> Callable[[Command], Command]:
+    """Pass the command a copy of the dataclass `defaults`, with the fields that `options` set."""
+
+    def decorate_command(command: Command) -> Command:
+        @functools.wraps(command)
+        def run_command(**arguments: Any) -> None:
+            fields = {field: arguments.pop(field) for field, _, _ in options.values()}
+            command(**{parameter_name: dataclasses.replace(defaults, **fields)}, **arguments)
+
+        for name, (field, value_type, text) in reversed(options.items()):
+            attributes = {"type": value_type, "default": getattr(defaults, field), "help": text}
+            click.option(name, field, is_flag=value_type is bool or None, **attributes)(run_command)
+        return run_command
+
+    return decorate_command
 
 
 def create_threshold_option(default: str) -> Callable[[Command], Command]:
@@ -45,6 +73,7 @@ feature_names_option = click.option(
     "--feature-names",
     type=parse_names,
     metavar="A,B,C",
+    callback=lambda _context, _parameter, names: names or (),
     help="The feature columns, in the order of the model's input. Files may have any order.",
 )
 
@@ -61,4 +90,10 @@ image_directory_option = click.option(
     "--image-directory",
     type=INPUT_DIRECTORY,
     help="The only directory from which the labeling page shows images.",
+)
+site_option = click.option(
+    "--site", metavar="NAME", help="The site, if --directory is a local cluster."
+)
+processes_option = click.option(
+    "--processes", "process_count", type=COUNT, help="Default: one for each core."
 )

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from dataclasses import replace
 from pathlib import Path
 from typing import get_args
 
@@ -10,6 +11,7 @@ import click
 from tqdm import tqdm
 
 from fedlabel.cli.cadence import describe_cadence
+from fedlabel.cli.options import COUNT, OptionTable, settings_options
 from fedlabel.cli.output import print_progress, print_result
 from fedlabel.core.federation import Allocation, PrivacySettings
 from fedlabel.learning.cadence import forecast_cadence
@@ -28,6 +30,21 @@ _ENGINES: dict[str, _EngineOpener] = {
     "in-process": open_in_process_engine,
 }
 _LOGGED_ROUND_INTERVAL = 4
+_OPTIONS: OptionTable = {
+    "--engine": (
+        "engine",
+        click.Choice(list(_ENGINES)),
+        "Real processes, sockets and disks, or the same protocol code in one process.",
+    ),
+    "--rounds": ("round_count", COUNT, "Number of rounds, if not the scenario's."),
+    "--seed": ("seed", int, "Seed of the experts' errors and of in-process noise."),
+    "--strategy": ("strategy", str, "default, margin, random or a plugin's name."),
+    "--allocation": (
+        "allocation",
+        click.Choice(get_args(Allocation)),
+        "One threshold for all sites, or a quota for each site by its expert count.",
+    ),
+}
 
 
 @click.command()
@@ -38,21 +55,7 @@ _LOGGED_ROUND_INTERVAL = 4
     type=click.Path(file_okay=False, path_type=Path),
     help="Directory for the report, models, assignments, labels and transcript.",
 )
-@click.option(
-    "--engine",
-    type=click.Choice(list(_ENGINES)),
-    default="cluster",
-    help="Real processes, sockets and disks, or the same protocol code in one process.",
-)
-@click.option("--rounds", type=click.IntRange(1), help="Number of rounds, if not the scenario's.")
-@click.option("--seed", default=0, help="Seed of the experts' errors and of in-process noise.")
-@click.option("--strategy", default="default", help="default, margin, random or a plugin's name.")
-@click.option(
-    "--allocation",
-    type=click.Choice(get_args(Allocation)),
-    default="global",
-    help="One threshold for all sites, or a quota for each site by its expert count.",
-)
+@settings_options("options", SimulationOptions(), _OPTIONS)
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="Privacy cap of each unit.")
 @click.option(
     "--baseline/--no-baseline",
@@ -60,19 +63,10 @@ _LOGGED_ROUND_INTERVAL = 4
     help="Compare with methods that have no privacy, if the scenario has a test set.",
 )
 def simulate(
-    scenario: Path,
-    output: Path,
-    engine: str,
-    rounds: int | None,
-    seed: int,
-    strategy: str,
-    allocation: Allocation,
-    epsilon: float,
-    baseline: bool,
+    scenario: Path, output: Path, options: SimulationOptions, epsilon: float, baseline: bool
 ) -> None:
     """Run the scenario in the directory SCENARIO with simulated experts on a simulated clock."""
-    privacy = PrivacySettings(epsilon=epsilon)
-    options = SimulationOptions(engine, rounds, seed, strategy, allocation, privacy)
+    options = replace(options, privacy=PrivacySettings(epsilon=epsilon))
     print_summary(run_simulation(scenario, output, options, baseline))
 
 

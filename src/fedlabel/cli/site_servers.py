@@ -9,11 +9,8 @@ from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import get_description_file
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.setup import write_client_file
+from fedlabel.operations.deployment.topology import COORDINATOR_PREFIX
 from fedlabel.storage.node.config import NodeConfig, Role
-
-site_option = click.option(
-    "--site", metavar="NAME", help="The site, if --directory is a local cluster."
-)
 
 
 def find_site_servers(directory: Path, site: str | None) -> list[NodeConfig]:
@@ -44,10 +41,8 @@ def save_operator_token(directory: Path, token: str | None) -> list[str]:
 
 def find_coordinator(directory: Path) -> NodeConfig:
     if get_description_file(directory).exists():
-        configs = list(LocalCluster(directory).configs.values())
-    else:
-        configs = Organization(directory).read_configs()
-    for config in configs:
+        directory /= COORDINATOR_PREFIX
+    for config in Organization(directory).read_configs():
         if config.role == Role.COORDINATOR:
             return config
     raise InvalidInputError(f"{directory} holds no coordinator")

@@ -4,6 +4,7 @@ import contextlib
 import csv
 import functools
 from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
 
@@ -91,3 +92,12 @@ def _open_stream(source: TableSource, compression: str | None = None) -> pa.Nati
     return pa.input_stream(
         source if isinstance(source, Path) else pa.py_buffer(source), compression=compression
     )
+
+
+@contextmanager
+def name_file_in_errors(path: Path) -> Iterator[Path]:
+    """Prefix the message of an input error with `path`."""
+    try:
+        yield path
+    except (InvalidInputError, msgspec.DecodeError, UnicodeDecodeError, pa.ArrowInvalid) as error:
+        raise InvalidInputError(f"{path}: {error}") from error

@@ -10,6 +10,7 @@ import numpy as np
 from tqdm import tqdm
 
 T = TypeVar("T")
+Seed = TypeVar("Seed")
 
 _Z_95 = 1.959964
 _FOLD_COUNT = 5
@@ -36,7 +37,7 @@ def estimate_accuracy(is_correct: np.ndarray) -> Accuracy:
 
 
 def run_trials(
-    run_trial: Callable[[int], T], seeds: Sequence[int], process_count: int | None
+    run_trial: Callable[[Seed], T], seeds: Sequence[Seed], process_count: int | None
 ) -> list[T]:
     """Call the picklable `run_trial` with each seed. `None` means one process for each core."""
     if process_count == 1:

@@ -8,6 +8,7 @@ from pathlib import Path
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
 from fedlabel.storage.tables.frames import IngestResult
+from fedlabel.storage.tables.source import name_file_in_errors
 from fedlabel.tools.simulation.engine import Engine, RoundRow, SimulationOptions
 from fedlabel.tools.simulation.experts import LabelOracle
 from fedlabel.tools.simulation.result import (
@@ -16,7 +17,7 @@ from fedlabel.tools.simulation.result import (
     SiteResult,
     write_tables,
 )
-from fedlabel.tools.simulation.scenario import Truth, load_scenario, name_file_in_errors
+from fedlabel.tools.simulation.scenario import Truth, load_scenario
 from fedlabel.tools.simulation.staff import SiteStaff
 
 

@@ -13,7 +13,8 @@ from fedlabel.storage.tables.chunk import format_names, normalize_name
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
 from fedlabel.storage.tables.labeled import read_table
 from fedlabel.storage.tables.numbers import is_number
-from fedlabel.tools.simulation.scenario import LabeledSet, Scenario, name_file_in_errors
+from fedlabel.storage.tables.source import name_file_in_errors
+from fedlabel.tools.simulation.scenario import LabeledSet, Scenario
 from fedlabel.tools.simulation.scenario_writer import (
     AllianceSettings,
     ScenarioFrames,

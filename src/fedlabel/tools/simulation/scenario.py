@@ -3,8 +3,6 @@
 import bisect
 import math
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
@@ -20,7 +18,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
 from fedlabel.storage.tables.frames import read_frame_batches
 from fedlabel.storage.tables.labeled import read_table
-from fedlabel.storage.tables.source import read_chunks
+from fedlabel.storage.tables.source import name_file_in_errors, read_chunks
 from fedlabel.storage.tables.texts import convert_to_texts
 
 SCENARIO_FILE_NAME = "scenario.json"
@@ -152,15 +150,6 @@ class Truth:
         """A frame without a row counts as normal."""
         rows = np.asarray(pc.index_in(frame_ids, self._ids).fill_null(-1))
         return np.asarray(np.append(self._labels, 0)[rows])
-
-
-@contextmanager
-def name_file_in_errors(path: Path) -> Iterator[Path]:
-    """Prefix the message of an input error with `path`."""
-    try:
-        yield path
-    except (InvalidInputError, msgspec.DecodeError, UnicodeDecodeError, pa.ArrowInvalid) as error:
-        raise InvalidInputError(f"{path}: {error}") from error
 
 
 def load_scenario(directory: Path) -> Scenario:
