@@ -122,6 +122,8 @@ class TimingSettings(_Settings, frozen=True):
     """A step that reads the pool is answered after this time, doubled as often as needed."""
     step_reply_seconds: float = 0.025
     """The same for every other step. Zero disables a delay."""
+    max_hold_factor: float = 8.0
+    """Limits how far a slow site server lengthens the holds of scheduled rounds."""
 
     def __post_init__(self) -> None:
         _check_range("round_seconds", self.round_seconds, 1, SECONDS_PER_DAY)
@@ -129,6 +131,7 @@ class TimingSettings(_Settings, frozen=True):
         _check_range("scoring_deadline_seconds", self.scoring_deadline_seconds, 0.01, 86_400)
         _check_range("pool_reply_seconds", self.pool_reply_seconds, 0, 600)
         _check_range("step_reply_seconds", self.step_reply_seconds, 0, 600)
+        _check_range("max_hold_factor", self.max_hold_factor, 0, 8)
 
     def get_admission_period(self, time: float) -> int:
         return int(time // (self.admission_days * SECONDS_PER_DAY))
