@@ -24,9 +24,10 @@ from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.settings import export_classifier, get_learner
 from fedlabel.services.site import isolation
 from fedlabel.services.site.label_sums import sum_labels
-from fedlabel.services.site.pool_sums import ExactSum, PoolReader, run_inline
+from fedlabel.services.site.pool_sums import ExactSum, PoolReader
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import SiteState, apply_charges, finish_action, prepare_action
+from fedlabel.services.web.concurrency import run_inline
 from fedlabel.storage.pool.hashing import Domain, hash_text
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.pool.text import TextColumn

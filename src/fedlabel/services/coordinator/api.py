@@ -24,7 +24,6 @@ from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.coordinator.scheduler import Scheduler
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.web.batches import list_clock_warnings
 from fedlabel.services.web.documents import (
     ModelVersion,
     Schedule,
@@ -51,7 +50,7 @@ from fedlabel.services.web.node_health import (
     probe_nodes,
 )
 from fedlabel.services.web.outlook import describe_outlook
-from fedlabel.services.web.stalls import select_stalls
+from fedlabel.services.web.stalls import list_clock_warnings, select_stalls
 from fedlabel.storage.node.config import NodeConfig
 
 _RECENT_ROUND_COUNT = 10

@@ -11,9 +11,13 @@ from prometheus_client.core import Metric
 from fedlabel.core.messages import Versions
 from fedlabel.services.coordinator.rounds import RoundSummary
 from fedlabel.services.protocol.batch_status import BatchStatus
-from fedlabel.services.web.batches import create_batch_gauges, create_version_metric
 from fedlabel.services.web.documents import Schedule, convert_day, convert_time
-from fedlabel.services.web.metrics import create_gauge, create_labeled_gauge
+from fedlabel.services.web.metrics import (
+    create_batch_gauges,
+    create_gauge,
+    create_labeled_gauge,
+    create_version_metric,
+)
 from fedlabel.services.web.model_list import ModelSummary
 from fedlabel.services.web.node_health import NodeHealth
 from fedlabel.services.web.outlook import Outlook

@@ -56,11 +56,6 @@ class BlockingRunner(Protocol):
     def __call__(self, function: Callable[[], T], /) -> Awaitable[T]: ...
 
 
-async def run_inline(function: Callable[[], T], /) -> T:
-    """The `BlockingRunner` of deterministic simulations."""
-    return function()
-
-
 def _create_batch(state: SiteState, candidates: Candidates) -> UnitBatch:
     assert candidates.features is not None
     remaining = state.ledger.compute_remaining_tail_charges(state.public, candidates.units)

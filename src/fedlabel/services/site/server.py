@@ -29,7 +29,6 @@ from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.participant import Participant, ReplyGuard
 from fedlabel.services.site.prefetch import RoundPrefetcher
 from fedlabel.services.site.quality import QualityMonitor
-from fedlabel.services.site.readiness import check_site_readiness
 from fedlabel.services.site.rollback import GuardedStore, guard_store
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
@@ -57,6 +56,8 @@ _API_CLASSES = (
     StatusApi,
     ClaimApi,
     ImageApi,
+    QualityApi,
+    ErasureApi,
 )
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _FOLLOW_LOG_SECONDS = 1.0
@@ -81,24 +82,21 @@ async def run_site_server(config: NodeConfig) -> None:
         )
         participant = Participant(identity, get_federation, store, pool, clock)
         guards = _create_guards(config, participant, store)
-        uplink = Uplink(config, get_federation, partial(participant.handle, guards=guards))
-        queue, models = LabelingQueue(store), ModelRegistry(store)
-        await _serve_site(
-            etcd_store,
-            RoundPrefetcher(participant, pool, noise, clock),
-            SiteServices(
-                config,
-                get_federation,
-                clock,
-                store,
-                pool,
-                participant,
-                queue,
-                models,
-                uplink,
-                uploads,
-            ),
+        services = SiteServices(
+            config,
+            get_federation,
+            clock,
+            store,
+            pool,
+            participant,
+            LabelingQueue(store),
+            ModelRegistry(store),
+            Uplink(config, get_federation, partial(participant.handle, guards=guards)),
+            uploads,
+            QualityMonitor(store, pool),
+            Eraser(config, store, pool.eraser),
         )
+        await _serve_site(etcd_store, RoundPrefetcher(participant, pool, noise, clock), services)
 
 
 def _create_guards(
@@ -123,17 +121,11 @@ async def _serve_site(
     etcd_store: EtcdStore, prefetcher: RoundPrefetcher, services: SiteServices
 ) -> None:
     config, store = services.config, services.store
-    check_dependencies = partial(check_site_readiness, etcd_store, services)
+    check_dependencies = partial(services.check_readiness, etcd_store)
     common_api = CommonApi(
         config, services.get_federation, store, check_dependencies, [store.exchange_accounts]
     )
-    apis: list[object] = [
-        *(api_class(services) for api_class in _API_CLASSES),
-        ModelListApi(services.models),
-    ]
-    monitor = QualityMonitor(store, services.pool)
-    eraser = Eraser(config, store, services.pool.eraser)
-    apis += [QualityApi(services, monitor), ErasureApi(services, eraser)]
+    apis = [*(api_class(services) for api_class in _API_CLASSES), ModelListApi(services.models)]
     application = create_application(config, "fedlabel site", _PAGE_DIRECTORY, common_api, *apis)
     tls_context = create_api_server_context(config.tls)
     async with (
@@ -144,8 +136,8 @@ async def _serve_site(
         tasks.create_task(services.uplink.maintain_links())
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())
-        tasks.create_task(monitor.run_refreshes())
-        tasks.create_task(eraser.run_erasures(services.participant.release_frames))
+        tasks.create_task(services.monitor.run_refreshes())
+        tasks.create_task(services.eraser.run_erasures(services.participant.release_frames))
         tasks.create_task(prefetcher.run_passes())
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

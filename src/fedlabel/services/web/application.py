@@ -1,9 +1,8 @@
 """The HTTPS application of a site server or coordinator: API, pages and security headers."""
 
-import contextlib
-import ssl
+import functools
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -17,7 +16,8 @@ from fedlabel.services.web.endpoints import collect_endpoints
 from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
 from fedlabel.services.web.problems import JSON_TYPE
-from fedlabel.storage.node.config import Address, NodeConfig
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.http_server import serve_https
 
 _SHARED_PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _CONTENT_TYPES = {
@@ -113,22 +113,6 @@ def create_application(
     return application
 
 
-@contextlib.asynccontextmanager
-async def serve_application(
-    application: web.Application, address: Address, tls_context: ssl.SSLContext
-) -> AsyncIterator[None]:
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        shutdown_timeout=_SHUTDOWN_SECONDS,
-        read_bufsize=_READ_BUFFER_BYTES,
-    )
-    await runner.setup()
-    try:
-        listener = web.TCPSite(
-            runner, address.host, address.port, ssl_context=tls_context, backlog=1024
-        )
-        await listener.start()
-        yield
-    finally:
-        await runner.cleanup()
+serve_application = functools.partial(
+    serve_https, shutdown_timeout=_SHUTDOWN_SECONDS, read_bufsize=_READ_BUFFER_BYTES
+)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
+from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -51,12 +52,8 @@ async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator
         yield chunk
 
 
-async def _read_bytes(request: web.Request, max_bytes: int) -> bytes:
+async def read_body(request: web.Request, max_bytes: int) -> bytes:
     return b"".join([chunk async for chunk in _iterate_chunks(request, max_bytes)])
-
-
-async def read_json_bytes(request: web.Request) -> bytes:
-    return await _read_bytes(request, MAX_JSON_BYTES)
 
 
 class SpooledBody(NamedTuple):
@@ -92,20 +89,6 @@ def _translate_os_error() -> Iterator[None]:
         raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
 
 
-class _UploadLimit:
-    def __init__(self, max_count: int) -> None:
-        self._max_count = max_count
-        self._count = 0
-
-    def __enter__(self) -> None:
-        if self._count >= self._max_count:
-            raise RateLimitError(f"more than {self._max_count} concurrent uploads")
-        self._count += 1
-
-    def __exit__(self, *_: object) -> None:
-        self._count -= 1
-
-
 class UploadSpool:
     """Writes large file bodies to disk, so that memory use does not depend on their size."""
 
@@ -113,8 +96,8 @@ class UploadSpool:
         shutil.rmtree(directory, ignore_errors=True)
         self._directory = directory
         self._semaphore = asyncio.Semaphore(MAX_ACTIVE_UPLOAD_COUNT)
-        self._large_uploads = _UploadLimit(MAX_UPLOAD_COUNT)
-        self._small_uploads = _UploadLimit(MAX_SMALL_UPLOAD_COUNT)
+        self._upload_counts = Counter[bool]()
+        """Keyed by whether the upload is small."""
         self.gate = PriorityGate()
 
     @contextlib.asynccontextmanager
@@ -131,13 +114,19 @@ class UploadSpool:
                 f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
             )
         byte_count = None if "Content-Encoding" in request.headers else request.content_length
-        if admits_small and byte_count is not None and byte_count <= MAX_SMALL_UPLOAD_BYTES:
-            with self._small_uploads:
-                yield SpooledBody(await _read_bytes(request, max_bytes), byte_count)
-        else:
-            with self._large_uploads:
+        is_small = admits_small and byte_count is not None and byte_count <= MAX_SMALL_UPLOAD_BYTES
+        max_count = MAX_SMALL_UPLOAD_COUNT if is_small else MAX_UPLOAD_COUNT
+        if self._upload_counts[is_small] >= max_count:
+            raise RateLimitError(f"more than {max_count} concurrent uploads")
+        self._upload_counts[is_small] += 1
+        try:
+            if is_small:
+                yield SpooledBody(await read_body(request, max_bytes), byte_count)
+            else:
                 async with self._spool_body(request, max_bytes) as (path, transfer):
                     yield SpooledBody(path, byte_count, transfer)
+        finally:
+            self._upload_counts[is_small] -= 1
 
     @contextlib.asynccontextmanager
     async def _spool_body(

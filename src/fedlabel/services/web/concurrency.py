@@ -130,3 +130,8 @@ async def run_periodically(
                 logger.warning("%s failed: %s", name, error, exc_info=is_unexpected)
             previous_error = repr(error)
         await asyncio.sleep(interval_seconds)
+
+
+async def run_inline(function: Callable[[], T], /) -> T:
+    """Like `asyncio.to_thread`, but on the event loop."""
+    return function()

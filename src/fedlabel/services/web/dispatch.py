@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 
 from fedlabel.errors import ForbiddenError, InvalidInputError
 from fedlabel.services.web.accounts import Account, AccountRegistry
-from fedlabel.services.web.bodies import UploadSpool, read_json_bytes
+from fedlabel.services.web.bodies import MAX_JSON_BYTES, UploadSpool, read_body
 from fedlabel.services.web.endpoints import EXPERT, Download, Endpoint, Route
 from fedlabel.services.web.problems import (
     JSON_TYPE,
@@ -78,7 +78,7 @@ def create_handler(endpoint: Endpoint, accounts: AccountRegistry, spool: UploadS
         if endpoint.has_account:
             arguments["account"] = account
         if endpoint.body is not None:
-            data = await read_json_bytes(request)
+            data = await read_body(request, MAX_JSON_BYTES)
             if data or endpoint.body.is_required:
                 arguments["body"] = _parse_body(data, endpoint.body.value_type)
         if endpoint.max_upload_bytes is not None:

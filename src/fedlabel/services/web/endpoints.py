@@ -57,14 +57,20 @@ class Parameter(NamedTuple):
     is_required: bool
 
 
-class Endpoint(NamedTuple):
-    route: Route
-    handler: Callable[..., Awaitable[object]]
-    url_parameters: dict[str, Parameter]
-    body: Parameter | None
-    max_upload_bytes: int | None
-    has_account: bool
-    result_type: Any
+class Endpoint:
+    def __init__(self, route: Route, handler: Callable[..., Awaitable[object]]) -> None:
+        types = typing.get_type_hints(handler, include_extras=True)
+        self.route = route
+        self.handler = handler
+        self.result_type = types["return"]
+        self.url_parameters = {
+            name: Parameter(types[name], parameter.default is inspect.Parameter.empty)
+            for name, parameter in inspect.signature(handler).parameters.items()
+        }
+        self.body = self.url_parameters.pop("body", None)
+        self.has_account = self.url_parameters.pop("account", None) is not None
+        upload = self.url_parameters.pop("upload", None)
+        self.max_upload_bytes = typing.get_args(upload.value_type)[1] if upload else None
 
 
 def endpoint(
@@ -84,25 +90,10 @@ def endpoint(
     return attach_route
 
 
-def _describe_handler(route: Route, handler: Callable[..., Awaitable[object]]) -> Endpoint:
-    types = typing.get_type_hints(handler, include_extras=True)
-    parameters = {
-        name: Parameter(types[name], parameter.default is inspect.Parameter.empty)
-        for name, parameter in inspect.signature(handler).parameters.items()
-    }
-    body = parameters.pop("body", None)
-    upload = parameters.pop("upload", None)
-    max_upload_bytes = typing.get_args(upload.value_type)[1] if upload else None
-    has_account = parameters.pop("account", None) is not None
-    return Endpoint(
-        route, handler, parameters, body, max_upload_bytes, has_account, types["return"]
-    )
-
-
 def collect_endpoints(*apis: object) -> list[Endpoint]:
     """Return the endpoints of `apis` in declaration order."""
     return [
-        _describe_handler(function.route, getattr(api, name))
+        Endpoint(function.route, getattr(api, name))
         for api in apis
         for name, function in vars(type(api)).items()
         if hasattr(function, "route")

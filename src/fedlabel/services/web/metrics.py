@@ -3,9 +3,12 @@
 from collections.abc import Iterable, Mapping
 from datetime import datetime
 
+import msgspec
 import prometheus_client
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily, Metric
 
+from fedlabel.core.messages import Versions
+from fedlabel.services.protocol.batch_status import BatchStatus
 from fedlabel.services.web.endpoints import Download
 
 METRICS_TYPE = "text/plain"
@@ -49,3 +52,31 @@ def render_metrics(gauges: Iterable[Metric]) -> Download:
     """Return `gauges` and this process's own metrics in the text exposition format."""
     content = prometheus_client.generate_latest(_Snapshot(gauges))
     return Download(content, prometheus_client.CONTENT_TYPE_PLAIN_0_0_4)
+
+
+def create_batch_gauges(batch: BatchStatus | None) -> list[Metric]:
+    if batch is None:
+        return []
+    low, high = batch.assigned_range
+    assigned = {"low": low, "estimate": batch.assigned_estimate, "high": high}
+    return [
+        create_time_gauge("batch_opened", "Start of the open batch.", batch.opened_at),
+        create_time_gauge("batch_deadline", "First test of the barrier.", batch.deadline),
+        create_time_gauge("batch_next_test", "Next test of the barrier.", batch.next_test_at),
+        create_gauge("batch_late", "1 if a site had not finished at the last test.", batch.is_late),
+        create_labeled_gauge(
+            "budget_assigned", "The alliance's picks of the day.", "value", assigned
+        ),
+        create_gauge(
+            "clock_jump_seconds", "Unusual change of time.", batch.clock_jump_seconds or 0
+        ),
+    ]
+
+
+def create_version_metric(versions_by_party: Mapping[str, Versions | None]) -> Metric:
+    metric = InfoMetricFamily("fedlabel_version", "Installed versions.", labels=["party"])
+    for party, versions in versions_by_party.items():
+        if versions:
+            fields = msgspec.structs.asdict(versions)
+            metric.add_metric([party], {name: str(value) for name, value in fields.items()})
+    return metric

@@ -1,6 +1,8 @@
-"""Warnings about a round that waits for a failed site. Coordinators and sites show the same."""
+"""Warnings about a failed site or a wrong clock. Coordinators and sites show the same."""
 
 from collections.abc import Iterator, Mapping
+
+from fedlabel.services.protocol.batch_status import BatchStatus
 
 OVERDUE_SECONDS = 900
 
@@ -46,4 +48,14 @@ def list_stall_warnings(waiting_reasons: Mapping[str, str]) -> Iterator[str]:
         yield (
             f"The round is waiting for {name}: {reason} ({cause}). No new frames or models are "
             f"released, and healthy sites keep labeling. The operator of {name} should {remedy}."
+        )
+
+
+def list_clock_warnings(batch: BatchStatus | None) -> Iterator[str]:
+    if batch and (seconds := batch.clock_jump_seconds):
+        yield (
+            f"The sites' time moved {'forward' if seconds > 0 else 'back'} by "
+            f"{abs(seconds) / 3600:,.1f} hours between the last two rounds. Rounds and labeling "
+            "continue, and the daily budget is still enforced. Unless rounds were paused or the "
+            "clocks were corrected, check the time source of every site."
         )

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import shutil
 import time
-from collections.abc import AsyncIterator
 
 import msgspec
 from aiohttp import web
@@ -16,6 +15,7 @@ from aiohttp import web
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.backoff import STABLE_SECONDS, RestartBackoff
 from fedlabel.storage.node.config import NodeConfig, StoreMember
+from fedlabel.storage.node.http_server import serve_https
 from fedlabel.storage.node.tls import create_internal_server_context
 from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
@@ -176,31 +176,17 @@ class _Supervisor:
                 await asyncio.sleep(_RETRY_SECONDS)
 
 
-@contextlib.asynccontextmanager
-async def _serve_status(
-    config: NodeConfig, gateway: Gateway, supervisor: _Supervisor
-) -> AsyncIterator[None]:
-    application = web.Application()
-    application.router.add_post(STATUS_PATH, supervisor.handle_status)
-    application.add_routes(create_purge_routes(config, gateway, supervisor.archiver))
-    application.add_routes(supervisor.archiver.create_routes())
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=_POLL_SECONDS)
-    await runner.setup()
-    address = config.control_listen_address
-    assert address is not None
-    context = create_internal_server_context(config.tls)
-    try:
-        await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
-        yield
-    finally:
-        await runner.cleanup()
-
-
 async def run_store_member(config: NodeConfig) -> None:
     """Run until cancelled."""
     async with open_gateway(config) as gateway:
         supervisor = _Supervisor(config, gateway)
-        async with _serve_status(config, gateway, supervisor):
+        application, address = web.Application(), config.control_listen_address
+        application.router.add_post(STATUS_PATH, supervisor.handle_status)
+        application.add_routes(create_purge_routes(config, gateway, supervisor.archiver))
+        application.add_routes(supervisor.archiver.create_routes())
+        assert address is not None
+        context = create_internal_server_context(config.tls)
+        async with serve_https(application, address, context, shutdown_timeout=_POLL_SECONDS):
             archiving = asyncio.create_task(supervisor.archiver.run_maintenance())
             try:
                 await supervisor.supervise_etcd()

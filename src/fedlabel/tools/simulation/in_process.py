@@ -15,7 +15,7 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
-from fedlabel.services.site.pool_sums import run_inline
+from fedlabel.services.web.concurrency import run_inline
 from fedlabel.storage.pool.memory import MemoryPool
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.memory import MemoryStore

@@ -9,7 +9,7 @@ import msgspec
 from fedlabel.core import codec
 from fedlabel.errors import NotFoundError
 from fedlabel.services.site.api.images import resolve_image
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import CLAIM_PREFIX
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
@@ -38,10 +38,7 @@ class OpenClaim(msgspec.Struct, frozen=True):
     claimed_at: datetime | None
 
 
-class ClaimApi:
-    def __init__(self, services: SiteServices) -> None:
-        self._services = services
-
+class ClaimApi(SiteApi):
     @endpoint("POST", "/v1/claims", EXPERT)
     async def claim_assignment(self, account: Account) -> Claim | None:
         """Return the expert's open assignment, or else a new one, or 204 if there is none."""

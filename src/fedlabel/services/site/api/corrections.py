@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import asdict
 
 from fedlabel.services.site.api.labels import AssignmentItem, describe_assignment
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import Assignment, AssignmentState
 from fedlabel.services.site.corrections import (
     Correction,
@@ -69,10 +69,7 @@ class CorrectionResult(AssignmentDetail, frozen=True):
     message: str
 
 
-class CorrectionApi:
-    def __init__(self, services: SiteServices) -> None:
-        self._services = services
-
+class CorrectionApi(SiteApi):
     @endpoint("GET", "/v1/assignments/{assignment_id}", OPERATOR)
     async def get_assignment(self, assignment_id: AssignmentId) -> AssignmentDetail:
         """Return an assignment or an imported label, with its features and its history."""

@@ -11,7 +11,7 @@ from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.decisions import compute_defect_probabilities
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import (
     AssignmentState,
     format_assignment_id,
@@ -56,10 +56,7 @@ class DefectList(msgspec.Struct, frozen=True):
     has_more_suspects: bool
 
 
-class DefectApi:
-    def __init__(self, services: SiteServices) -> None:
-        self._services = services
-
+class DefectApi(SiteApi):
     @endpoint("GET", "/v1/defects", OPERATOR)
     async def list_defects(
         self,

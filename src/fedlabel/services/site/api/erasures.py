@@ -6,9 +6,9 @@ from typing import Annotated
 import msgspec
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import format_assignment_id, read_assignments
-from fedlabel.services.site.erasure import Eraser, Erasure, ErasureStage
+from fedlabel.services.site.erasure import Erasure, ErasureStage
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
@@ -39,11 +39,7 @@ class ErasureItem(msgspec.Struct, frozen=True):
     requested_at: datetime | None
 
 
-class ErasureApi:
-    def __init__(self, services: SiteServices, eraser: Eraser) -> None:
-        self._services = services
-        self._eraser = eraser
-
+class ErasureApi(SiteApi):
     @endpoint("POST", "/v1/erasures", OPERATOR)
     async def start_erasure(self, account: Account, body: ErasureRequest) -> ErasureItem:
         """Start erasing a group's frames and label from every disk of the site, for good."""
@@ -51,13 +47,15 @@ class ErasureApi:
             raise InvalidInputError("give either a group_id or a frame_id")
         unit, now = hash_unit(body.frame_id, body.group_id), self._services.clock()
         return await self._describe_erasure(
-            await self._eraser.start_erasure(unit, account.name, now)
+            await self._services.eraser.start_erasure(unit, account.name, now)
         )
 
     @endpoint("GET", "/v1/erasures/{erasure_id}", OPERATOR)
     async def get_erasure(self, erasure_id: ErasureId) -> ErasureItem:
         """Return an erasure. It is complete once its `stage` is `done`."""
-        return await self._describe_erasure(await self._eraser.get_erasure(int(erasure_id, 16)))
+        return await self._describe_erasure(
+            await self._services.eraser.get_erasure(int(erasure_id, 16))
+        )
 
     async def _describe_erasure(self, erasure: Erasure) -> ErasureItem:
         erasure_id = format_assignment_id(erasure.unit)

@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from fedlabel.errors import ConflictError
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.assignments import (
     UNANSWERED_STATES,
     Assignment,
@@ -44,10 +44,7 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     ignored_columns: list[str] = []
 
 
-class ImportApi:
-    def __init__(self, services: SiteServices) -> None:
-        self._services = services
-
+class ImportApi(SiteApi):
     @endpoint("POST", "/v1/labels", OPERATOR)
     async def import_labels(
         self,

@@ -6,9 +6,9 @@ import numpy as np
 
 from fedlabel.errors import TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.held_out import HeldOutSet, write_held_out
-from fedlabel.services.site.quality import QualityMonitor, QualityReport
+from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, endpoint
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units
@@ -17,15 +17,11 @@ from fedlabel.storage.pool.text import TextColumn
 MAX_TEST_VALUE_COUNT = 8_000_000
 
 
-class QualityApi:
-    def __init__(self, services: SiteServices, monitor: QualityMonitor) -> None:
-        self._services = services
-        self._monitor = monitor
-
+class QualityApi(SiteApi):
     @endpoint("GET", "/v1/quality", OBSERVER)
     async def get_quality(self) -> QualityReport:
         """Return the quality of each model version at this site, and the drift of its features."""
-        return await self._monitor.refresh_report()
+        return await self._services.monitor.refresh_report()
 
     @endpoint("PUT", "/v1/quality/test-file", OPERATOR)
     async def set_test_file(
@@ -42,7 +38,7 @@ class QualityApi:
             units = hash_units(units, TextColumn.from_strings(group_ids))
         held_out = HeldOutSet(units, batch.features.astype(np.float32), np.array(labels, np.int64))
         await write_held_out(self._services.store, held_out)
-        return await self._monitor.refresh_report()
+        return await self._services.monitor.refresh_report()
 
     @endpoint("DELETE", "/v1/quality/test-file", OPERATOR)
     async def remove_test_file(self) -> None:

@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from fedlabel.errors import ConflictError
-from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import QUEUE_PREFIX
 from fedlabel.services.site.cancellation import cancel_unanswered_picks, list_unanswered_ids
 from fedlabel.services.site.reports import ParticipantStatus
@@ -60,10 +60,7 @@ class Cancellation(CancellationRequest, frozen=True):
     exposure: str = _EXPOSURE
 
 
-class QueueApi:
-    def __init__(self, services: SiteServices) -> None:
-        self._services = services
-
+class QueueApi(SiteApi):
     @endpoint("GET", "/v1/queue", ANY_ACCOUNT)
     async def get_queue(self) -> QueueStatus:
         """Tell how many frames are queued, or why none is and when more can come."""

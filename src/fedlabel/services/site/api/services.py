@@ -5,10 +5,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from fedlabel.core.federation import Federation
+from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.assignments import REGRESSION_KEY, REGRESSION_MESSAGE
+from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.rollback import GuardedStore
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess
@@ -17,6 +21,7 @@ from fedlabel.services.web.outlook import Outlook, describe_outlook
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.etcd import EtcdStore
 from fedlabel.storage.tables.feature_order import FeatureOrder
 
 
@@ -32,8 +37,23 @@ class SiteServices:
     models: ModelRegistry
     uplink: Uplink
     uploads: UploadProcess
+    monitor: QualityMonitor
+    eraser: Eraser
     model_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Limits operators' fits and searches to one core of this replica."""
+
+    async def check_readiness(self, store: EtcdStore) -> None:
+        """Raise unless this replica can accept uploads and labels, and take part in a whole round."""
+        await store.check_quota()
+        if await store.get(REGRESSION_KEY):
+            raise ConflictError(REGRESSION_MESSAGE)
+        self.uplink.check_links()
+        pool = await self.pool.get_status()
+        if pool.unavailable_shard_count:
+            raise UnavailableError(
+                f"{pool.unavailable_shard_count} of {pool.shard_count} shards have no complete "
+                "replica on a running worker"
+            )
 
     async def list_model_classes(self) -> tuple[str, ...]:
         """A site that has left may lack the federation file with its last version's classes."""
@@ -63,3 +83,10 @@ class SiteServices:
         order_file = self.config.feature_order_file
         shared_file = order_file.with_name("extractor.bin") if order_file else None
         return ExtractorPin(self.get_federation().extractor, shared_file)
+
+
+class SiteApi:
+    """The base of each group of endpoints."""
+
+    def __init__(self, services: SiteServices) -> None:
+        self._services = services

@@ -18,19 +18,16 @@ from fedlabel.services.site.labeling import LabelingCounts
 from fedlabel.services.site.quality import QualityReport, read_report
 from fedlabel.services.site.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
-from fedlabel.services.web.batches import (
-    create_batch_gauges,
-    create_version_metric,
-    list_clock_warnings,
-)
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import OBSERVER, Download, endpoint
 from fedlabel.services.web.metrics import (
     METRICS_TYPE,
+    create_batch_gauges,
     create_gauge,
     create_labeled_gauge,
     create_time_gauge,
+    create_version_metric,
     render_metrics,
 )
 from fedlabel.services.web.node_health import (
@@ -40,6 +37,7 @@ from fedlabel.services.web.node_health import (
     probe_nodes,
 )
 from fedlabel.services.web.outlook import Outlook
+from fedlabel.services.web.stalls import list_clock_warnings
 from fedlabel.services.worker.client.status import PoolStatus
 from fedlabel.storage.node.config import Role
 

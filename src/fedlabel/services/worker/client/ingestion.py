@@ -18,7 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.errors import UnavailableError
-from fedlabel.services.web.concurrency import GroupCommit, discard_result
+from fedlabel.services.web.concurrency import GroupCommit, discard_result, run_inline
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
@@ -28,11 +28,7 @@ from fedlabel.storage.pool.lookup import Probe, ProbeResult
 from fedlabel.storage.pool.probe import extend_result
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.pool.upload import AcceptedRows, Upload, concatenate_results
-from fedlabel.storage.tables.frames import (
-    FrameBatch,
-    IngestResult,
-    concatenate_batches,
-)
+from fedlabel.storage.tables.frames import FrameBatch, IngestResult, concatenate_batches
 from fedlabel.storage.tables.prefetch import prefetch_items
 
 MAX_ATTEMPT_COUNT = 10
@@ -116,11 +112,6 @@ def _read_first_batches(batches: Iterator[FrameBatch]) -> list[FrameBatch]:
 
 def _is_small(batches: Sequence[FrameBatch]) -> bool:
     return len(batches) == 1 and len(batches[0]) <= MAX_SMALL_BATCH_ROW_COUNT
-
-
-async def _run_inline(step: Callable[[], T]) -> T:
-    """For a small batch, the switch to a thread takes longer than the step."""
-    return step()
 
 
 def _split_result(batches: Sequence[FrameBatch], indices: np.ndarray) -> list[IngestResult]:
@@ -229,14 +220,15 @@ class Ingestor:
         manifest = await self._wait_for_priority()
         manifest.check_not_suspended()
         batch = concatenate_batches(batches)
-        run_step = _run_inline if _is_small([batch]) else self._run_in_thread
+        # For a small batch, the switch to a thread takes longer than the step.
+        run_step = run_inline if _is_small([batch]) else self._run_in_thread
         erased_units = await self._manifests.read_erased_units(manifest)
         upload = await run_step(lambda: Upload(batch, _count_parts(manifest), erased_units))
         results = await self._probe_upload(manifest, upload)
         predecessors = await _find_predecessors(earlier, manifest)
         pending = list(predecessors.values())
         # This step is serial across batches, so it must not queue behind the builders.
-        run_serial_step = _run_inline if _is_small([batch]) else asyncio.to_thread
+        run_serial_step = run_inline if _is_small([batch]) else asyncio.to_thread
         accepted = await run_serial_step(
             lambda: _accept_rows(upload, results, manifest.sequence, pending)
         )

@@ -1,6 +1,7 @@
 """The worker process. It stores segments and answers the nodes of its own site."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -13,7 +14,6 @@ from aiohttp.typedefs import Handler
 
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
-from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker import messages, transport
 from fedlabel.services.worker.erased_units import ERASED_UNITS_PATH, merge_erased_units
 from fedlabel.services.worker.ledger_replica import (
@@ -39,14 +39,13 @@ from fedlabel.services.worker.watermarks import (
 from fedlabel.storage.node.accounts import AccountFile, AccountTable
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer
+from fedlabel.storage.node.http_server import serve_https
 from fedlabel.storage.node.tls import create_internal_client_context, create_internal_server_context
 from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 from fedlabel.storage.pool.merge import merge_segments
 
 MAX_REQUEST_BYTES = 1 << 30
 WRITER_THREAD_COUNT = 16
-RECONCILE_INTERVAL_SECONDS = 1.0
-SCRUB_INTERVAL_SECONDS = 600.0
 PEER_IDLE_TIMEOUT_SECONDS = 5.0
 
 T = TypeVar("T")
@@ -183,24 +182,15 @@ async def run_worker(config: NodeConfig) -> None:
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
         replica = Replica(storage, cache, encoder, session)
         api = _WorkerApi(storage, encoder, queries, replica)
-        runner = web.AppRunner(
+        server = serve_https(
             api.create_application(config),
-            access_log=None,
+            config.listen_address,
+            create_internal_server_context(config.tls),
             handler_cancellation=True,
             keepalive_timeout=2 * transport.KEEPALIVE_SECONDS,
             read_bufsize=transport.CHUNK_BYTES,
             shutdown_timeout=0.1,
         )
-        await runner.setup()
-        try:
-            address, context = config.listen_address, create_internal_server_context(config.tls)
-            await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
-            await asyncio.gather(
-                run_periodically("repair", replica.reconcile_files, RECONCILE_INTERVAL_SECONDS),
-                run_periodically("encoding", replica.encode_files, RECONCILE_INTERVAL_SECONDS),
-                run_periodically("scrubbing", replica.scrub_files, SCRUB_INTERVAL_SECONDS),
-            )
-        finally:
-            await runner.cleanup()
-            queries.close()
-            encoder.close()
+        with contextlib.closing(encoder), contextlib.closing(queries):
+            async with server:
+                await replica.run_maintenance()

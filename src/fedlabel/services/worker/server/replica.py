@@ -11,12 +11,15 @@ import aiohttp
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError
 from fedlabel.learning.model.scorer import Scorer
+from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.messages import SCORER_PATH, Assignment, Heartbeat, WorkerReport
 from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
 from fedlabel.services.worker.storage import SegmentStorage, is_fenced, parse_file_name
 from fedlabel.services.worker.transport import get_segment_url_path, send_request
 from fedlabel.storage.pool.cache import EncodedCache
 
+RECONCILE_INTERVAL_SECONDS = 1.0
+SCRUB_INTERVAL_SECONDS = 600.0
 MAINTAINER_TIMEOUT_SECONDS = 5.0
 SCRUB_BYTES_PER_SECOND = 8_000_000
 DELETED_BYTES_PER_SECOND = 1_000_000_000
@@ -71,6 +74,13 @@ class Replica:
             free_bytes=self._storage.get_free_bytes(),
             corrupt_segment_count=self._storage.corrupt_count,
             unencoded_segment_count=len(self._encoder.list_pending_names(assignment)),
+        )
+
+    async def run_maintenance(self) -> None:
+        await asyncio.gather(
+            run_periodically("repair", self.reconcile_files, RECONCILE_INTERVAL_SECONDS),
+            run_periodically("encoding", self.encode_files, RECONCILE_INTERVAL_SECONDS),
+            run_periodically("scrubbing", self.scrub_files, SCRUB_INTERVAL_SECONDS),
         )
 
     async def reconcile_files(self) -> None:
