@@ -29,13 +29,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
-from fedlabel.operations.deployment.membership import (
-    add_member,
-    compute_fingerprint,
-    install_federation,
-    remove_member,
-    update_keys,
-)
+from fedlabel.operations.deployment.membership import compute_fingerprint, install_federation
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.node.files import read_toml
@@ -185,7 +179,7 @@ def show_file(file: Path) -> None:
 @click.argument("member_file", type=INPUT_FILE)
 def add_site(file: Path, member_file: Path) -> None:
     """Add a site to FILE. It joins once every organization has installed FILE."""
-    settings = add_member(read_federation(file), _read_new_member(member_file))
+    settings = federation_edits.add_member(read_federation(file), _read_new_member(member_file))
     exposure = _JOIN_EXPOSURE.format(name=settings.members[-1].name)
     _save_federation(file, settings, exposure)
 
@@ -200,7 +194,7 @@ def add_site(file: Path, member_file: Path) -> None:
 )
 def remove_site(file: Path, name: str, evict: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
-    settings = remove_member(read_federation(file), name, is_evicted=evict)
+    settings = federation_edits.remove_member(read_federation(file), name, is_evicted=evict)
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
     _save_federation(file, settings, exposure)
 
@@ -252,9 +246,11 @@ def pin_new_keys(file: Path, member_files: tuple[Path, ...], coordinator: Path |
         raise click.UsageError("give a site's member file, or --coordinator")
     settings = read_federation(file)
     for path in member_files:
-        settings = update_keys(settings, read_toml(path, Member))
+        settings = federation_edits.update_keys(settings, read_toml(path, Member))
     if coordinator is not None:
-        settings = update_keys(settings, read_toml(coordinator, CoordinatorSettings))
+        settings = federation_edits.update_keys(
+            settings, read_toml(coordinator, CoordinatorSettings)
+        )
     _save_federation(file, settings)
 
 

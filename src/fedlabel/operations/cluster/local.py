@@ -4,10 +4,11 @@ import contextlib
 import fcntl
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Self
+from typing import Self
 
 from msgspec.structs import replace
 
+from fedlabel.client import Client
 from fedlabel.core.federation import Federation
 from fedlabel.operations.cluster.builder import CA_FILE_NAME, FEDERATION_FILE_NAME, ClusterBuilder
 from fedlabel.operations.cluster.readiness import wait_for_servers, wait_until_healthy
@@ -26,9 +27,6 @@ from fedlabel.storage.node.config import NodeConfig, Role, read_node_config, wri
 from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file
 from fedlabel.storage.node.pid_file import find_pid
-
-if TYPE_CHECKING:
-    from fedlabel.client import Client
 
 
 class LocalCluster:
@@ -140,17 +138,13 @@ class LocalCluster:
             if config.clock_file is not None:
                 write_clock_file(config.clock_file, setting)
 
-    def create_site_client(self, name: str, expert_index: int | None = None) -> "Client":
+    def create_site_client(self, name: str, expert_index: int | None = None) -> Client:
         """Return a client with the token of one expert, or else with the operator's."""
-        from fedlabel.client import Client
-
         site = self.description.get_site(name)
         token = site.operator_token if expert_index is None else site.expert_tokens[expert_index]
         return Client(site.urls, token, self.ca_file)
 
-    def create_coordinator_client(self) -> "Client":
-        from fedlabel.client import Client
-
+    def create_coordinator_client(self) -> Client:
         coordinator = self.description.coordinator
         return Client(coordinator.urls, coordinator.operator_token, self.ca_file)
 

@@ -1,8 +1,8 @@
-"""Edits of the classes in a federation file, and of its suspended sites."""
+"""Edits of the classes, the members and the keys in a federation file."""
 
 from msgspec.structs import replace
 
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import CoordinatorSettings, Federation, Member
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import normalize_name
 
@@ -48,3 +48,34 @@ def set_suspension(federation: Federation, name: str, *, is_suspended: bool) -> 
     return replace(
         federation, suspended_sites=tuple(sorted({*federation.suspended_sites} ^ {name}))
     )
+
+
+def add_member(federation: Federation, member: Member) -> Federation:
+    if member.name in federation.site_names + federation.evicted_sites:
+        raise InvalidInputError(f"the federation already has or had a site named {member.name!r}")
+    return replace(federation, members=(*federation.members, member))
+
+
+def remove_member(federation: Federation, name: str, *, is_evicted: bool) -> Federation:
+    """Eviction also accepts a site that was removed earlier and missed its last round."""
+    if is_evicted:
+        evicted_sites = tuple(dict.fromkeys([*federation.evicted_sites, name]))
+    else:
+        federation.get_member(name)
+        evicted_sites = federation.evicted_sites
+    members = tuple(member for member in federation.members if member.name != name)
+    suspended_sites = tuple(site for site in federation.suspended_sites if site != name)
+    return replace(
+        federation, members=members, evicted_sites=evicted_sites, suspended_sites=suspended_sites
+    )
+
+
+def update_keys(federation: Federation, entry: Member | CoordinatorSettings) -> Federation:
+    """Pin the keys in `entry`, and keep the other settings of its organization."""
+    if isinstance(entry, CoordinatorSettings):
+        coordinator = replace(federation.coordinator, ca_certificate=entry.ca_certificate)
+        return replace(federation, coordinator=coordinator)
+    previous = federation.get_member(entry.name)
+    updated = replace(previous, masking_key=entry.masking_key, ca_certificate=entry.ca_certificate)
+    members = tuple(updated if member is previous else member for member in federation.members)
+    return replace(federation, members=members)

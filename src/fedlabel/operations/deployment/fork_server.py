@@ -14,7 +14,7 @@ import sys
 import time
 import traceback
 from pathlib import Path
-from typing import NoReturn
+from typing import Literal, NoReturn
 
 import msgspec
 
@@ -35,12 +35,7 @@ class NodeRequest(msgspec.Struct, frozen=True):
     """`None` inherits standard error."""
 
 
-class StartRequest(msgspec.Struct, frozen=True, tag=True):
-    nodes: list[NodeRequest]
-
-
-class DetachRequest(msgspec.Struct, frozen=True, tag=True):
-    pass
+Request = list[NodeRequest] | Literal["detach"]
 
 
 def signal_process_group(pid: int, signal_number: int) -> None:
@@ -99,13 +94,13 @@ def _serve_requests(children: Children) -> bool:
         line = sys.stdin.readline()
         if not line:
             return False
-        request = msgspec.json.decode(line, type=StartRequest | DetachRequest)
-        if isinstance(request, DetachRequest):
+        request = msgspec.json.decode(line, type=Request)
+        if request == "detach":
             # A caller that captures the owner's standard error waits until every copy is closed.
             os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stderr.fileno())
             os.write(sys.stdout.fileno(), b"\n")
             return True
-        _fork_nodes(request.nodes, children)
+        _fork_nodes(request, children)
         os.write(sys.stdout.fileno(), b"\n")
 
 

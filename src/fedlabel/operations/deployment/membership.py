@@ -1,4 +1,4 @@
-"""Edits of the federation file, and the checks with which an organization accepts one."""
+"""How an organization reviews and installs a federation file."""
 
 from pathlib import Path
 
@@ -6,12 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core.codec import compute_digest
-from fedlabel.core.federation import (
-    FIXED_SETTINGS,
-    CoordinatorSettings,
-    Federation,
-    Member,
-)
+from fedlabel.core.federation import FIXED_SETTINGS, Federation, Member
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.federation_file import read_federation
@@ -24,37 +19,6 @@ _FINGERPRINT_BYTES = 16
 def compute_fingerprint(value: msgspec.Struct) -> str:
     """Return a digest for people to compare. Comments and layout of the file do not affect it."""
     return compute_digest(value)[:_FINGERPRINT_BYTES].hex("-", 2)
-
-
-def add_member(federation: Federation, member: Member) -> Federation:
-    if member.name in federation.site_names + federation.evicted_sites:
-        raise InvalidInputError(f"the federation already has or had a site named {member.name!r}")
-    return replace(federation, members=(*federation.members, member))
-
-
-def remove_member(federation: Federation, name: str, *, is_evicted: bool) -> Federation:
-    """Eviction also accepts a site that was removed earlier and missed its last round."""
-    if is_evicted:
-        evicted_sites = tuple(dict.fromkeys([*federation.evicted_sites, name]))
-    else:
-        federation.get_member(name)
-        evicted_sites = federation.evicted_sites
-    members = tuple(member for member in federation.members if member.name != name)
-    suspended_sites = tuple(site for site in federation.suspended_sites if site != name)
-    return replace(
-        federation, members=members, evicted_sites=evicted_sites, suspended_sites=suspended_sites
-    )
-
-
-def update_keys(federation: Federation, entry: Member | CoordinatorSettings) -> Federation:
-    """Pin the keys in `entry`, and keep the other settings of its organization."""
-    if isinstance(entry, CoordinatorSettings):
-        coordinator = replace(federation.coordinator, ca_certificate=entry.ca_certificate)
-        return replace(federation, coordinator=coordinator)
-    previous = federation.get_member(entry.name)
-    updated = replace(previous, masking_key=entry.masking_key, ca_certificate=entry.ca_certificate)
-    members = tuple(updated if member is previous else member for member in federation.members)
-    return replace(federation, members=members)
 
 
 def describe_changes(previous: Federation, current: Federation) -> list[str]:

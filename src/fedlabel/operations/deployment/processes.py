@@ -15,7 +15,7 @@ import psutil
 
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.deployment import fork_server
-from fedlabel.operations.deployment.fork_server import DetachRequest, NodeRequest, StartRequest
+from fedlabel.operations.deployment.fork_server import NodeRequest
 from fedlabel.operations.deployment.runner import START_ORDER
 from fedlabel.storage.node.config import STORE_ROLES, NodeConfig
 from fedlabel.storage.node.pid_file import find_pid
@@ -30,28 +30,34 @@ def get_log_file(config: NodeConfig) -> Path:
     return config.config_file.with_name("node.log")
 
 
+class HelperProcess(subprocess.Popen[bytes]):
+    """Runs a module that reads one JSON request per line, and acknowledges each with a line."""
+
+    def __init__(self, module_name: str) -> None:
+        self._module_name = module_name
+        command, pipe = [sys.executable, "-P", "-m", module_name], subprocess.PIPE
+        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+        super().__init__(command, stdin=pipe, stdout=pipe, env=environment, start_new_session=True)
+
+    def send_request(self, request: object) -> None:
+        assert self.stdin is not None and self.stdout is not None
+        self.stdin.write(msgspec.json.encode(request) + b"\n")
+        self.stdin.flush()
+        if not self.stdout.readline():
+            raise UnavailableError(f"{self._module_name} exited with status {self.wait()}")
+
+
 class NodeLauncher:
     """Owns a fork server. Its nodes die with this process, even on SIGKILL, unless detached."""
 
     def __init__(self, *, use_log_files: bool) -> None:
         self._use_log_files = use_log_files
-        self._process: subprocess.Popen[bytes] | None = None
+        self._process: HelperProcess | None = None
         self._lock = threading.Lock()
 
-    def _send_request(self, request: StartRequest | DetachRequest) -> None:
-        if self._process is None:
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", fork_server.__name__],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-                start_new_session=True,
-            )
-        assert self._process.stdin is not None and self._process.stdout is not None
-        self._process.stdin.write(msgspec.json.encode(request) + b"\n")
-        self._process.stdin.flush()
-        if not self._process.stdout.readline():
-            raise UnavailableError(f"the fork server exited with status {self._process.wait()}")
+    def _send_request(self, request: fork_server.Request) -> None:
+        self._process = self._process or HelperProcess(fork_server.__name__)
+        self._process.send_request(request)
 
     def start_nodes(self, configs: Iterable[NodeConfig]) -> list[str]:
         """Start those of `configs` that are not running, and return their names."""
@@ -69,14 +75,14 @@ class NodeLauncher:
                 for config in stopped
             ]
             if nodes:
-                self._send_request(StartRequest(nodes))
+                self._send_request(nodes)
             return [config.name for config in stopped]
 
     def detach(self) -> None:
         """Let the nodes outlive this process."""
         with self._lock:
             if self._process is not None:
-                self._send_request(DetachRequest())
+                self._send_request("detach")
                 self._process = None
 
     def close(self) -> None:

@@ -16,8 +16,13 @@ from fedlabel.storage.store.gateway import (
     StoreFullError,
     open_gateway,
 )
-from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item
-from fedlabel.storage.store.limits import check_operation_count, check_transaction
+from fedlabel.storage.store.interface import (
+    ABSENT,
+    MAX_TRANSACTION_OPERATIONS,
+    Item,
+    check_operation_count,
+    check_transaction,
+)
 
 RESERVED_PREFIX = b"\xff"
 """No UTF-8 text contains this byte, so it sorts after every key of the application."""
@@ -114,19 +119,17 @@ class EtcdStore:
         self._lease: _Lease | None = None
 
     async def _call(self, method: str, request: object, response_type: type[T]) -> T:
-        body = await self._gateway.call(f"/v3/kv/{method}", request)
+        body = await self._gateway.call(f"/v3/{method}", request)
         return msgspec.json.decode(body, type=response_type, strict=False)
 
     async def check_quota(self) -> None:
         """Raise `StoreFullError` while the store refuses writes."""
-        body = await self._gateway.call("/v3/maintenance/status", {})
-        if any(
-            "NOSPACE" in text for text in msgspec.json.decode(body, type=_StatusResponse).errors
-        ):
+        status = await self._call("maintenance/status", {}, _StatusResponse)
+        if any("NOSPACE" in text for text in status.errors):
             raise StoreFullError
 
     async def get(self, key: str) -> Item | None:
-        response = await self._call("range", {"key": key.encode()}, _RangeResponse)
+        response = await self._call("kv/range", {"key": key.encode()}, _RangeResponse)
         return response.kvs[0].to_item() if response.kvs else None
 
     async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
@@ -145,7 +148,8 @@ class EtcdStore:
         return await self._list_items_at(_LATEST_REVISION, prefix, after, limit)
 
     async def get_revision(self) -> int:
-        return (await self._call("range", {"key": RESERVED_PREFIX}, _RangeResponse)).header.revision
+        response = await self._call("kv/range", {"key": RESERVED_PREFIX}, _RangeResponse)
+        return response.header.revision
 
     async def _list_items_at(
         self, revision: int, prefix: str, after: str = "", limit: int = 1000
@@ -154,9 +158,9 @@ class EtcdStore:
             return []
         request = build_range(prefix, after) | {"limit": limit, "revision": revision}
         try:
-            response = await self._call("range", request, _RangeResponse)
+            response = await self._call("kv/range", request, _RangeResponse)
         except ResponseTooLargeError:
-            response = await self._call("range", request | {"keys_only": True}, _RangeResponse)
+            response = await self._call("kv/range", request | {"keys_only": True}, _RangeResponse)
             keys = [pair.key.decode() for pair in response.kvs]
             items = await self._read_parts(keys, revision or response.header.revision)
             return list(filter(None, items))
@@ -164,7 +168,7 @@ class EtcdStore:
 
     async def _read_keys(self, keys: Sequence[str], revision: int) -> list[Item | None]:
         reads = [{"request_range": {"key": key.encode(), "revision": revision}} for key in keys]
-        response = await self._call("txn", {"success": reads}, _TransactionResponse)
+        response = await self._call("kv/txn", {"success": reads}, _TransactionResponse)
         ranges = (operation.response_range.kvs for operation in response.responses)
         return [pairs[0].to_item() if pairs else None for pairs in ranges]
 
@@ -203,7 +207,7 @@ class EtcdStore:
         while True:
             request = build_range("", next(reversed(revisions), ""))
             request |= {"limit": _KEY_PAGE_SIZE, "revision": revision, "keys_only": True}
-            pairs = (await self._call("range", request, _RangeResponse)).kvs
+            pairs = (await self._call("kv/range", request, _RangeResponse)).kvs
             revisions.update((pair.key.decode(), pair.mod_revision) for pair in pairs)
             if len(pairs) < _KEY_PAGE_SIZE:
                 return revisions, revision
@@ -213,7 +217,7 @@ class EtcdStore:
 
     async def _count_keys_at(self, revision: int, prefix: str) -> int:
         request = build_range(prefix, "") | {"count_only": True, "revision": revision}
-        return (await self._call("range", request, _RangeResponse)).count
+        return (await self._call("kv/range", request, _RangeResponse)).count
 
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -248,7 +252,7 @@ class EtcdStore:
             ],
         }
         try:
-            response = await self._call("txn", request, _TransactionResponse)
+            response = await self._call("kv/txn", request, _TransactionResponse)
         except UnavailableError:
             # The outcome is unknown, so the sequencer is never used again. Its lease may be gone.
             self._lease = None

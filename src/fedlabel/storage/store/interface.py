@@ -1,7 +1,9 @@
 """The storage interface of site servers and coordinators."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence, Sized
 from typing import NamedTuple, Protocol
+
+from fedlabel.errors import InvalidInputError
 
 MAX_TRANSACTION_OPERATIONS = 128
 """etcd's default limit. It applies separately to comparisons and to operations."""
@@ -64,3 +66,23 @@ async def iterate_items(
 def format_descending_key(prefix: str, number: int) -> str:
     """Return a key that sorts larger numbers first, so that a listing starts at the newest."""
     return f"{prefix}{10**12 - 1 - number:012d}"
+
+
+def check_operation_count(operations: Sized) -> None:
+    if len(operations) > MAX_TRANSACTION_OPERATIONS:
+        raise InvalidInputError(
+            f"a store transaction has {len(operations)} operations; "
+            f"the limit is {MAX_TRANSACTION_OPERATIONS}"
+        )
+
+
+def check_transaction(expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> None:
+    """Every store checks these limits, so that in-process runs fail where etcd would."""
+    check_operation_count(expected)
+    check_operation_count(writes)
+    byte_count = sum(len(key.encode()) for key in (*expected, *writes))
+    byte_count += sum(len(value) for value in writes.values() if value)
+    if byte_count > MAX_TRANSACTION_BYTES:
+        raise InvalidInputError(
+            f"a store transaction has {byte_count} bytes; the limit is {MAX_TRANSACTION_BYTES}"
+        )

@@ -5,8 +5,7 @@ from itertools import islice
 
 from sortedcontainers import SortedDict
 
-from fedlabel.storage.store.interface import ABSENT, Item
-from fedlabel.storage.store.limits import check_operation_count, check_transaction
+from fedlabel.storage.store.interface import ABSENT, Item, check_operation_count, check_transaction
 
 _MAX_CHARACTER = chr(0x10FFFF)
 

@@ -21,8 +21,14 @@ from fedlabel.storage.store.archive import (
 )
 from fedlabel.storage.store.etcd import EtcdStore, build_range, build_write
 from fedlabel.storage.store.gateway import Gateway
-from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item, iterate_items
-from fedlabel.storage.store.limits import check_operation_count, check_transaction
+from fedlabel.storage.store.interface import (
+    ABSENT,
+    MAX_TRANSACTION_OPERATIONS,
+    Item,
+    check_operation_count,
+    check_transaction,
+    iterate_items,
+)
 
 _IN_USE_KEY = f"{INTERNAL_PREFIX}in_use"
 _DELETION_KEY = f"{INTERNAL_PREFIX}deletion"

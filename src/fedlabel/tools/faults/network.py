@@ -1,17 +1,15 @@
 """Routes all traffic of a local cluster through proxies, and changes their rules."""
 
 import contextlib
-import subprocess
-import sys
 import threading
 from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.errors import UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.ports import allocate_ports
+from fedlabel.operations.deployment.processes import HelperProcess
 from fedlabel.storage.node.files import write_file
 from fedlabel.tools.faults import proxy
 from fedlabel.tools.faults.proxy import Rule, Setting
@@ -45,7 +43,7 @@ class Network:
     def __init__(self, cluster: LocalCluster) -> None:
         self._target_ports = _read_target_ports(cluster)
         self._cluster = cluster
-        self._processes: dict[str | None, subprocess.Popen[bytes]] = {}
+        self._processes: dict[str | None, HelperProcess] = {}
         self._closed_nodes: set[str] = set()
         self._rules: list[Rule] = []
         self._lock = threading.Lock()
@@ -98,22 +96,12 @@ class Network:
             mappings.setdefault(config.site, {}).update(ports)
         for site in self._processes.keys() - mappings.keys():
             self._stop_proxy(site)
-        command, pipe = [sys.executable, "-P", "-m", proxy.__name__], subprocess.PIPE
         for site in mappings.keys() - self._processes.keys():
-            process = subprocess.Popen(command, stdin=pipe, stdout=pipe, start_new_session=True)
-            self._processes[site] = process
+            self._processes[site] = HelperProcess(proxy.__name__)
         for site, process in self._processes.items():
-            _send_line(process, Setting(mappings[site], tuple(self._rules), discards_held_data))
+            process.send_request(Setting(mappings[site], tuple(self._rules), discards_held_data))
 
     def _stop_proxy(self, site: str | None) -> None:
         process = self._processes.pop(site)
         process.kill()
         process.communicate()
-
-
-def _send_line(process: subprocess.Popen[bytes], message: object) -> None:
-    assert process.stdin is not None and process.stdout is not None
-    process.stdin.write(msgspec.json.encode(message) + b"\n")
-    process.stdin.flush()
-    if not process.stdout.readline():
-        raise UnavailableError(f"a proxy process exited with status {process.wait()}")

@@ -8,7 +8,7 @@ from fedlabel.core.federation import MIN_SITE_COUNT, Federation
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.operations.deployment.membership import add_member, remove_member
+from fedlabel.operations.deployment.federation_edits import add_member, remove_member
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
