@@ -8,7 +8,6 @@ from fedlabel.cli.connection import client_options
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.options import INPUT_FILE
 from fedlabel.cli.output import format_table, print_result
-from fedlabel.cli.uploaders import encode_batch
 from fedlabel.client import Client, JsonObject
 from fedlabel.storage.tables.frames import concatenate_batches
 from fedlabel.storage.tables.labeled import read_table
@@ -67,7 +66,7 @@ def _extract_test_file(file: Path, images: ImageOptions, session: JsonObject) ->
     root = images.image_root or file.parent
     paths = [root / frame_id for frame_id in rows.frame_ids.to_pylist()]
     batches = list(images.create_site_reader([root], session).read_all(paths))
-    return encode_batch(concatenate_batches(batches), label=labels)
+    return concatenate_batches(batches).encode_parquet(label=labels)
 
 
 @quality.command("remove-test-file")

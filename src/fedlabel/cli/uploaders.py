@@ -1,14 +1,11 @@
 """Sends frame files, or the features of image files, to a site."""
 
-import io
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import click
 import msgspec
-import pyarrow as pa
-import pyarrow.parquet
 from tqdm import tqdm
 
 from fedlabel.cli.extractor_options import ImageOptions
@@ -117,7 +114,7 @@ class ImageUploader(Uploader):
             done_count += len(batch_paths)
             if len(batch):
                 settings = self._reader.extractor.settings
-                reply = self._client.upload_frames(encode_batch(batch), extractor=settings)
+                reply = self._client.upload_frames(batch.encode_parquet(), extractor=settings)
                 name = f"{done_count:,} of {len(paths):,} images ({_describe_groups(batch)})"
                 self._record_reply(name, reply)
             yield batch_paths
@@ -127,15 +124,3 @@ def _describe_groups(batch: FrameBatch) -> str:
     assert batch.group_ids is not None
     group_count = len(batch.group_ids.drop_null().unique())
     return f"{group_count:,} groups, {batch.group_ids.null_count:,} without a group"
-
-
-def encode_batch(batch: FrameBatch, **columns: pa.Array) -> bytes:
-    features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), batch.features.shape[1])
-    columns |= {
-        "frame_id": batch.frame_ids,
-        "group_id": batch.group_ids,
-        "image_uri": batch.image_uris,
-        "features": features,
-    }
-    pyarrow.parquet.write_table(pa.table(columns), output := io.BytesIO(), use_dictionary=False)
-    return output.getvalue()

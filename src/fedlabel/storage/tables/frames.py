@@ -1,5 +1,6 @@
 """Frame files as validated columnar batches."""
 
+import io
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -7,6 +8,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from fedlabel.storage.tables.chunk import TableChunk, require_column
 from fedlabel.storage.tables.feature_columns import (
@@ -92,6 +94,15 @@ class FrameBatch:
             None if self.image_uris is None else self.image_uris.take(indices),
             row_numbers=None if self.row_numbers is None else self.row_numbers[indices],
         )
+
+    def encode_parquet(self, **extra_columns: pa.Array) -> bytes:
+        """Return a file with the ids, features and image URIs, as a client uploads it."""
+        features = pa.FixedSizeListArray.from_arrays(self.features.ravel(), self.features.shape[1])
+        columns = {"frame_id": self.frame_ids, "features": features, **extra_columns}
+        optional = {"group_id": self.group_ids, "image_uri": self.image_uris}
+        columns |= {name: column for name, column in optional.items() if column is not None}
+        pq.write_table(pa.table(columns), file := io.BytesIO(), use_dictionary=False)
+        return file.getvalue()
 
     def create_result(self, accepted_count: int) -> IngestResult:
         """Return the outcome of ingesting this batch. Valid rows not accepted are duplicates."""

@@ -1,7 +1,6 @@
 """The small simulated alliance on which the statistical audits run."""
 
 import asyncio
-import dataclasses
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -21,11 +20,11 @@ from fedlabel.tools.simulation.engine import SimulationOptions
 from fedlabel.tools.simulation.in_process import (
     InProcessAlliance,
     InProcessSite,
-    Wrappers,
     derive_masking_key,
 )
 from fedlabel.tools.simulation.in_process_engine import InProcessSiteHandle, create_federation
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite
+from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from fedlabel.tools.simulation.staff import SiteStaff
 
 CLASSES = ("normal", "common_defect", "rare_defect")
@@ -68,32 +67,20 @@ def parse_label(frame_id: str) -> int:
     return int(frame_id.rpartition("-")[2])
 
 
-@dataclasses.dataclass(frozen=True)
-class Faults:
+class FaultyNoise(SeededNoise):
     """Deliberate faults of all sites, which an audit must detect."""
 
-    noise_scale: float = 1.0
-    has_barrier: bool = True
-    """If false, every round uses the full budget and trains on whatever has been labeled."""
-
-
-NO_FAULTS = Faults()
-
-
-@dataclasses.dataclass(frozen=True)
-class FaultyNoise:
-    source: NoiseSource
-    faults: Faults
+    def __init__(self, seed: int, noise_scale: float, has_barrier: bool) -> None:
+        super().__init__(seed)
+        self._noise_scale = noise_scale
+        self._has_barrier = has_barrier
 
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
-        samples = self.source.draw_gaussian(count, honest_site_count)
-        return np.asarray(samples * self.faults.noise_scale, np.int64)
-
-    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
-        return self.source.draw_one_sided(noise_level, honest_site_count)
+        samples = super().draw_gaussian(count, honest_site_count)
+        return np.asarray(samples * self._noise_scale, np.int64)
 
     def draw_uniform(self) -> int:
-        return self.source.draw_uniform() * self.faults.has_barrier
+        return super().draw_uniform() * self._has_barrier
 
 
 class Observation(NamedTuple):
@@ -116,16 +103,18 @@ class StaffedAlliance(InProcessAlliance):
         scenario: Scenario,
         seed: int,
         runner: asyncio.Runner,
-        faults: Faults = NO_FAULTS,
+        noise_scale: float = 1.0,
+        has_barrier: bool = True,
         strategy: str = "default",
     ) -> None:
+        """Without `has_barrier`, each round uses the full budget and trains on what is labeled."""
         federation = create_federation(scenario, SimulationOptions(strategy=strategy))
-        if not faults.has_barrier:
+        if not has_barrier:
             unlimited = {"shifts": (Shift(0.0, 24.0, 1),), "daily_label_capacity": 10**6}
             members = tuple(replace(member, **unlimited) for member in federation.members)
             federation = replace(federation, members=members)
-        wrappers = Wrappers(wrap_noise=lambda _, source: FaultyNoise(source, faults))
-        super().__init__(federation, scenario.get_round_time(0), seed, wrappers)
+        self._faults = noise_scale, has_barrier
+        super().__init__(federation, scenario.get_round_time(0), seed)
         self.run = runner.run
         self.round_index = 0
         self._scenario = scenario
@@ -133,6 +122,9 @@ class StaffedAlliance(InProcessAlliance):
         self._shadows: list[InProcessSite] = []
         self._staff = {site: self._create_staff(site) for site in self.sites.values()}
         self._vectors: dict[InProcessSite, np.ndarray] = {}
+
+    def create_noise(self, seed: int) -> NoiseSource:
+        return FaultyNoise(seed, *self._faults)
 
     def add_shadow(self, site_name: str) -> InProcessSite:
         shadow = InProcessSite(site_name, self)

@@ -25,7 +25,6 @@ from fedlabel.tools.audit.alliance import (
     CLASS_CENTERS,
     COMMON_DEFECT,
     RARE_DEFECT,
-    Faults,
     Observation,
     StaffedAlliance,
     create_scenario,
@@ -106,8 +105,7 @@ def run_trial(options: MembershipOptions, seed: int) -> Trial:
     )
     is_present = bool(generator.integers(2))
     with asyncio.Runner() as runner:
-        scenario, faults = create_scenario([200] * 3), Faults(options.noise_scale)
-        alliance = _ObservedAlliance(scenario, seed, runner, faults)
+        alliance = _ObservedAlliance(create_scenario([200] * 3), seed, runner, options.noise_scale)
         alliance.is_present, shadow = is_present, alliance.add_shadow(_CANARY_SITE)
         frames = draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator)
         alliance.sites[_COLLUDER].pool.ingest(frames)

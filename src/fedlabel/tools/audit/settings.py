@@ -19,7 +19,6 @@ from fedlabel.tools.audit.alliance import (
     NORMAL,
     RARE_DEFECT,
     ROUNDS_PER_DAY,
-    Faults,
     StaffedAlliance,
     create_scenario,
     draw_frames,
@@ -130,7 +129,7 @@ class WorldOptions:
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
     ) -> _Alliance:
         scenario = replace(SETTINGS[self.setting].scenario, feature_count=self.feature_count)
-        return kind(scenario, seed, runner, Faults(has_barrier=self.has_barrier), self.strategy)
+        return kind(scenario, seed, runner, has_barrier=self.has_barrier, strategy=self.strategy)
 
 
 class World:

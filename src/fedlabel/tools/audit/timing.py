@@ -5,7 +5,6 @@ new defects that no prefetch has covered, and receives uploads throughout the ro
 """
 
 import functools
-import io
 import json
 import tempfile
 from collections import defaultdict
@@ -15,8 +14,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 from msgspec.structs import replace
 from tqdm import trange
 
@@ -86,9 +83,7 @@ def _measure_trials(
 
 
 def _create_file(label: int, count: int, generator: np.random.Generator) -> bytes:
-    frames, file = draw_frames(np.full(count, label), generator), io.BytesIO()
-    pq.write_table(pa.table({"frame_id": frames.frame_ids, "features": [*frames.features]}), file)
-    return file.getvalue()
+    return draw_frames(np.full(count, label), generator).encode_parquet()
 
 
 def _run_rounds(

@@ -6,7 +6,6 @@ replicas are hard links to one file, so that a machine holds twice as many frame
 """
 
 import asyncio
-import io
 import math
 import multiprocessing
 import tempfile
@@ -15,8 +14,6 @@ from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 
 from fedlabel.client import Client
 from fedlabel.operations.cluster.local import LocalCluster
@@ -67,14 +64,7 @@ async def load_frames(
 
 
 def upload_frames(operator: Client, workload: Workload, first_frame: int, row_count: int) -> None:
-    batch = generate_batch(workload, first_frame, row_count)
-    features = pa.FixedSizeListArray.from_arrays(batch.features.ravel(), workload.feature_count)
-    columns = {"frame_id": batch.frame_ids, "features": features}
-    if batch.group_ids is not None:
-        columns["group_id"] = batch.group_ids
-    file = io.BytesIO()
-    pq.write_table(pa.table(columns), file, compression="none", use_dictionary=False)
-    operator.upload_frames(file.getvalue())
+    operator.upload_frames(generate_batch(workload, first_frame, row_count).encode_parquet())
 
 
 def upload_arrivals(

@@ -2,7 +2,8 @@
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
+
+from fedlabel.storage.tables.frames import FrameBatch
 
 CLASSES = ("normal", "hot_spot", "cold_cell")
 FEATURE_COUNT = 8
@@ -30,16 +31,9 @@ def create_upload(site_index: int, batch_id: int) -> bytes:
     features = generator.standard_normal((row_count, FEATURE_COUNT), np.float32)
     features[np.arange(row_count), labels] += 4
     prefix = f"{site_index}-{abs(batch_id)}"
-    columns = {
-        "frame_id": [
-            f"{prefix}-{batch_id < 0:d}-{row}-{label}" for row, label in enumerate(labels)
-        ],
-        "group_id": [f"{prefix}-{row // _FRAMES_PER_GROUP:03d}" for row in range(row_count)],
-        "features": pa.FixedSizeListArray.from_arrays(features.ravel(), FEATURE_COUNT),
-    }
-    stream = pa.BufferOutputStream()
-    pq.write_table(pa.table(columns), stream)
-    return bytes(stream.getvalue())
+    frame_ids = [f"{prefix}-{batch_id < 0:d}-{row}-{label}" for row, label in enumerate(labels)]
+    group_ids = [f"{prefix}-{row // _FRAMES_PER_GROUP:03d}" for row in range(row_count)]
+    return FrameBatch(pa.array(frame_ids), features, pa.array(group_ids)).encode_parquet()
 
 
 def parse_true_label(frame_id: str) -> int:

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
+from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.node.clock import ClockSetting, write_clock_file
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import IngestResult
@@ -17,7 +18,6 @@ from fedlabel.tools.simulation.engine import (
     AssignmentRow,
     Claim,
     LabelRow,
-    PrivacyRow,
     RoundRow,
     SimulationOptions,
     T,
@@ -66,8 +66,8 @@ class _SiteHandle:
             for item in self._operator.list_labels()
         ]
 
-    def get_privacy(self) -> PrivacyRow:
-        return msgspec.convert(self._operator.get_privacy(), PrivacyRow)
+    def get_privacy(self) -> PrivacyReport:
+        return msgspec.convert(self._operator.get_privacy(), PrivacyReport)
 
     def get_latest_version(self) -> int:
         return int(self._operator.get_model()["version"])

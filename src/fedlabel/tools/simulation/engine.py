@@ -9,6 +9,7 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 
 from fedlabel.core.federation import Allocation, PrivacySettings, TimingSettings
+from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.scenario import Scenario
 
@@ -60,11 +61,6 @@ class LabelRow(msgspec.Struct, frozen=True):
     first_model_version: int | None
 
 
-class PrivacyRow(msgspec.Struct, frozen=True):
-    epsilon_spent: float
-    exhausted_unit_count: int
-
-
 class RoundRow(msgspec.Struct, frozen=True):
     model_version: int | None
     releases_picks: bool
@@ -86,7 +82,7 @@ class SiteHandle(Protocol):
 
     def list_labels(self) -> list[LabelRow]: ...
 
-    def get_privacy(self) -> PrivacyRow: ...
+    def get_privacy(self) -> PrivacyReport: ...
 
     def get_latest_version(self) -> int:
         """Return the latest version. Versions count from 1, which the first round publishes."""

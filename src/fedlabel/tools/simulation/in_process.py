@@ -2,8 +2,6 @@
 
 import functools
 import hashlib
-from collections.abc import Callable
-from dataclasses import dataclass
 
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey
@@ -24,17 +22,6 @@ from fedlabel.tools.simulation.seeded_noise import SeededNoise
 COORDINATOR_NAME = "coordinator"
 
 
-@dataclass(frozen=True)
-class Wrappers:
-    """Interposes on what the protocol code uses. A string argument is the owner's name."""
-
-    wrap_noise: Callable[[str, NoiseSource], NoiseSource] = lambda _, noise: noise
-    wrap_link: Callable[[SiteLink], SiteLink] = lambda link: link
-
-
-NO_WRAPPERS = Wrappers()
-
-
 @functools.cache
 def derive_masking_key(site_name: str) -> MaskingKey:
     """Return the reproducible, and therefore not secret, key of an in-process site."""
@@ -52,7 +39,7 @@ class InProcessSite:
         self.federation: Federation | None = None
         """The site's own federation file, if it differs from the alliance's."""
         seed = int.from_bytes(hashlib.sha256(f"{alliance.seed}/{name}".encode()).digest()[:8])
-        self._noise = alliance.wrappers.wrap_noise(name, SeededNoise(seed))
+        self._noise = alliance.create_noise(seed)
         self._alliance = alliance
         self.participant = self.create_participant()
 
@@ -77,21 +64,21 @@ class InProcessAlliance:
     Callers may assign `federation` and `time`. Reply delays in `federation` take real time.
     """
 
-    def __init__(
-        self, federation: Federation, time: float, seed: int = 0, wrappers: Wrappers = NO_WRAPPERS
-    ) -> None:
+    def __init__(self, federation: Federation, time: float, seed: int = 0) -> None:
         self.federation = federation
         self.time = time
         self.seed = seed
-        self.wrappers = wrappers
         self.sites = {name: InProcessSite(name, self) for name in federation.site_names}
         self.store = MemoryStore()
         self.rounds = RoundRegistry(self.store)
         self.driver = self.create_driver()
 
-    def create_driver(self) -> RoundDriver:
+    def create_noise(self, seed: int) -> NoiseSource:
+        return SeededNoise(seed)
+
+    def create_driver(self, link: SiteLink | None = None) -> RoundDriver:
         """Return a new coordinator replica. Assign it to `driver` to simulate a restart."""
-        return RoundDriver(lambda: self.federation, self.store, self.wrappers.wrap_link(self))
+        return RoundDriver(lambda: self.federation, self.store, link or self)
 
     async def call(self, site_name: str, request: Request) -> Reply:
         """Implement `SiteLink`."""

@@ -1,9 +1,8 @@
 """The fast engine: no sockets, no disk, seeded noise and no reply delays."""
 
 import asyncio
-import dataclasses
 import functools
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import date, timedelta
 from pathlib import Path
@@ -11,33 +10,31 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlabel.core.federation import Federation
-from fedlabel.core.messages import Reply, Request, SiteLink
+from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.onnx_inference import THRESHOLD_KEY, add_metadata
 from fedlabel.services.protocol.transcript import RecordingLink
-from fedlabel.services.site.assignments import Assignment
-from fedlabel.services.site.labeling import AssignmentPage
 from fedlabel.services.site.local_fits import create_site_model, get_version_threshold
+from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import IngestResult, read_frame_batches
 from fedlabel.tools.simulation.engine import (
     AssignmentRow,
     Claim,
     LabelRow,
-    PrivacyRow,
     RoundRow,
     SimulationOptions,
     T,
 )
 from fedlabel.tools.simulation.in_process import (
-    NO_WRAPPERS,
     InProcessAlliance,
     InProcessSite,
-    Wrappers,
     derive_masking_key,
 )
 from fedlabel.tools.simulation.scenario import Scenario
+
+_MAX_ASSIGNMENT_COUNT = 10**9
 
 
 def create_federation(scenario: Scenario, options: SimulationOptions) -> Federation:
@@ -50,14 +47,11 @@ def create_federation(scenario: Scenario, options: SimulationOptions) -> Federat
     return Federation(scenario.classes, scenario.feature_count, members, **fields)
 
 
-class _FailFastLink:
+class _FailFastAlliance(InProcessAlliance):
     """Nothing is transient in one process, so the driver would retry a failed request forever."""
 
-    def __init__(self, link: SiteLink) -> None:
-        self._link = link
-
     async def call(self, site_name: str, request: Request) -> Reply:
-        reply = await self._link.call(site_name, request)
+        reply = await super().call(site_name, request)
         if reply.status != "ok":
             raise FedlabelError(f"site {site_name!r} replied with status {reply.status!r}")
         return reply
@@ -87,20 +81,19 @@ class InProcessSiteHandle:
         epoch = date(1970, 1, 1)
         return [
             AssignmentRow(item.frame.frame_id, item.round_index, epoch + timedelta(item.budget_day))
-            for item in self._read_pages(self._site.queue.list_assignments)
+            for item in self._run(self._site.queue.list_assignments(limit=_MAX_ASSIGNMENT_COUNT))[0]
             if item.round_index is not None and item.budget_day is not None
         ]
 
     def list_labels(self) -> list[LabelRow]:
         return [
             LabelRow(item.frame.frame_id, item.label, item.first_model_version)
-            for item in self._read_pages(self._site.queue.list_labels)
+            for item in self._run(self._site.queue.list_labels(limit=_MAX_ASSIGNMENT_COUNT))[0]
             if item.label is not None
         ]
 
-    def get_privacy(self) -> PrivacyRow:
-        report = self._run(self._site.participant.get_privacy_report())
-        return PrivacyRow(report.epsilon_spent, report.exhausted_unit_count)
+    def get_privacy(self) -> PrivacyReport:
+        return self._run(self._site.participant.get_privacy_report())
 
     def get_latest_version(self) -> int:
         return self._run(self._site.models.get_latest_version()) or 0
@@ -115,35 +108,16 @@ class InProcessSiteHandle:
         classifier, threshold = self._run(create_site_model(site.store, site.pool, version))
         return add_metadata(export_onnx(classifier), THRESHOLD_KEY, threshold)
 
-    def _read_pages(
-        self, list_page: Callable[[str | None], Awaitable[AssignmentPage]]
-    ) -> list[Assignment]:
-        items, cursor = self._run(list_page(None))
-        while cursor:
-            page, cursor = self._run(list_page(cursor))
-            items += page
-        return items
-
 
 class InProcessEngine:
     def __init__(
-        self,
-        scenario: Scenario,
-        options: SimulationOptions,
-        runner: asyncio.Runner,
-        wrappers: Wrappers = NO_WRAPPERS,
+        self, scenario: Scenario, options: SimulationOptions, runner: asyncio.Runner
     ) -> None:
         self._runner = runner
-        self.alliance = InProcessAlliance(
-            create_federation(scenario, options),
-            scenario.get_round_time(0),
-            options.seed,
-            dataclasses.replace(
-                wrappers, wrap_link=lambda link: _FailFastLink(wrappers.wrap_link(link))
-            ),
-        )
+        federation = create_federation(scenario, options)
+        self.alliance = _FailFastAlliance(federation, scenario.get_round_time(0), options.seed)
         sites = self.alliance.sites.values()
-        self.sites = [InProcessSiteHandle(site, self.alliance.federation, runner) for site in sites]
+        self.sites = [InProcessSiteHandle(site, federation, runner) for site in sites]
 
     def set_time(self, time: float) -> None:
         self._runner.run(self.alliance.set_time(time))
@@ -163,6 +137,7 @@ def open_in_process_engine(
     scenario: Scenario, options: SimulationOptions, transcript_path: Path
 ) -> Iterator[InProcessEngine]:
     with transcript_path.open("w", encoding="utf-8") as transcript, asyncio.Runner() as runner:
-        write_line = functools.partial(print, file=transcript)
-        wrappers = Wrappers(wrap_link=lambda link: RecordingLink(link, write_line))
-        yield InProcessEngine(scenario, options, runner, wrappers)
+        engine = InProcessEngine(scenario, options, runner)
+        link = RecordingLink(engine.alliance, functools.partial(print, file=transcript))
+        engine.alliance.driver = engine.alliance.create_driver(link)
+        yield engine

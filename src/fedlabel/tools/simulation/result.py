@@ -9,8 +9,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import asdict
 
+from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.tables.frames import IngestResult
-from fedlabel.tools.simulation.engine import AssignmentRow, LabelRow, PrivacyRow, SimulationOptions
+from fedlabel.tools.simulation.engine import AssignmentRow, LabelRow, SimulationOptions
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite
 
 MODEL_DIRECTORY_NAME = "models"
@@ -22,7 +23,7 @@ class SiteResult:
     ingestion: IngestResult
     assignments: list[AssignmentRow]
     labels: list[LabelRow]
-    privacy: PrivacyRow
+    privacy: PrivacyReport
 
 
 @dataclass(frozen=True)
