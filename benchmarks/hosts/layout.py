@@ -20,7 +20,7 @@ from fedlabel.core.federation import Member
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import (
     ClusterDescription,
-    CoordinatorDescription,
+    Service,
     SiteDescription,
     write_description,
 )
@@ -63,7 +63,7 @@ def describe_deployment(directory: Path, site_names: list[str]) -> None:
     sites = [
         SiteDescription(name, *item, []) for name, item in zip(site_names, services, strict=True)
     ]
-    description = ClusterDescription("ca.pem", CoordinatorDescription(*coordinator), sites, [])
+    description = ClusterDescription("ca.pem", Service(*coordinator), sites, [])
     write_description(directory, description)
 
 

@@ -11,7 +11,7 @@ from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.cluster.spec import (
     ClusterDescription,
     ClusterSpec,
-    CoordinatorDescription,
+    Service,
     SiteDescription,
     SiteSpec,
     write_description,
@@ -106,7 +106,7 @@ class ClusterBuilder:
         write_federation(self._directory / FEDERATION_FILE_NAME, federation)
         description = ClusterDescription(
             ca_file=str(self._directory / CA_FILE_NAME),
-            coordinator=CoordinatorDescription(get_server_urls(configs), operator_token),
+            coordinator=Service(get_server_urls(configs), operator_token),
             sites=[site for _, site in sites],
             nodes=[],
         )

@@ -52,13 +52,17 @@ class ClusterSpec:
     """The `NodeConfig.image_directory` of every site server."""
 
 
-class CoordinatorDescription(msgspec.Struct, frozen=True, omit_defaults=True):
+class Service(msgspec.Struct, omit_defaults=True):
+    """The content of client.json, or one organization's part of cluster.json."""
+
     urls: list[str]
     operator_token: str
+    ca_file: str = ""
     pending_operator_token: str = ""
+    """The successor of `operator_token`, while the outcome of its replacement is unknown."""
 
 
-class SiteDescription(msgspec.Struct, frozen=True, omit_defaults=True):
+class SiteDescription(msgspec.Struct, omit_defaults=True):
     name: str
     urls: list[str]
     operator_token: str
@@ -80,7 +84,7 @@ class NodeDescription(msgspec.Struct, frozen=True):
 class ClusterDescription(msgspec.Struct, frozen=True):
     ca_file: str
     """The authorities of all organizations, for clients."""
-    coordinator: CoordinatorDescription
+    coordinator: Service
     sites: list[SiteDescription]
     nodes: list[NodeDescription]
     format_version: Literal[1] = 1

@@ -5,33 +5,20 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError
+from fedlabel.operations.cluster.spec import (
+    Service,
+    SiteDescription,
+    get_description_file,
+    read_description,
+)
 from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.config import generate_token
 from fedlabel.storage.node.files import read_json, write_private_json
 
 CLIENT_FILE_NAME = "client.json"
 RETRY_SECONDS = 10
-
-
-class Service(msgspec.Struct, omit_defaults=True):
-    """The content of client.json, or one organization's part of cluster.json."""
-
-    urls: list[str]
-    operator_token: str
-    name: str = ""
-    ca_file: str = ""
-    pending_operator_token: str = ""
-    """The successor of `operator_token`, while the outcome of its replacement is unknown."""
-
-
-class _Cluster(msgspec.Struct):
-    ca_file: str
-    coordinator: Service
-    sites: list[Service]
 
 
 class StoredCredentials:
@@ -43,17 +30,17 @@ class StoredCredentials:
         self.path = directory / CLIENT_FILE_NAME
         self._json_keys: Sequence[str | int] = ()
         if self.path.exists():
-            self._service = read_json(self.path, Service)
+            self._service: Service | SiteDescription = read_json(self.path, Service)
             self.ca_file = directory / self._service.ca_file
         else:
             self._read_cluster_file(directory, site_name, is_coordinator)
         self.urls: Sequence[str] = self._service.urls
 
     def _read_cluster_file(self, directory: Path, site: str | None, is_coordinator: bool) -> None:
-        self.path = directory / "cluster.json"
+        self.path = get_description_file(directory)
         if not self.path.exists():
             raise InvalidInputError(f"--directory {directory} holds no cluster.json or client.json")
-        cluster = read_json(self.path, _Cluster)
+        cluster = read_description(directory)
         names = [service.name for service in cluster.sites]
         self.ca_file = directory / cluster.ca_file
         if is_coordinator and not site:

@@ -5,7 +5,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlabel.core.federation import Member
-from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME, Service
+from fedlabel.operations.cluster.spec import Service
+from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME
 from fedlabel.operations.deployment.organization import (
     Organization,
     create_masking_key,

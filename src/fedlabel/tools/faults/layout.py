@@ -13,11 +13,11 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.operations.cluster.builder import ClusterBuilder
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import ClusterSpec, SiteSpec, write_description
-from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME, Service
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.operations.deployment.setup import write_client_file
 from fedlabel.services.site.outbound_log import OUTBOUND_LOG_NAME, OutboundRecord
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.node.files import write_file, write_private_json, write_toml
+from fedlabel.storage.node.files import write_file, write_toml
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight
 from fedlabel.tools.faults.history import SentMessage, SentReply
 from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
@@ -45,8 +45,7 @@ def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
     for config in list_configs(cluster, site):
         cluster.update_config(replace(config, federation_file=organization.federation_file))
     service = cluster.description.get_site(site) if site else cluster.description.coordinator
-    settings = Service(service.urls, service.operator_token, ca_file=organization.ca_file.name)
-    write_private_json(organization.directory / CLIENT_FILE_NAME, settings)
+    write_client_file(organization, service.operator_token)
 
 
 def _create_site_spec(name: str, expert_count: int, worker_count: int = 2) -> SiteSpec:

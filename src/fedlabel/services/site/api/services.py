@@ -43,7 +43,7 @@ class SiteServices:
     """Limits operators' fits and searches to one core of this replica."""
 
     async def check_readiness(self, store: EtcdStore) -> None:
-        """Raise unless this replica can accept uploads and labels, and take part in a whole round."""
+        """Raise unless this replica can accept uploads and labels, and complete a round."""
         await store.check_quota()
         if await store.get(REGRESSION_KEY):
             raise ConflictError(REGRESSION_MESSAGE)

@@ -23,13 +23,10 @@ from fedlabel.services.worker.ledger_replica import (
     LedgerReplica,
 )
 from fedlabel.services.worker.manifest import SegmentEntry, describe_segment
-from fedlabel.services.worker.server.background_encoding import (
-    BackgroundEncoder,
-    lower_thread_priority,
-)
+from fedlabel.services.worker.server.background_encoding import lower_thread_priority
 from fedlabel.services.worker.server.queries import QueryRunner
 from fedlabel.services.worker.server.replica import Replica
-from fedlabel.services.worker.storage import FileName, SegmentStorage, parse_file_name
+from fedlabel.services.worker.storage import FileName, parse_file_name
 from fedlabel.services.worker.watermarks import (
     ACCOUNT_TABLE_PATH,
     WATERMARK_PATH,
@@ -41,7 +38,6 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer
 from fedlabel.storage.node.http_server import serve_https
 from fedlabel.storage.node.tls import create_internal_client_context, create_internal_server_context
-from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 from fedlabel.storage.pool.merge import merge_segments
 
 MAX_REQUEST_BYTES = 1 << 30
@@ -87,15 +83,9 @@ async def _translate_errors(request: web.Request, handler: Handler) -> web.Strea
 
 
 class _WorkerApi:
-    def __init__(
-        self,
-        storage: SegmentStorage,
-        encoder: BackgroundEncoder,
-        queries: QueryRunner,
-        replica: Replica,
-    ) -> None:
-        self._storage = storage
-        self._encoder = encoder
+    def __init__(self, replica: Replica, queries: QueryRunner) -> None:
+        self._storage = replica.storage
+        self._encoder = replica.encoder
         self._queries = queries
         self._replica = replica
         # Every thread that merges would retain a large malloc arena.
@@ -174,16 +164,12 @@ class _WorkerApi:
 
 async def run_worker(config: NodeConfig) -> None:
     """Serve until cancelled."""
-    storage = SegmentStorage(config.data_directory)
-    cache = EncodedCache(config.data_directory / CACHE_DIRECTORY_NAME)
-    encoder = BackgroundEncoder(storage, cache, config.data_directory / CACHE_DIRECTORY_NAME)
-    queries = QueryRunner(storage, cache)
     client_context = create_internal_client_context(config.tls)
     async with transport.create_session(client_context, PEER_IDLE_TIMEOUT_SECONDS) as session:
-        replica = Replica(storage, cache, encoder, session)
-        api = _WorkerApi(storage, encoder, queries, replica)
+        replica = Replica(config.data_directory, session)
+        queries = QueryRunner(replica.storage, replica.cache)
         server = serve_https(
-            api.create_application(config),
+            _WorkerApi(replica, queries).create_application(config),
             config.listen_address,
             create_internal_server_context(config.tls),
             handler_cancellation=True,
@@ -191,6 +177,6 @@ async def run_worker(config: NodeConfig) -> None:
             read_bufsize=transport.CHUNK_BYTES,
             shutdown_timeout=0.1,
         )
-        with contextlib.closing(encoder), contextlib.closing(queries):
+        with contextlib.closing(replica.encoder), contextlib.closing(queries):
             async with server:
                 await replica.run_maintenance()

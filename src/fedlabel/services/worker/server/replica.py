@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
+from pathlib import Path
 
 import aiohttp
 
@@ -16,7 +17,7 @@ from fedlabel.services.worker.messages import SCORER_PATH, Assignment, Heartbeat
 from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
 from fedlabel.services.worker.storage import SegmentStorage, is_fenced, parse_file_name
 from fedlabel.services.worker.transport import get_segment_url_path, send_request
-from fedlabel.storage.pool.cache import EncodedCache
+from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 
 RECONCILE_INTERVAL_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 600.0
@@ -29,16 +30,11 @@ _logger = logging.getLogger(__name__)
 
 
 class Replica:
-    def __init__(
-        self,
-        storage: SegmentStorage,
-        cache: EncodedCache,
-        encoder: BackgroundEncoder,
-        session: aiohttp.ClientSession,
-    ) -> None:
-        self._storage = storage
-        self._cache = cache
-        self._encoder = encoder
+    def __init__(self, data_directory: Path, session: aiohttp.ClientSession) -> None:
+        cache_directory = data_directory / CACHE_DIRECTORY_NAME
+        self.storage = SegmentStorage(data_directory)
+        self.cache = EncodedCache(cache_directory)
+        self.encoder = BackgroundEncoder(self.storage, self.cache, cache_directory)
         self._session = session
         self._assignment: Assignment | None = None
         self._fencing_token = secrets.randbits(63)
@@ -56,7 +52,7 @@ class Replica:
             self._assignment = assignment
             self._fencing_token = secrets.randbits(63)
         missing = frozenset(
-            name for name in assignment.list_file_names() if not self._storage.is_verified(name)
+            name for name in assignment.list_file_names() if not self.storage.is_verified(name)
         )
         adopted_shards = (
             {shard.index for shard in self._assignment.shards} if self._assignment else ()
@@ -70,10 +66,10 @@ class Replica:
                 if shard.index in adopted_shards and missing.isdisjoint(shard.file_names)
             ),
             missing_file_names=missing,
-            is_writable=self._storage.is_writable,
-            free_bytes=self._storage.get_free_bytes(),
-            corrupt_segment_count=self._storage.corrupt_count,
-            unencoded_segment_count=len(self._encoder.list_pending_names(assignment)),
+            is_writable=self.storage.is_writable,
+            free_bytes=self.storage.get_free_bytes(),
+            corrupt_segment_count=self.storage.corrupt_count,
+            unencoded_segment_count=len(self.encoder.list_pending_names(assignment)),
         )
 
     async def run_maintenance(self) -> None:
@@ -102,13 +98,13 @@ class Replica:
 
     async def encode_files(self) -> None:
         """Encode new segments and second replicas before a round or a failover needs them."""
-        await self._encoder.encode_files(self._assignment)
+        await self.encoder.encode_files(self._assignment)
 
     async def scrub_files(self) -> None:
         """Recompute all checksums at a limited rate, to find corruption that `stat` cannot show."""
         for name in self._assignment.list_file_names() if self._assignment else []:
             with contextlib.suppress(NotFoundError):
-                byte_count = (await asyncio.to_thread(self._storage.verify, name)).byte_count
+                byte_count = (await asyncio.to_thread(self.storage.verify, name)).byte_count
                 await asyncio.sleep(byte_count / SCRUB_BYTES_PER_SECOND)
 
     def _elect_maintainer(self, server_name: str) -> str:
@@ -123,25 +119,25 @@ class Replica:
     def _collect_garbage(self, assignment: Assignment) -> None:
         """Delete files that have left the manifest, or that can no longer enter it."""
         listed = set(assignment.list_file_names())
-        unlisted = set(self._storage.list_names(assignment.pool_id)) - listed
+        unlisted = set(self.storage.list_names(assignment.pool_id)) - listed
         garbage = {
             name
             for name in unlisted
             if name in self._previously_listed or is_fenced(name, assignment.epoch)
         }
-        garbage.update(*map(self._storage.list_names, assignment.obsolete_pool_ids))
+        garbage.update(*map(self.storage.list_names, assignment.obsolete_pool_ids))
         for name in garbage:
-            time.sleep(self._storage.delete(name) / DELETED_BYTES_PER_SECOND)
+            time.sleep(self.storage.delete(name) / DELETED_BYTES_PER_SECOND)
         uncommitted = unlisted - garbage
         if garbage or listed != self._previously_listed:
-            self._cache.retain({parse_file_name(name).digest for name in listed | uncommitted})
+            self.cache.retain({parse_file_name(name).digest for name in listed | uncommitted})
         self._previously_listed = listed
 
     def _find_missing(self, assignment: Assignment) -> set[str]:
         missing = set()
         for name in assignment.list_file_names():
             try:
-                self._storage.open(name)
+                self.storage.open(name)
             except NotFoundError:
                 missing.add(name)
         return missing
@@ -150,13 +146,13 @@ class Replica:
         try:
             data = await send_request(self._session, "GET", peer_url + get_segment_url_path(name))
             # Cache entries may have been computed from a corrupt copy.
-            await asyncio.to_thread(self._encoder.discard_file, name)
-            await asyncio.to_thread(self._storage.write, name, [data])
-            if self._encoder.scorer is None:
+            await asyncio.to_thread(self.encoder.discard_file, name)
+            await asyncio.to_thread(self.storage.write, name, [data])
+            if self.encoder.scorer is None:
                 # A new worker has seen no scan, and its first one must not wait for the encoding.
                 reply = await send_request(self._session, "GET", peer_url + SCORER_PATH)
                 scorers = codec.decode(reply, list[Scorer])
-                self._encoder.scorer = self._encoder.scorer or next(iter(scorers), None)
+                self.encoder.scorer = self.encoder.scorer or next(iter(scorers), None)
         except FedlabelError as error:
             _logger.debug("cannot copy segment %s: %s", name, error)
             return False
