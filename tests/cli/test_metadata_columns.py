@@ -44,6 +44,17 @@ def test_ingest_names_the_ignored_column(cluster):
     assert "ignored columns: 'humidity'" in result.stderr
 
 
+def test_label_with_an_impossible_time_can_be_exported(cluster):
+    path, *connection = write_input(cluster, "")
+    year_57000 = pa.array([1_740_000_000_000], pa.timestamp("s"))
+    columns = {"frame_id": ["far"], "label": ["normal"], "features": [[0.5, 2, 3, 4]]}
+    pq.write_table(pa.table(columns | {"captured_at": year_57000}), path)
+    run_command("labels", "import", path, *connection)
+    run_command("labels", "export", output := path.with_name("export.parquet"), *connection)
+    rows = {row["frame_id"]: row for row in pq.read_table(output).to_pylist()}
+    assert rows["far"]["captured_at"] is None
+
+
 def test_label_file_may_have_a_numeric_column(cluster):
     arguments = write_input(cluster, "frame_id,label,certainty\nfirst,hot_spot,0.75\n")
     assert run_json_command("labels", "import", *arguments)["imported_count"] == 1

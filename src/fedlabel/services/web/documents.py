@@ -1,5 +1,6 @@
 """JSON documents that site servers and coordinators both return."""
 
+import contextlib
 from datetime import UTC, date, datetime, timedelta
 
 import msgspec
@@ -15,7 +16,10 @@ def convert_day(day: int | None) -> date | None:
 
 
 def convert_time(unix_time: float | None) -> datetime | None:
-    return None if unix_time is None else datetime.fromtimestamp(unix_time, UTC)
+    """Return `None` also outside the years 1 to 9999, where a file's `captured_at` may lie."""
+    with contextlib.suppress(ValueError):
+        return None if unix_time is None else datetime.fromtimestamp(unix_time, UTC)
+    return None
 
 
 class Schedule(msgspec.Struct, frozen=True):

@@ -48,9 +48,7 @@ class ClaimApi(SiteApi):
             return None
         # The watermark stores must record the claim before the expert sees it.
         await services.store.verify_watermarks()
-        frame, captured_at, image_url = assignment.frame, None, None
-        with contextlib.suppress(ValueError):  # A stored time may precede the year 1.
-            captured_at = convert_time(frame.captured_at)
+        frame, image_url = assignment.frame, None
         if frame.image_uri is not None:
             with contextlib.suppress(NotFoundError):
                 directory = services.config.image_directory
@@ -61,7 +59,7 @@ class ClaimApi(SiteApi):
             frame.frame_id,
             frame.features.tolist(),
             services.get_federation().classes,
-            captured_at,
+            convert_time(frame.captured_at),
             frame.image_uri,
             image_url,
         )

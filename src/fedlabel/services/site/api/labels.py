@@ -1,4 +1,4 @@
-"""Claims, labels and their lists."""
+"""Experts' answers, and the lists of assignments and labels."""
 
 from datetime import date
 from typing import Annotated
