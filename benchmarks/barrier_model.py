@@ -7,7 +7,6 @@ which hides nothing. The defect is learned all week, with CLASS_COUNT picks a da
 Usage: python -m benchmarks.barrier_model WEEK_COUNT CLASS_COUNT PROCESS_COUNT [SETTING ...]
 """
 
-import asyncio
 import collections
 import functools
 import sys
@@ -28,7 +27,7 @@ from fedlabel.tools.audit.alliance import ROUNDS_PER_DAY, parse_label
 from fedlabel.tools.audit.settings import SETTINGS
 from fedlabel.tools.audit.statistics import run_trials
 from fedlabel.tools.simulation.engine import Claim, SimulationOptions
-from fedlabel.tools.simulation.in_process_engine import create_federation
+from fedlabel.tools.simulation.in_process_engine import create_federation, run_coroutine
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from fedlabel.tools.simulation.staff import SiteStaff
 
@@ -39,19 +38,22 @@ _MIN_COUNT_SHARE = 0.5
 class QueueSite:
     """The first site, with a plain list as its queue."""
 
-    def __init__(self, scenario, federation, seed, run):
-        self.name, self.run = scenario.sites[0].name, run
+    def __init__(self, scenario, federation, seed):
+        self.name = scenario.sites[0].name
         self.staff = SiteStaff(scenario, scenario.sites[0], parse_label, federation.privacy, seed)
         self.store, self.queue, self.claims = MemoryStore(), collections.deque(), {}
 
     def release_picks(self, public, round_index, frame_ids):
         self.queue.extend((round_index, frame_id) for frame_id in sorted(frame_ids))
         writes = progress.create_release_writes(self.store, public, self.name, public.time)
-        self.run(self.store.commit({}, self.run(writes)))
+        run_coroutine(self.store.commit({}, run_coroutine(writes)))
 
-    def claim_frame(self, expert_index, time):
+    def claim_frame(self, expert_index, time, is_unattended):
         if not self.queue:
-            return self.run(progress.record_idle_claim(self.store, str(expert_index), time))
+            expert = str(expert_index)
+            return run_coroutine(
+                progress.record_idle_claim(self.store, expert, time, is_unattended)
+            )
         round_index, frame_id = self.queue.popleft()
         self.claims[frame_id] = Assignment(
             frame_id, None, "claimed", round_index, expert=str(expert_index), claimed_at=time
@@ -59,21 +61,24 @@ class QueueSite:
         return Claim(frame_id, frame_id)
 
     def save_label(self, expert_index, assignment_id, label, time):
-        writes = progress.create_answer_writes(self.claims.pop(assignment_id), time)
-        self.run(self.store.commit({}, writes))
+        writes = progress.create_answer_writes(self.claims.pop(assignment_id), label, time)
+        run_coroutine(self.store.commit({}, writes))
 
-    def is_finished(self, batch, test, wait):
-        is_idle = test.is_finished(self.run(progress.read_progress(self.store, batch, test)), wait)
-        return is_idle and not (self.queue or self.claims)
+    def is_finished(self, public, test, wait):
+        queue_progress = run_coroutine(progress.read_progress(self.store, public, self.name, test))
+        return test.is_finished(queue_progress, wait) and not (self.queue or self.claims)
 
 
 def plan_picks(limits, daily_class_count):
     """Return the largest count that leaves room for the class, and the class's count."""
-    class_count = daily_class_count * limits.day_share
+    class_count = min(
+        daily_class_count * limits.day_share,
+        limits.compute_exclusive_limit(_MIN_COUNT_SHARE * limits.max_count),
+    )
     if not limits.compute_exclusive_limit(1):
         return limits.max_count, 0
     for count in np.linspace(1, _MIN_COUNT_SHARE, 26) * limits.max_count:
-        if limits.compute_exclusive_limit(count) >= class_count:
+        if limits.compute_exclusive_limit(count) >= 0.999 * class_count:
             break
     return float(count), float(min(class_count, limits.compute_exclusive_limit(count)))
 
@@ -99,47 +104,46 @@ def run_week(setting, daily_class_count, seed, day_count=7):
     generator, noise = np.random.default_rng(seed), SeededNoise(seed)
     batch, budget, wait = Batch(), Budget(), 0
     pick_counts, test_count, late_count = collections.Counter(), 0, 0
-    with asyncio.Runner() as runner:
-        run = runner.get_loop().run_until_complete
-        sites = [QueueSite(scenario, federation, seed, run) for _ in range(2)]
-        for index in range(day_count * ROUNDS_PER_DAY * 3):
-            time, is_released = int(scenario.get_round_time(index)), False
-            if time // SECONDS_PER_DAY != budget.day:
-                budget = Budget(day=time // SECONDS_PER_DAY)
-            if not batch.is_closed and (test := batch.find_due_test(time, True, federation.timing)):
-                outcomes = {site.is_finished(batch, test, wait) for site in sites}
-                if len(outcomes) > 1:
-                    return True, test_count + 1, late_count + 1, pick_counts.total()
-                is_late = bool(batch.releases) and not outcomes.pop()
-                next_time = batching.plan_next_test(federation, batch, test, time)
-                batch = batch.apply_test(test, is_late, next_time)
-                test_count, late_count = test_count + 1, late_count + is_late
-            if batch.is_closed:
-                if index >= day_count * ROUNDS_PER_DAY:  # A late batch is followed to its end.
-                    break
-                doubling_count = batch.count_next_doublings(time)
-                deadline = batching.plan_deadline(federation, time, doubling_count)
-                batch = batch.create_next(index, time, deadline, is_timed=True)
-            limits = batching.compute_pick_limits(federation, batch, budget, time, True)
-            if limits.max_count:
-                count, class_count = plan_picks(limits, daily_class_count)
-                assigned = pacing.estimate_assigned_count(budget, federation)
-                forecast = Forecast(count, class_count, *assigned)
-                means = [*(count - class_count) * limits.site_shares[:-1], class_count]
-                counts = generator.poisson(np.array(means) * generator.normal(1, _PLAN_ERROR))
-                total = pick_counts[budget.day] + int(counts.sum())
-                budget = open_count(federation, budget, forecast, total, noise)
-                is_released = budget.last_count.is_released
-            if is_released:
-                pick_counts[budget.day] = total
-                batch = replace(batch, releases=(*batch.releases, Release(time, forecast)))
-                wait = draw_wait(noise, federation.privacy, len(batch.releases))
-                public, frame_ids = PublicState(time=time, federation=federation, batch=batch), []
-                for label, (site, count) in enumerate(zip(sites, counts[[0, -1]], strict=True)):
-                    frame_ids += [f"{value}-{label}" for value in generator.random(count)]
-                    site.release_picks(public, index, frame_ids)
-            for site in sites:
-                site.staff.work_period(site, index, is_released)
+    sites = [QueueSite(scenario, federation, seed) for _ in range(2)]
+    for index in range(day_count * ROUNDS_PER_DAY * 3):
+        time, is_released = int(scenario.get_round_time(index)), False
+        if time // SECONDS_PER_DAY != budget.day:
+            budget = Budget(day=time // SECONDS_PER_DAY)
+        if not batch.is_closed and (test := batch.find_due_test(time, True, federation.timing)):
+            public = PublicState(time=time, federation=federation, batch=batch)
+            outcomes = {site.is_finished(public, test, wait) for site in sites}
+            if len(outcomes) > 1:
+                return True, test_count + 1, late_count + 1, pick_counts.total()
+            is_late = bool(batch.releases) and not outcomes.pop()
+            next_time = batching.plan_next_test(federation, batch, test, time)
+            batch = batch.apply_test(test, is_late, next_time)
+            test_count, late_count = test_count + 1, late_count + is_late
+        if batch.is_closed:
+            if index >= day_count * ROUNDS_PER_DAY:  # A late batch is followed to its end.
+                break
+            doubling_count = batch.count_next_doublings(time)
+            deadline = batching.plan_deadline(federation, time, doubling_count)
+            batch = batch.create_next(index, time, deadline, is_timed=True)
+        limits = batching.compute_pick_limits(federation, batch, budget, time, True)
+        if limits.max_count:
+            count, class_count = plan_picks(limits, daily_class_count)
+            assigned = pacing.estimate_assigned_count(budget, federation)
+            forecast = Forecast(count, class_count, *assigned)
+            means = [*(count - class_count) * limits.site_shares[:-1], class_count]
+            counts = generator.poisson(np.array(means) * generator.normal(1, _PLAN_ERROR))
+            total = pick_counts[budget.day] + int(counts.sum())
+            budget = open_count(federation, budget, forecast, total, noise)
+            is_released = budget.last_count.is_released
+        if is_released:
+            pick_counts[budget.day] = total
+            batch = replace(batch, releases=(*batch.releases, Release(time, forecast)))
+            wait = draw_wait(noise, federation.privacy, len(batch.releases))
+            public, frame_ids = PublicState(time=time, federation=federation, batch=batch), []
+            for label, (site, count) in enumerate(zip(sites, counts[[0, -1]], strict=True)):
+                frame_ids += [f"{value}-{label}" for value in generator.random(count)]
+                site.release_picks(public, index, frame_ids)
+        for site in sites:
+            site.staff.work_period(site, index, is_released)
     return False, test_count, late_count, pick_counts.total()
 
 

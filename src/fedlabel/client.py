@@ -101,9 +101,10 @@ class Client:
         wait_seconds = body.processing_seconds + _IMPORT_SECONDS
         return _parse_object(self._upload_transport.send("POST", path, body, wait_seconds))
 
-    def claim_assignment(self) -> JsonObject | None:
+    def claim_assignment(self, *, unattended: bool = False) -> JsonObject | None:
         """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
-        return _parse_object(self._labeling_transport.send("POST", "/v1/claims")) or None
+        path = "/v1/claims?unattended=true" if unattended else "/v1/claims"
+        return _parse_object(self._labeling_transport.send("POST", path)) or None
 
     def save_label(
         self, assignment_id: str, label: str | None, *, replace: bool = False

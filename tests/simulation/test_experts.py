@@ -19,7 +19,7 @@ class RecordingQueue:
     def __init__(self, start_time):
         self.start_time, self.queued_count, self.rows, self.hours = start_time, 0, [], [0]
 
-    def claim_frame(self, expert_index, time):
+    def claim_frame(self, expert_index, time, is_unattended):
         self.hours.append((time - self.start_time) / 3600)
         if not self.queued_count:
             return None

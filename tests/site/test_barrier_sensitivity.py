@@ -2,6 +2,7 @@
 
 import asyncio
 import heapq
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -25,9 +26,19 @@ RELEASES = (Release(MIDNIGHT, Forecast(45, 4, 0, 0)),)
 BATCH = Batch(0, MIDNIGHT, MIDNIGHT, MIDNIGHT, is_timed=True, is_closed=False, releases=RELEASES)
 
 
-async def create_queue(fields, units):
+@pytest.fixture(autouse=True, scope="module")
+def ignore_attendance():
+    """The attendance check reads no pick, and would hide the counts of reduced teams."""
+    with mock.patch("fedlabel.services.site.progress._lacks_attendance", return_value=False):
+        yield
+
+
+def create_public_state(fields):
     members = tuple(Member(name, name, shifts=(Shift(0, 8, 13),), **fields) for name in "abc")
-    public = PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
+    return PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
+
+
+async def create_queue(public, units):
     store = MemoryStore()
     frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in units]
     picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
@@ -40,7 +51,7 @@ async def trace_counts(
     fields, answer_seconds, start_seconds, poll_seconds, test_seconds, rests=False
 ):
     """Return the count at each test. An expert who `rests` saves at once, and pauses afterwards."""
-    store = await create_queue(fields, answer_seconds)
+    store = await create_queue(public := create_public_state(fields), answer_seconds)
     queue, counts = LabelingQueue(store), []
     events = [
         (MIDNIGHT + start, f"expert_{index}", "") for index, start in enumerate(start_seconds)
@@ -49,7 +60,7 @@ async def trace_counts(
     while len(counts) < len(test_seconds):
         time, name, open_id = heapq.heappop(events)
         if name == "test":
-            open_count, count = await read_progress(store, BATCH, BarrierQuery(time, True))
+            open_count, count = await read_progress(store, public, "a", BarrierQuery(time, True))
             counts.append(0 if open_count else count)
             continue
         if open_id:
@@ -90,14 +101,14 @@ def test_experts_on_call_pause_after_each_answer(frame_seconds):
 
 
 async def test_frame_that_was_open_at_the_tests_time_counts_if_the_request_comes_later():
-    store = await create_queue({"expert_count": 13}, [1])
+    store = await create_queue(public := create_public_state({"expert_count": 13}), [1])
     queue = LabelingQueue(store)
     claim = await queue.claim("absent", MIDNIGHT)
     for seconds in range(0, 9000, 60):
         await queue.claim("present", MIDNIGHT + seconds)
     await queue.save_label(claim.assignment_id, "absent", 0, now=MIDNIGHT + 9100)
     tests = [BarrierQuery(MIDNIGHT + seconds, True) for seconds in (9000, 9200)]
-    assert [(await read_progress(store, BATCH, test)).open_count for test in tests] == [1, 0]
+    assert [(await read_progress(store, public, "a", test)).open_count for test in tests] == [1, 0]
 
 
 @settings(derandomize=True, deadline=None, max_examples=30)

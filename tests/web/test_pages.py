@@ -1,6 +1,7 @@
 """The labeling page in Chromium, against a real cluster."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -447,8 +448,8 @@ def test_unattended_page_that_let_a_frame_wait_makes_no_empty_claims(page, clust
     open_labeling_page(page, cluster)
     expect(page.get_by_text("No frames to label")).to_be_visible()
     page.clock.fast_forward("10:00")
-    for path in "queue", "claims":
-        with page.expect_response(f"**/v1/{path}"):
+    for path in "queue", "claims?unattended=true":
+        with page.expect_response(re.compile(re.escape(f"/v1/{path}"))):
             pass
     queue_frames(cluster, "site_0", ["for-a-colleague"])
     expect(page.get_by_text("Frames are waiting")).to_be_visible()
@@ -456,7 +457,7 @@ def test_unattended_page_that_let_a_frame_wait_makes_no_empty_claims(page, clust
     page.on("request", lambda request: urls.append(request.url))
     colleague.save_label(colleague.claim_assignment()["assignment_id"], CLASSES[0])
     expect(page.get_by_text("Are you on duty?")).to_be_visible()
-    assert not any(url.endswith("/v1/claims") for url in urls)
+    assert not any("/v1/claims" in url for url in urls)
     with page.expect_request("**/v1/claims"):
         page.mouse.click(100, 300)
 

@@ -37,7 +37,7 @@ _FIRST_EXCLUSIVE_SHARE = 0.6
 """A defect that filled the pool's outer bands took half of the first batch."""
 _MIN_FIRST_COUNT = 150
 """Fewer first labels show no class above the noise, so small teams get up to a day for them."""
-_MAX_GRACE_SECONDS = 9000
+_MAX_GRACE_SECONDS = 16_200
 """If nobody works after a deadline, it is this much later, so that the last wait can end."""
 _PLANNED_GRACE_SHARE = 0.6
 """The rest is a margin for the error of a plan, which the budget does not bound for slow teams."""
@@ -134,6 +134,7 @@ def _find_end_time(
     return int(times[min(int(index), len(times) - 1)])
 
 
+@functools.lru_cache(maxsize=4)
 def plan_next_test(
     federation: Federation, batch: Batch, test: BarrierQuery, round_time: int
 ) -> int:

@@ -80,7 +80,8 @@ def compute_frame_seconds(member: Member) -> float:
 def count_present_experts(member: Member) -> float:
     """Return the experts who label at the same time."""
     if member.hourly_label_capacity:
-        return min(OPEN_PAGE_COUNT, member.expert_count)
+        shift_count = max((shift.expert_count for shift in member.shifts), default=OPEN_PAGE_COUNT)
+        return min(OPEN_PAGE_COUNT, member.expert_count, shift_count)
     hours = compute_staffed_seconds(member) / 3600
     return _compute_expert_hours(member) / hours if member.shifts else member.expert_count
 
@@ -128,6 +129,19 @@ def compute_working_days(member: Member, start_time: float, end_times: np.ndarra
     whole_days, fractions = np.divmod(working_days + 1e-9, 1)
     shift_fractions = 1 - (1 - fractions) * SECONDS_PER_DAY / _UNDECLARED_SHIFT_SECONDS
     return np.asarray(whole_days + np.maximum(0, shift_fractions))
+
+
+@functools.lru_cache(maxsize=512)
+def count_due_experts(member: Member, start_time: float, end_time: float) -> int:
+    """Return the experts of all shifts that overlap a period within one UTC day."""
+    day = int(start_time // SECONDS_PER_DAY)
+    count = sum(
+        weight * _compute_expert_hours(member) * 3600 / seconds
+        for offset in range(-2, 2)
+        for start, seconds, weight in _list_periods(member, day + offset)
+        if start_time - seconds < start < end_time
+    )
+    return min(round(count), member.expert_count) if member.shifts else member.expert_count
 
 
 def _compute_expert_hours(member: Member) -> float:

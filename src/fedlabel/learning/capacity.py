@@ -22,8 +22,8 @@ from fedlabel.learning.calendars import (
 
 _BATCH_MARGIN_STDS = 3.1
 """The site with the least slack is late in at most 0.1% of batches."""
-_DAY_MARGIN_STDS = 2.7
-"""It exceeds its daily total in at most 2% of five-day weeks."""
+_DAY_MARGIN_STDS = 3.0
+"""It exceeds its daily total in about 1% of five-day weeks."""
 _MAX_START_SECONDS = 600
 """Experts on call start at a uniform time within this delay."""
 _MAX_START_SLOTS = 200
@@ -103,8 +103,13 @@ def compute_capacity(
     )
     if not member.hourly_label_capacity:
         return capacity
-    day_capacity = _subtract_margin(np.array(get_daily_capacity(member)), _DAY_MARGIN_STDS)
+    day_capacity = subtract_day_margin(np.array(get_daily_capacity(member)))
     return np.asarray(np.minimum(capacity, days * day_capacity))
+
+
+def subtract_day_margin(totals: np.ndarray) -> np.ndarray:
+    """Return the expected picks that almost always fit in each of the daily `totals`."""
+    return _subtract_margin(totals, _DAY_MARGIN_STDS)
 
 
 def add_day_margin(pick_count: float) -> int:

@@ -49,9 +49,11 @@ def count_idle_slots(
 
 
 def count_unused_allowance(
-    allowance: float, answer_seconds: Sequence[float], slot_seconds: float
+    allowance: float, reserved_count: float, answer_slots: Sequence[float]
 ) -> float:
-    return max(0, allowance - sum(max(0, seconds / slot_seconds - 1) for seconds in answer_seconds))
+    """Return the idle slots that stand in for long answers, and for `reserved_count` answers."""
+    overrun = sum(max(0, slots - 1) for slots in answer_slots)
+    return max(0, allowance - min(overrun, sum(answer_slots) - reserved_count))
 
 
 def compute_wait_moments(settings: PrivacySettings, release_count: int = 1) -> tuple[float, float]:

@@ -116,7 +116,8 @@ class RecordBuilder:
         wait = state.ledger.get_wait(state.public)
         if wait is None:
             wait = draw_wait(noise, state.public.get_federation().privacy, len(batch.releases))
-        vector = query.compute_vector(await read_progress(self._store, batch, query), wait, noise)
+        progress = await read_progress(self._store, state.public, self._identity.name, query)
+        vector = query.compute_vector(progress, wait, noise)
         return ExactSum(vector, Contribution(wait_slot_count=wait, is_finished=not vector.any()))
 
     async def _compute_group_sum(self, state: SiteState, group: QueryGroup) -> ExactSum:

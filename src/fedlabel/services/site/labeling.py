@@ -54,7 +54,9 @@ class LabelingQueue:
         self._claiming_keys: set[str] = set()
         self._idle_experts: set[str] = set()
 
-    async def claim(self, expert: str, now: float | None = None) -> Assignment | None:
+    async def claim(
+        self, expert: str, now: float | None = None, is_unattended: bool = False
+    ) -> Assignment | None:
         """Return the expert's open assignment, or else bind a queued one to the expert."""
         # An expert whose last label was saved here usually has no claim, so the read is skipped.
         is_known_idle = expert in self._idle_experts
@@ -67,7 +69,7 @@ class LabelingQueue:
                     return assignment
             elif not is_known_idle:
                 if now is not None:
-                    await record_idle_claim(self._store, expert, now)
+                    await record_idle_claim(self._store, expert, now, is_unattended)
                 return None
             is_known_idle = False
 
@@ -171,7 +173,7 @@ class LabelingQueue:
         self, old: Assignment, answer: _Answer, expected: Mapping[str, int], now: float | None
     ) -> Assignment | None:
         new = replace_fields(old, **answer._asdict())
-        writes = create_writes(old, new) | create_answer_writes(old, now)
+        writes = create_writes(old, new) | create_answer_writes(old, new.label, now)
         return new if await self._store.commit(expected, writes) else None
 
     async def import_labels(

@@ -155,7 +155,9 @@ class Participant:
 
     async def get_status(self) -> ParticipantStatus:
         state, versions = await self.log.refresh(), get_versions(self._get_federation())
-        return await read_status(self._store, state, self._clock(), versions, self._last_refusal)
+        return await read_status(
+            self._store, self.name, state, self._clock(), versions, self._last_refusal
+        )
 
     async def _handle_request(self, request: Request, reply: Reply) -> Reply:
         require(

@@ -5,11 +5,11 @@ import math
 from statistics import median_low
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.batches import Batch
-from fedlabel.core.federation import PrivacySettings
+from fedlabel.core.federation import Member, PrivacySettings
 from fedlabel.core.mechanisms.barrier import (
     BarrierQuery,
     QueueProgress,
@@ -24,6 +24,9 @@ from fedlabel.learning.batching import find_delayed_deadline
 from fedlabel.learning.calendars import (
     compute_paced_slot_seconds,
     compute_slot_seconds,
+    compute_staffed_seconds,
+    compute_working_days,
+    count_present_experts,
     get_overrun_allowance,
 )
 from fedlabel.learning.capacity import compute_site_shares
@@ -32,6 +35,11 @@ from fedlabel.services.site.assignments import (
     QUEUE_PREFIX,
     Assignment,
     read_assignments,
+)
+from fedlabel.services.site.attendance import (
+    create_load_writes,
+    format_attendance_key,
+    is_understaffed,
 )
 from fedlabel.storage.store.interface import Store, format_descending_key, iterate_items
 
@@ -42,6 +50,12 @@ _DURATION_PREFIX = "labeling/answer_times/"
 _RECENT_ANSWER_COUNT = 63
 _MAX_WAIT_STDS = 8
 _MAX_PAUSE_SLOTS = 4
+_MIN_ON_CALL_ANSWER_COUNT = 31
+"""With fewer answers, the missing ones count as having met the declared speed."""
+_MAX_RESPONSE_SECONDS = 660
+_RESPONSE_WEIGHT = 0.25
+_MIN_RESPONSE_RATE = 0.5
+_MIN_OFF_CALL_DAYS = 0.95
 
 
 class _AnswerTime(msgspec.Struct, frozen=True, order=True):
@@ -49,6 +63,7 @@ class _AnswerTime(msgspec.Struct, frozen=True, order=True):
     round_index: int
     claimed_at: float
     seconds: float
+    is_defect: bool = False
 
 
 class _Wait(msgspec.Struct, frozen=True):
@@ -65,6 +80,10 @@ class _Wait(msgspec.Struct, frozen=True):
     allowance: float = 0
     pick_allowance: float = 0
     paced_slot_seconds: float = 1
+    reserved_count: float = 0
+    """On call, the slots that the planned picks of a defect's only holder would take."""
+    response_rate: float = 0.4
+    """A moving average over earlier releases of whether the experts on call responded in time."""
     release_revision: int = 0
     """The first empty claim sets it, and scales `slot_seconds`."""
     intervals: dict[str, list[tuple[float, float]]] = {}
@@ -85,6 +104,7 @@ async def create_release_writes(
     """Restart the wait. Every release does that, also if this site has none of its picks."""
     federation, batch = public.get_federation(), public.batch
     member = federation.get_member(site_name)
+    previous, answers = await _read_wait(store)
     recent = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT + 1)
     if len(recent) > _RECENT_ANSWER_COUNT:
         await store.delete_range(recent[-1].key, _DURATION_PREFIX + "~")
@@ -92,52 +112,74 @@ async def create_release_writes(
         return {WAIT_KEY: None}
     deadline = find_delayed_deadline(federation, member, batch, time)
     delay_seconds = deadline - batch.deadline if deadline else 0
-    if len(batch.releases) > 1 and (item := await store.get(WAIT_KEY)):
-        delay_seconds = max(delay_seconds, codec.decode(item.value, _Wait).delay_seconds)
+    if previous and len(batch.releases) > 1:
+        delay_seconds = max(delay_seconds, previous.delay_seconds)
     loads = batch.releases[-1].forecast.compute_loads(compute_site_shares(federation))
     allowance, pick_allowance = get_overrun_allowance(member)
-    allowance += pick_allowance * loads.item(federation.staffed_members.index(member))
-    max_count = compute_max_idle_count(federation.privacy, allowance)
+    load = loads.item(federation.staffed_members.index(member))
+    allowance += pick_allowance * load
+    slot_seconds, paced_seconds = compute_slot_seconds(member), compute_paced_slot_seconds(member)
+    reserved_count = load * paced_seconds / slot_seconds if member.hourly_label_capacity else 0
+    max_count = compute_max_idle_count(federation.privacy, allowance + reserved_count)
     wait = _Wait(
-        compute_slot_seconds(member),
+        slot_seconds,
         max_count,
         time,
         delay_seconds,
         allowance,
         pick_allowance,
-        compute_paced_slot_seconds(member),
+        paced_seconds,
+        reserved_count,
     )
-    return {WAIT_KEY: codec.encode(wait)}
+    if previous:
+        wait = replace(wait, response_rate=_update_response_rate(member, previous, answers))
+    load_writes = await create_load_writes(store, public, member, is_continued=bool(previous))
+    return {WAIT_KEY: codec.encode(wait), **load_writes}
 
 
-def create_answer_writes(claimed: Assignment, time: float | None) -> dict[str, bytes]:
+def create_answer_writes(
+    claimed: Assignment, label: int | None, time: float | None
+) -> dict[str, bytes]:
     """Note how long the expert took for the first answer to an assignment."""
     if claimed.state != "claimed" or time is None or claimed.claimed_at is None:
         return {}
-    round_index, start = claimed.round_index or 0, claimed.claimed_at
+    round_index, start = claimed.round_index or 0, float(claimed.claimed_at)
     key = format_descending_key(format_descending_key(_DURATION_PREFIX, round_index), int(time))
-    answer = _AnswerTime(claimed.expert or "", round_index, float(start), float(time - start))
-    return {key + claimed.assignment_id: codec.encode(answer)}
+    answer = _AnswerTime(claimed.expert or "", round_index, start, float(time - start), bool(label))
+    return {
+        key + claimed.assignment_id: codec.encode(answer),
+        format_attendance_key(start, answer.expert): codec.encode(start),
+    }
 
 
 async def _measure_slot(store: Store, wait: _Wait) -> float:
-    """Fit the slot to the median answer, and to the median time between an expert's claims."""
+    """Fit the slot to the median answer, and to the median time between an expert's claims.
+
+    Defects take longer, and must not lengthen the slot of their holder alone.
+    """
     items = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT)
     answers = sorted(codec.decode(item.value, _AnswerTime) for item in items)
     gaps = [
         later.claimed_at - earlier.claimed_at
         for earlier, later in itertools.pairwise(answers)
         if (earlier.expert, earlier.round_index) == (later.expert, later.round_index)
+        and not earlier.is_defect
     ]
-    seconds = max(median_low([item.seconds for item in answers] or [0]), median_low(gaps or [0]))
+    durations = [item.seconds for item in answers if not item.is_defect]
+    min_count = _MIN_ON_CALL_ANSWER_COUNT if wait.reserved_count else 1
+    seconds = max(median_low(part + [0] * (min_count - len(part))) for part in (durations, gaps))
     scaled_seconds = scale_slot(wait.paced_slot_seconds, seconds / (1 + wait.pick_allowance))
     return max(wait.slot_seconds, scaled_seconds)
 
 
-async def record_idle_claim(store: Store, expert: str, time: float) -> None:
+async def record_idle_claim(
+    store: Store, expert: str, time: float, is_unattended: bool = False
+) -> None:
     """Note that `expert` found the queue empty."""
     while item := await store.get(WAIT_KEY):
-        wait = codec.decode(item.value, _Wait)
+        wait, key = codec.decode(item.value, _Wait), format_attendance_key(time, expert)
+        if not (is_unattended or await store.get(key)):
+            await store.commit({}, {key: codec.encode(float(time))})
         if not wait.release_revision:
             seconds = await _measure_slot(store, wait)
             wait = replace(wait, slot_seconds=seconds, release_revision=item.revision)
@@ -169,30 +211,69 @@ def _list_pick_seconds(wait: _Wait, answers: list[_AnswerTime]) -> list[float]:
     return seconds
 
 
-async def read_progress(store: Store, batch: Batch, test: BarrierQuery) -> QueueProgress:
+async def _read_wait(store: Store) -> tuple[_Wait | None, list[_AnswerTime]]:
+    """Return the progress and the answers since the last release."""
+    if not (item := await store.get(WAIT_KEY)):
+        return None, []
+    wait = codec.decode(item.value, _Wait)
+    return wait, [
+        codec.decode(answer.value, _AnswerTime)
+        async for answer in iterate_items(store, _DURATION_PREFIX)
+        if answer.revision > (wait.release_revision or item.revision)
+    ]
+
+
+def _update_response_rate(member: Member, wait: _Wait, answers: list[_AnswerTime]) -> float:
+    """Return `wait.response_rate` with the experts' response to the last release."""
+    claims = [(own[0][0], expert) for expert, own in wait.intervals.items()]
+    claims += [(item.claimed_at, item.expert) for item in answers]
+    first_times = {expert: time for time, expert in sorted(claims, reverse=True)}
+    max_days = _MAX_RESPONSE_SECONDS / compute_staffed_seconds(member)
+    count = sum(_count_days(member, wait, time) <= max_days for time in first_times.values())
+    has_responded = count >= count_present_experts(member)
+    return wait.response_rate + _RESPONSE_WEIGHT * (has_responded - wait.response_rate)
+
+
+def _count_days(member: Member, wait: _Wait, time: float) -> float:
+    return float(compute_working_days(member, wait.received_at, np.array([time])).item())
+
+
+async def _lacks_attendance(
+    store: Store, member: Member, wait: _Wait, answers: list[_AnswerTime], time: int
+) -> bool:
+    if not member.hourly_label_capacity:
+        wait_label_count = wait.max_count * wait.slot_seconds / compute_paced_slot_seconds(member)
+        return await is_understaffed(store, member, time, wait_label_count)
+    # Experts who do not respond to releases reach their capacity only in a whole working day.
+    is_on_call = _update_response_rate(member, wait, answers) >= _MIN_RESPONSE_RATE
+    is_too_early = not is_on_call and _count_days(member, wait, time) < _MIN_OFF_CALL_DAYS
+    return is_too_early or await is_understaffed(store, member, time, 0)
+
+
+async def read_progress(
+    store: Store, public: PublicState, site_name: str, test: BarrierQuery
+) -> QueueProgress:
+    batch = public.batch
     # A claim moves a pick from the first prefix to the second, so this order misses none.
     open_count = await store.count_keys(QUEUE_PREFIX)
     claims = await read_assignments(store, await list_indexed_ids(store, CLAIM_PREFIX))
     # Release 0.2.0 closed batches with open claims.
     open_count += sum((claim.round_index or 0) >= batch.first_round_index for claim in claims)
-    item = await store.get(WAIT_KEY)
-    if item is None:
+    wait, answers = await _read_wait(store)
+    if wait is None:
         return QueueProgress(open_count, math.inf)
-    wait = codec.decode(item.value, _Wait)
     # A receipt after the test has no idle slots before it, unless a clock was wrong.
     if wait.received_at <= test.test_time < batch.deadline + wait.delay_seconds:
         return QueueProgress(open_count, -math.inf)
-    answers = [
-        codec.decode(answer.value, _AnswerTime)
-        async for answer in iterate_items(store, _DURATION_PREFIX)
-        if answer.revision > (wait.release_revision or item.revision)
-    ]
     if wait.received_at <= test.test_time:
         open_count += sum(item.claimed_at + item.seconds > test.test_time for item in answers)
+    members = [site for site in public.get_federation().staffed_members if site.name == site_name]
+    if members and await _lacks_attendance(store, members[0], wait, answers, test.test_time):
+        return QueueProgress(open_count, -math.inf)
     if (count := _count_slots(wait, test.test_time)) >= wait.max_count:
         return QueueProgress(open_count, math.inf)
-    pick_seconds = _list_pick_seconds(wait, answers)
-    unused_count = count_unused_allowance(wait.allowance, pick_seconds, wait.slot_seconds)
+    answer_slots = [seconds / wait.slot_seconds for seconds in _list_pick_seconds(wait, answers)]
+    unused_count = count_unused_allowance(wait.allowance, wait.reserved_count, answer_slots)
     return QueueProgress(open_count, max(0, count - unused_count))
 
 

@@ -72,7 +72,12 @@ def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyR
 
 
 async def read_status(
-    store: Store, state: SiteState, time: float, versions: Versions, last_refusal: str | None
+    store: Store,
+    site_name: str,
+    state: SiteState,
+    time: float,
+    versions: Versions,
+    last_refusal: str | None,
 ) -> ParticipantStatus:
     public, batch, is_blocking = state.public, describe_batch(state.public), False
     # A punctual site is not to blame for the picks that have joined the late batch since.
@@ -80,7 +85,9 @@ async def read_status(
         test = BarrierQuery(int(time), public.batch.is_timed)
         if (wait := state.ledger.get_wait(public)) is None:
             wait, _ = compute_wait_moments(public.get_federation().privacy)
-        is_blocking = not test.is_finished(await read_progress(store, public.batch, test), wait)
+        is_blocking = not test.is_finished(
+            await read_progress(store, public, site_name, test), wait
+        )
     return ParticipantStatus(
         log_length=public.next_index,
         round_index=public.round_index if public.next_index else None,

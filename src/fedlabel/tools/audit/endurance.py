@@ -20,8 +20,8 @@ from fedlabel.tools.audit.alliance import (
 from fedlabel.tools.audit.replay import LogAuditor
 from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 
-_INITIAL_FRAMES_PER_SITE = 2000
-_ARRIVALS_PER_SITE_AND_ROUND = 18
+_INITIAL_FRAMES_PER_SITE = 5000
+_ARRIVALS_PER_SITE_AND_ROUND = 30
 _MEAN_REPLIES_BEFORE_CRASH = 5
 
 

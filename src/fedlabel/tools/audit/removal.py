@@ -101,11 +101,12 @@ class _PairedAlliance(StaffedAlliance):
                 replay.probe_ratio = max(replay.probe_ratio, ratio)
 
     async def _compare_answers(self, shadow: InProcessSite, time: int) -> float:
-        batch, chances = replace(shadow.participant.log.state.public.batch, deadline=0), []
+        public, chances = shadow.participant.log.state.public, []
+        public = replace(public, batch=(batch := replace(public.batch, deadline=0)))
         privacy = self.federation.privacy
         wait = NormalDist(*compute_wait_moments(privacy, max(1, len(batch.releases))))
         for site in self.sites[_SITE_NAME], shadow:
-            progress = await read_progress(site.store, batch, BarrierQuery(time, is_timed=True))
+            progress = await read_progress(site.store, public, _SITE_NAME, BarrierQuery(time, True))
             chances.append(0 if progress.open_count else wait.cdf(progress.idle_slot_count))
         return compute_barrier_ratio(chances, privacy)
 

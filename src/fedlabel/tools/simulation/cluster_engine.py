@@ -44,9 +44,9 @@ class _SiteHandle:
     def upload_frames(self, path: Path) -> IngestResult:
         return msgspec.convert(self._operator.upload_frames(path), IngestResult)
 
-    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+    def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
         self._set_time(time)
-        item = self._experts[expert_index].claim_assignment()
+        item = self._experts[expert_index].claim_assignment(unattended=is_unattended)
         return Claim(item["assignment_id"], str(item["frame_id"])) if item else None
 
     def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:

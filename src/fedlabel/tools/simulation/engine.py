@@ -71,7 +71,7 @@ class SiteHandle(Protocol):
 
     def upload_frames(self, path: Path) -> IngestResult: ...
 
-    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+    def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
         """Ask for a frame when the site's clock shows `time`."""
 
     def save_label(

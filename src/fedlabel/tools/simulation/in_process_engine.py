@@ -2,10 +2,11 @@
 
 import asyncio
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from datetime import date, timedelta
 from pathlib import Path
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -57,6 +58,15 @@ class _FailFastAlliance(InProcessAlliance):
         return reply
 
 
+def run_coroutine(coroutine: Coroutine[None, None, T]) -> T:
+    """Run a `coroutine` that never suspends, without the cost of a turn of the event loop."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        return cast(T, stop.value)
+    raise RuntimeError(f"{coroutine} suspended outside an event loop")
+
+
 class InProcessSiteHandle:
     def __init__(self, site: InProcessSite, federation: Federation, runner: asyncio.Runner) -> None:
         self._site = site
@@ -69,13 +79,15 @@ class InProcessSiteHandle:
         aligned = map(self._feature_order.align_batch, batches)
         return sum(map(self._site.pool.ingest, aligned), IngestResult())
 
-    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
-        assignment = self._run(self._site.queue.claim(f"expert_{expert_index}", time))
+    def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
+        assignment = run_coroutine(
+            self._site.queue.claim(f"expert_{expert_index}", time, is_unattended)
+        )
         return Claim(assignment.assignment_id, assignment.frame.frame_id) if assignment else None
 
     def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:
         expert = f"expert_{expert_index}"
-        self._run(self._site.queue.save_label(assignment_id, expert, label, now=time))
+        run_coroutine(self._site.queue.save_label(assignment_id, expert, label, now=time))
 
     def list_assignments(self) -> list[AssignmentRow]:
         epoch = date(1970, 1, 1)

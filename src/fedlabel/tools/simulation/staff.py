@@ -32,6 +32,7 @@ class SiteStaff:
         self._member = scenario.declare_member(site)
         self._team = ExpertTeam(scenario, site, seed)
         allowance, pick_allowance = get_overrun_allowance(self._member)
+        pick_allowance += bool(site.hourly_label_capacity)
         allowance += pick_allowance * scenario.daily_label_budget / len(scenario.sites)
         self._max_poll_count = compute_max_idle_count(privacy, allowance)
         if not (site.hourly_label_capacity or site.works_in_sittings):
@@ -69,7 +70,7 @@ class SiteStaff:
                 break
             if expert_index in self._busy_until:
                 yield (time := self._busy_until[expert_index] + 1e-3)
-            elif claim := site.claim_frame(expert_index, time):
+            elif claim := site.claim_frame(expert_index, time, False):
                 label, seconds = self._get_label(claim.frame_id), session.frame_seconds
                 if not session.is_paced:
                     rng = random.Random(f"{self._seed}/{claim.frame_id}/seconds")
@@ -87,13 +88,15 @@ class SiteStaff:
         if session.is_paced:  # Each expert opens the page at their next turn.
             interval = max(interval, compute_paced_slot_seconds(self._member) / 2)
             delay = session.frame_seconds
-        present = sorted(session.present_experts, key=expert_index.__gt__)
+        present, arrival_time = sorted(session.present_experts, key=expert_index.__gt__), time
         for expert_index in present if self._is_queue_empty else ():
             is_new = expert_index not in self._polling_experts
             if is_new and (session.is_paced or len(self._polling_experts) < OPEN_PAGE_COUNT):
                 self._polling_experts.add(expert_index)
                 self._start_process(time, self._poll_queue(site, expert_index, time, interval))
                 time += delay
+            elif expert_index not in self._busy_until:
+                site.claim_frame(expert_index, arrival_time, False)
 
     def _poll_queue(
         self, site: SiteHandle, expert_index: int, time: float, interval_seconds: float
@@ -101,6 +104,6 @@ class SiteStaff:
         """Leave a page open until the next release. Further polls would not count."""
         experts, slot_count = self._polling_experts, -float(UNCOUNTED_SLOT_COUNT)
         while expert_index in experts and slot_count * len(experts) < self._max_poll_count:
-            site.claim_frame(expert_index, time)
+            site.claim_frame(expert_index, time, slot_count > -UNCOUNTED_SLOT_COUNT)
             slot_count += 0.5
             yield (time := time + interval_seconds)

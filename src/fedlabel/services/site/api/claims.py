@@ -40,10 +40,13 @@ class OpenClaim(msgspec.Struct, frozen=True):
 
 class ClaimApi(SiteApi):
     @endpoint("POST", "/v1/claims", EXPERT)
-    async def claim_assignment(self, account: Account) -> Claim | None:
-        """Return the expert's open assignment, or else a new one, or 204 if there is none."""
+    async def claim_assignment(self, account: Account, unattended: bool = False) -> Claim | None:
+        """Return the expert's open assignment, or else a new one, or 204 if there is none.
+
+        With `unattended`, a 204 does not count the expert as present on this day.
+        """
         services = self._services
-        assignment = await services.queue.claim(account.name, services.clock())
+        assignment = await services.queue.claim(account.name, services.clock(), unattended)
         if assignment is None:
             return None
         # The watermark stores must record the claim before the expert sees it.

@@ -42,7 +42,8 @@ def list_protocol_warnings(protocol: ParticipantStatus, counts: LabelingCounts) 
             f"The alliance is waiting for this site's queue ({counts.queued_count:,} queued, "
             f"{counts.claimed_count:,} with experts), and publishes no model meanwhile. Only this "
             "site sees this warning. Ask your experts to finish, and to keep the labeling page "
-            'visible until the warning has gone. "Open frames" or `fedlabel queue claims` shows '
+            "visible until the warning has gone. The site also waits if too few of its declared "
+            'experts have opened the page. "Open frames" or `fedlabel queue claims` shows '
             "who holds a frame. If they cannot finish, cancel the unanswered frames on the "
             "dashboard or with `fedlabel queue cancel`."
         )

@@ -97,7 +97,8 @@ async function claimFrame(signal) {
   if (!isOffDuty && queue?.queued_count) lastDeclineTime = Date.now() - UNATTENDED_MS;
   const hasDeclined = lastDeclineTime > lastInputTime;
   if (!isOffDuty && !hasDeclined && !queue?.queued_count) {
-    const assignment = await callSite("POST", "/v1/claims", signal);
+    const path = mayBeAbsent ? "/v1/claims?unattended=true" : "/v1/claims";
+    const assignment = await callSite("POST", path, signal);
     if (assignment) return assignment;
   }
   queue ??= await callSite("GET", "/v1/queue", signal);

@@ -99,8 +99,10 @@ class Workload:
                 if is_finished and variant.is_staffed(name, alliance.time):
                     while await list_unanswered_ids(site.store):
                         await asyncio.sleep(_POLL_SECONDS)
-                    for offset in np.linspace(0, 3600 * _WORK_PERIOD_HOURS - 1, slot_count):
-                        await record_idle_claim(site.store, name, alliance.time + float(offset))
+                    offsets = np.linspace(0, 3600 * _WORK_PERIOD_HOURS - 1, slot_count).tolist()
+                    for index, offset in enumerate(offsets):
+                        expert = f"expert-{index % variant.create_member(name).expert_count}"
+                        await record_idle_claim(site.store, expert, alliance.time + offset)
         alliance.time = start_time + variant.round_seconds
 
     async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
