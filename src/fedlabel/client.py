@@ -264,9 +264,12 @@ class Client:
                 )
 
     def run_round(self, *, scheduled: bool = False, timeout_seconds: float = 600.0) -> JsonObject:
-        """Start a round and wait for its end."""
-        round_index = self.start_round(scheduled=scheduled)["round_index"]
-        return self.wait_for_round(round_index, timeout_seconds)
+        """Start a round and wait for its end. A scheduled round in progress ends first."""
+        while True:
+            round_index = self.start_round(scheduled=scheduled)["round_index"]
+            summary = self.wait_for_round(round_index, timeout_seconds)
+            if scheduled or not summary["is_scheduled"]:
+                return summary
 
     def list_rounds(self) -> list[JsonObject]:
         return list(self.iterate_items("/v1/rounds"))

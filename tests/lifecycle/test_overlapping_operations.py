@@ -1,11 +1,16 @@
-"""Imports for picked frames, and a suspension with a new class, on a running cluster."""
+"""Imports, suspensions and manual rounds that overlap other work, on a running cluster."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.errors import ConflictError
-from tests.support.cluster import create_test_cluster
-from tests.support.commands import run_command
+from fedlabel.storage.node.clock import ClockSetting
+from fedlabel.storage.node.config import Role
+from tests.support.cluster import FAST_TIMING, create_test_cluster, wait_until
+from tests.support.commands import run_command, start_command
 from tests.support.sites import OperatedSite, get_group_id
+
+NOON = 1_900_065_600
 
 
 @pytest.fixture(scope="module")
@@ -99,3 +104,24 @@ def test_suspended_site_may_stop_once_no_federation_is_pending(sites):
     cluster.kill(cluster.find_nodes(site=leaving.name))
     assert coordinator.run_round()["state"] == "committed"
     assert leaving.name not in str(coordinator.get_status()["warnings"])
+
+
+@pytest.mark.parametrize("option", ["--wait", "--no-wait"])
+def test_round_requested_during_a_scheduled_one_admits_the_uploads(tmp_path, option):
+    timing, log_file = replace(FAST_TIMING, manual_rounds=False), tmp_path / "command.log"
+    cluster = create_test_cluster(tmp_path, timing=timing)
+    cluster.set_clock(ClockSetting(fixed_time=NOON))
+    with cluster:
+        coordinator = cluster.create_coordinator_client()
+        coordinator.run_round(scheduled=True)
+        site = OperatedSite(cluster, "site_0", tmp_path)
+        site.client.upload_frames(site.write_frames(0))
+        cluster.kill(servers := cluster.find_nodes(Role.SITE_SERVER, "site_1"))
+        cluster.set_clock(ClockSetting(fixed_time=NOON + timing.round_seconds))
+        assert coordinator.start_round(scheduled=True)["state"] == "running"
+        arguments = "rounds", "start", option, "--directory", cluster.directory
+        with start_command(*arguments, log_file=log_file) as process:
+            wait_until(log_file.read_text)
+            cluster.start(servers, wait=False)
+            assert process.wait() == 0
+        wait_until(lambda: site.client.get_queue()["queued_count"], 30 * (option == "--no-wait"))

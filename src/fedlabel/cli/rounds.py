@@ -38,13 +38,15 @@ rounds = click.Group("rounds")
 )
 @_coordinator_options
 def start_round(client: Client, wait: bool, timeout_seconds: int) -> None:
-    """Start a round now, or follow the one in progress."""
+    """Start a round now, or as soon as the scheduled round in progress has ended."""
     summary = client.start_round()
     if wait:
         absent_sites = ", ".join(summary["waiting_for"])
         activity = f"waiting for {absent_sites}" if absent_sites else "running"
         print_progress(f"Round {summary['round_index']} is {activity}.")
         summary = client.wait_for_round(summary["round_index"], timeout_seconds)
+        if summary["is_scheduled"]:
+            summary = client.run_round(timeout_seconds=timeout_seconds)
     lines = format_rounds([summary]), summary["note"]
     print_result(summary, "\n".join(filter(None, lines)))
 

@@ -82,7 +82,7 @@ class CoordinatorApi:
 
     @endpoint("POST", "/v1/rounds", OPERATOR)
     async def start_round(self, body: RoundRequest = _MANUAL_ROUND) -> Round:
-        """Start a round now, or return the one in progress.
+        """Start a round now, or return the one in progress. If that is scheduled, another follows.
 
         With `scheduled`, start the round of the schedule's current period, at most once.
         """

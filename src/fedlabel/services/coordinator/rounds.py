@@ -16,6 +16,7 @@ from fedlabel.storage.store.interface import ABSENT, Store, format_descending_ke
 CURRENT_KEY = "rounds/current"
 HISTORY_PREFIX = "rounds/history/"
 _PAUSED_KEY = "rounds/paused"
+_REQUESTED_KEY = "rounds/requested"
 # Only recent ticks are remembered, so a clock that was wrong by a day cannot block later ticks.
 _RECENT_TICK_COUNT = 4
 
@@ -93,6 +94,7 @@ class RoundRegistry:
     ) -> RoundSummary:
         """Start a round, unless one is running or `tick` has had one. `None` is a manual round.
 
+        A running scheduled round admits no new upload, so a manual one is requested to follow it.
         `on_start` is called only if this call has started the round.
         """
         while True:
@@ -101,6 +103,8 @@ class RoundRegistry:
             if stored:
                 previous = stored.current.summary
                 if previous.state == "running" or tick in ticks:
+                    if tick is None and previous.is_scheduled:
+                        await self._store.commit({}, {_REQUESTED_KEY: b""})
                     return previous
                 round_index = previous.round_index + 1
             if tick is not None:
@@ -108,7 +112,9 @@ class RoundRegistry:
             summary = RoundSummary(round_index, "running", is_scheduled=tick is not None)
             current = CurrentRound(summary, ticks)
             expected = {CURRENT_KEY: stored.revision if stored else ABSENT}
-            if revision := await self._store.commit(expected, current.create_writes(summary)):
+            deletions = {_REQUESTED_KEY: None} if tick is None else {}
+            writes = {**current.create_writes(summary), **deletions}
+            if revision := await self._store.commit(expected, writes):
                 on_start(StoredRound(current, revision))
                 return summary
 
@@ -148,6 +154,9 @@ class RoundRegistry:
 
     async def is_paused(self) -> bool:
         return await self._store.get(_PAUSED_KEY) is not None
+
+    async def is_round_requested(self) -> bool:
+        return await self._store.get(_REQUESTED_KEY) is not None
 
 
 class VersionReader:

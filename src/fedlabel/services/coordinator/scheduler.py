@@ -33,6 +33,8 @@ class Scheduler:
     async def start_due_round(self) -> None:
         """Start the current period's round, also late. The first round waits for a new period."""
         self.is_paused = await self._rounds.is_paused()
+        if await self._rounds.is_round_requested():
+            await self.start_round(is_scheduled=False)
         if self.is_paused or self._get_federation().timing.manual_rounds:
             return
         if self._get_tick() != self._start_up_tick or await self._rounds.get_current():
