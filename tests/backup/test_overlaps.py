@@ -1,10 +1,15 @@
 """Restores that overlap with imports, rollbacks and other restores, on real processes."""
 
+import json
+
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.errors import ConflictError
 from fedlabel.storage.node.config import Role
+from tests.support.api import send_request
 from tests.support.cluster import create_test_cluster, wait_until
+from tests.support.commands import run_command
 from tests.support.sites import ROW_COUNT, OperatedSite
 from tests.support.store import copy_disks
 
@@ -125,3 +130,39 @@ def test_current_ledger_replica_does_not_hide_a_rollback_of_workers(tmp_path):
             cluster.create_coordinator_client().run_round()
             site.erase_nodes(Role.SITE_STORE)
             assert restore_site(site, backup, "--workers-intact")["are_uploads_suspended"]
+
+
+def test_loss_of_a_one_frame_upload_is_detected_behind_a_later_upload(stopped_cluster, tmp_path):
+    stopped_cluster.start()
+    site, backup = OperatedSite(stopped_cluster, "site_0", tmp_path), tmp_path / "backup"
+    site.run_command("backup", backup)
+    site.client.upload_frames(site.write_frames(0, row_count=1))
+    lost_names = site.list_segment_names()
+    site.client.upload_frames(site.write_frames(1, row_count=1))
+    stopped_cluster.create_coordinator_client().run_round()
+    site.erase_nodes(Role.SITE_STORE)
+    for path in list(stopped_cluster.directory.rglob("*.segment")):
+        if path.name in lost_names:
+            path.unlink()
+    assert restore_site(site, backup, "--workers-intact")["are_uploads_suspended"]
+
+
+def test_false_claim_of_intact_workers_revives_no_token(stopped_cluster, tmp_path):
+    cluster, backup = stopped_cluster, tmp_path / "backup"
+    site, description = OperatedSite(cluster, "site_0", tmp_path), cluster.description.sites[0]
+    directory, url = cluster.directory / site.name, description.urls[1] + "/v1/session"
+    for name in (nodes := cluster.find_nodes(site=site.name)):
+        cluster.update_config(replace(cluster.configs[name], is_local_cluster=False))
+    cluster.start()
+    site.run_command("backup", backup)
+    copy_disks(cluster, nodes, "data", "copy")
+    site.client.remove_account("expert_0")
+    cluster.create_coordinator_client().run_round()
+    copy_disks(cluster, nodes, "copy", "data")
+    cluster.stop(site.servers)
+    run_command("restore", backup, "--workers-intact", "--directory", directory)
+    cluster.start()
+    revoked_token = description.expert_tokens[0]
+    wait_until(lambda: send_request(cluster, "GET", url, revoked_token).status == 401, 20)
+    token = json.loads((directory / "client.json").read_text())["operator_token"]
+    assert send_request(cluster, "GET", url, token).status == 200

@@ -4,7 +4,14 @@ import time
 from collections.abc import Iterable
 
 from fedlabel.core import codec
-from fedlabel.storage.node.accounts import ACCOUNTS_KEY, AccountFile, AccountTable
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.operations.deployment.setup import write_client_file
+from fedlabel.storage.node.accounts import (
+    ACCOUNTS_KEY,
+    FALLBACK_ACCOUNTS_KEY,
+    AccountFile,
+    AccountTable,
+)
 from fedlabel.storage.node.config import InitialToken, NodeConfig, generate_token, hash_token
 from fedlabel.storage.store.interface import Store
 
@@ -23,10 +30,24 @@ async def recover_accounts(
         table = table.merge_table(copy)
     token = None
     if not (are_copies_current or config.is_local_cluster):
-        token = generate_token()
-        operator = InitialToken("operator", "operator", hash_token(token))
-        # The system time also supersedes the generation of a copy that was not read.
-        generation = max(table.generation + 1, time.time_ns())
-        table = AccountTable((operator,), generation=generation, key_id=config.key_id)
+        token, table = _revoke_tokens(table, "operator")
     await store.commit({}, {ACCOUNTS_KEY: codec.encode(table)})
     return token
+
+
+async def add_fallback_operator(config: NodeConfig, store: Store) -> None:
+    """Give client.json a new token, which alone stays valid if the copies prove to be old."""
+    table = await read_account_table(store)
+    token, fallback = _revoke_tokens(table, name := "restore-operator")
+    earlier = frozenset(item.token_hash for item in table.added if item.name == name)
+    table = table.merge_table(AccountTable(fallback.added, earlier, table.generation, table.key_id))
+    writes = {ACCOUNTS_KEY: codec.encode(table), FALLBACK_ACCOUNTS_KEY: codec.encode(fallback)}
+    await store.commit({}, writes)
+    write_client_file(Organization(config.tls.ca_file.parent), token)
+
+
+def _revoke_tokens(table: AccountTable, operator_name: str) -> tuple[str, AccountTable]:
+    operator = InitialToken(operator_name, "operator", hash_token(token := generate_token()))
+    # The system time also supersedes the generation of a copy that was not read.
+    generation = max(table.generation + 1, time.time_ns())
+    return token, AccountTable((operator,), generation=generation, key_id=table.key_id)

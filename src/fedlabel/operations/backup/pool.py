@@ -18,7 +18,7 @@ from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import Manifest, ManifestStore, place_shards
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
-from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text, hash_vectors
+from fedlabel.storage.pool.hashing import Domain, hash_text, hash_vectors
 from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.pool.segment import ExpiredUnits, Segment
 from fedlabel.storage.store.interface import Store
@@ -85,12 +85,8 @@ class PoolRebuilder:
 
     async def recover_files(
         self, backup: Manifest, sources: SegmentSources, copier: RowCopier, used_sequence: int
-    ) -> bool:
-        """Add the content of the files that `backup` does not list.
-
-        Return false if a shard has missed an upload up to `used_sequence`. If other shards hold
-        the upload, that shows because a frame and the hash of its id belong to different shards.
-        """
+    ) -> None:
+        """Add the content of the files that `backup` does not list."""
         listed = {entry.digest for shard in backup.shards for entry in shard.segments}
         files = []
         for name in (
@@ -104,8 +100,7 @@ class PoolRebuilder:
                 await self.add_oldest_hashes(hashes, segment.features.shape[1])
             is_obsolete = parse_file_name(name).pool_id in backup.obsolete_pool_ids
             files.append((is_obsolete, segment.min_sequence, name))
-        last_sequences = np.zeros(backup.shard_count, np.int64)
-        missed_sequences, max_sequence = last_sequences.copy(), max(backup.sequence, 1)
+        max_sequence = max(backup.sequence, used_sequence, OLDEST_SEQUENCE)
         for is_obsolete, _, name in sorted(files):
             segment = await sources.read_segment(name)
             rows, expired = copier.select_new_rows(segment.get_rows()), segment.expired
@@ -119,23 +114,13 @@ class PoolRebuilder:
             fingerprints = np.union1d(id_hashes, hash_vectors(rows.features))
             probe = Probe(fingerprints, np.union1d(rows.units, expired.units))
             build_segment = functools.partial(copier.build_segment, rows, expired)
-            result = await self._ingestor.add_segments(probe, build_segment)
+            await self._ingestor.add_segments(probe, build_segment)
             copier.mark_copied(rows)
             await self._compact_shards()
-            is_missed = np.isin(id_hashes, probe.fingerprints[~result.is_known])
-            missed = rows.sequences * (is_missed & (rows.sequences <= used_sequence))
-            np.maximum.at(missed_sequences, get_shards(id_hashes, backup.shard_count), missed)
-            np.maximum.at(
-                last_sequences, get_shards(rows.units, backup.shard_count), rows.sequences
-            )
             max_sequence = int(
-                max(last_sequences.max(), expired.sequences.max(initial=max_sequence))
+                np.append(rows.sequences, expired.sequences).max(initial=max_sequence)
             )
-        await self.manifests.update(
-            lambda current: replace(current, sequence=max(used_sequence, max_sequence))
-        )
-        is_behind = missed_sequences > np.maximum(last_sequences, backup.sequence)
-        return used_sequence <= max_sequence and not is_behind.any()
+        await self.manifests.update(lambda current: replace(current, sequence=max_sequence))
 
     async def add_oldest_hashes(self, hashes: Probe, feature_count: int) -> None:
         """Store the unknown ones of `hashes`, as if they belonged to the site's first upload."""

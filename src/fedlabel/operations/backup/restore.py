@@ -2,17 +2,23 @@
 
 import contextlib
 import itertools
+import math
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError, InvalidInputError, NotFoundError, UnavailableError
-from fedlabel.operations.backup.accounts import read_account_table, recover_accounts
+from fedlabel.operations.backup.accounts import (
+    add_fallback_operator,
+    read_account_table,
+    recover_accounts,
+)
 from fedlabel.operations.backup.archive import count_hashes, read_snapshot
 from fedlabel.operations.backup.pool import PoolRebuilder, SegmentSources
 from fedlabel.operations.backup.server_check import check_servers_stopped
@@ -35,9 +41,7 @@ from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store.interface import (
-    Store,
-)
+from fedlabel.storage.store.interface import Store
 
 T = TypeVar("T")
 
@@ -88,10 +92,7 @@ async def restore_site(
         hints, now = SegmentStorage(config.data_directory), create_clock(config.clock_file)()
         rebuilder = PoolRebuilder(restore.staging, links, hints)
         omitted_hash_counts = {} if restore.keeps_current else dict(snapshot.omitted_hash_counts)
-        used_sequence = replica.ledger.pins.get_last_sequence() if replica else 0
-        is_complete = await _rebuild_pool(
-            rebuilder, base, sources, omitted_hash_counts, used_sequence
-        )
+        is_complete = await _rebuild_pool(rebuilder, base, sources, omitted_hash_counts, replica)
         pool_eraser = PoolEraser(config, links, rebuilder.manifests, hints)
         await Eraser(config, restore.staging, pool_eraser).repeat_erasures(now)
         is_suspended = not (are_workers_intact and is_complete)
@@ -106,6 +107,8 @@ async def restore_site(
         tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable(), AccountTable)
         tables.append(await read_account_table(restore.other))
         token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
+        if not (token or config.is_local_cluster):
+            await add_fallback_operator(config, restore.staging)
         await _start_generation(restore.staging, links)
         check_servers_stopped(config)
         retired_count = await restore.write_store(
@@ -173,7 +176,7 @@ async def _rebuild_pool(
     base: Manifest,
     sources: SegmentSources,
     omitted_hash_counts: dict[int, int],
-    used_sequence: int,
+    replica: LedgerReplica | None,
 ) -> bool:
     """Return whether every shard has regained the hashes that it is known to have had."""
     for index, shard in enumerate(base.shards):
@@ -190,12 +193,14 @@ async def _rebuild_pool(
         erasure_count=0,
     )
     copier = await rebuilder.upload_backup(restored, sources)
-    is_consistent = await rebuilder.recover_files(base, sources, copier, used_sequence)
-    shards = (await rebuilder.manifests.read()).shards
-    return (
-        is_consistent
-        and base.suspended_at is None
-        and all(
-            count_hashes(shards[index]) >= count for index, count in omitted_hash_counts.items()
-        )
+    await rebuilder.recover_files(base, sources, copier, replica.sequence if replica else 0)
+    manifest = await rebuilder.manifests.read()
+    if replica and (expected := replica.fingerprint_counts):
+        shape = math.gcd(len(expected), manifest.shard_count), -1  # Shards may have been split.
+        actual = np.reshape(manifest.count_fingerprints(unknown_count=math.inf), shape)
+        if np.any(actual.sum(axis=1) < np.reshape(expected, shape).sum(axis=1)):
+            return False
+    return base.suspended_at is None and all(
+        count_hashes(manifest.shards[index]) >= count
+        for index, count in omitted_hash_counts.items()
     )

@@ -22,6 +22,7 @@ from fedlabel.services.site.restore import publish_saved_labels
 from fedlabel.services.site.state import SiteState
 from fedlabel.services.worker.ledger_replica import LedgerReplica
 from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.storage.node.accounts import ACCOUNTS_KEY, FALLBACK_ACCOUNTS_KEY
 from fedlabel.storage.store.interface import Store
 
 
@@ -69,6 +70,8 @@ async def recover_ledger(
             lambda manifest: replace(manifest, suspended_at=float(current.time))
         )
         sequence = manifest.sequence
+        if accounts := await store.get(FALLBACK_ACCOUNTS_KEY):  # They may lack revocations too.
+            await store.commit({}, {ACCOUNTS_KEY: accounts.value})
     if tail_charge is None or not is_attested:
         ledger = replace(ledger, retired_sequence=max(sequence, ledger.pins.get_last_sequence()))
     elif tail_charge:

@@ -46,8 +46,13 @@ class LedgerReplicator:
 
     async def replicate_ledger(self, state: SiteState, opening: Opening | None) -> None:
         """Return once one worker has stored the ledger of `state`, or none can."""
-        pool_id = (await self._manifests.read_at_least(0)).pool_id
-        replica = replace(create_replica(state, opening), pool_id=pool_id)
+        manifest = await self._manifests.read_at_least(state.ledger.pins.get_last_sequence())
+        replica = replace(
+            create_replica(state, opening),
+            pool_id=manifest.pool_id,
+            sequence=manifest.sequence,
+            fingerprint_counts=manifest.count_fingerprints(),
+        )
         self._latest = max(replica, self._latest, key=lambda item: item.position)
         writes = [
             self._writers.setdefault(name, CoalescedRead(partial(self._write, name))).start_read()

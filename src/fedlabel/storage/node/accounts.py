@@ -12,6 +12,8 @@ from fedlabel.storage.node.config import InitialToken, NodeConfig
 from fedlabel.storage.node.files import PRIVATE_MODE, write_file
 
 ACCOUNTS_KEY = "accounts"
+FALLBACK_ACCOUNTS_KEY = "fallback_accounts"
+"""Replaces the table if a restored site finds that its workers were rolled back after all."""
 
 _logger = logging.getLogger(__name__)
 
