@@ -182,6 +182,20 @@ async def test_rolled_back_import_leaves_its_picks_cancelled_and_can_be_repeated
     assert (await queue.get_counts()).unpublished_count == 3
 
 
+async def test_failed_import_counts_as_a_cancellation_although_every_pick_was_answered():
+    store, frame = InterruptedStore(), create_frame(0)
+    queue = LabelingQueue(store)
+    pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
+    await create_assignments(store, [pick])
+    await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
+    store.remaining_commit_count = 1  # The lock.
+    with pytest.raises(UnavailableError):
+        await queue.import_labels([(frame, 1)])
+    store.remaining_commit_count = math.inf
+    await queue.importer.wait_until_idle()
+    assert (await find_cancelled_batches(store, [pick])).tolist() == [0]
+
+
 async def test_correction_by_another_frame_changes_only_the_features_of_its_class():
     store, queue = await create_site()
     zeros, sibling = np.zeros(1, np.int64), Frame(1, "sibling", np.full(2, 9, np.float32))

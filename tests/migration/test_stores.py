@@ -113,16 +113,21 @@ async def test_old_backup_restores_after_the_upgrade(names, round_count):
     backup, stop = map(STOPS.get, names)
     alliance = await upgrade_alliance(stop)
     observer, site = RecordObserver(alliance), alliance.sites["b"]
-    expected = await read_answers(site.store)
+    await migrate_site_store(saved := MemoryStore(list_items(backup["sites"]["b"])))
     await observer.run_rounds(round_count)
+    lost, next_version = await read_answers(site.store), await site.models.get_latest_version() + 1
     await delete_prefix(site.store, "")
     await restore_store(site.store, list_items(backup["sites"]["b"]), pool_sequence=1)
     site.participant = site.create_participant()
     await observer.run_rounds(2)
     await observer.check_spend(site, stop["sites"]["b"]["unit_charges"])
-    for key, (frame_id, state, label, version) in (await read_answers(site.store)).items():
-        answer = frame_id, state.replace("cancelled", "claimed"), label  # A restore cancels claims.
-        assert expected[key] in ((*answer, version), (*answer, None))
+    expected = {
+        key: (frame_id, state, label, lost[key][-1] or next_version)
+        if state == "labeled"
+        else (frame_id, "cancelled" if state in ("queued", "claimed") else state, None, None)
+        for key, (frame_id, state, label, _) in (await read_answers(saved)).items()
+    }
+    assert await read_answers(site.store) == expected
 
 
 @pytest.mark.parametrize("name", ["1-new_units", "2-training-training.gradient"])
