@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
+from fedlabel.services.site import label_sums
 from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation
@@ -146,6 +147,18 @@ def test_an_alteration_is_reported(correct_run, expected_text):
     evidence, history = copy.deepcopy(correct_run)
     ALTERATIONS[expected_text](evidence.sites[SITE], history)
     assert any(expected_text in item.message for item in check_promises(evidence, history))
+
+
+def test_a_failure_that_only_a_defect_would_cause_is_reported(monkeypatch):
+    sum_labels = label_sums.sum_labels
+
+    def fail_for_outliers(public, query, labels, features):
+        assert all(row.mean() < 4 for row in features.values())
+        return sum_labels(public, query, labels, features)
+
+    monkeypatch.setattr(label_sums, "sum_labels", fail_for_outliers)
+    violations = runner.run_schedule(Schedule(0, {})).violations
+    assert ["with defects" in text for text in violations] == [True] * 3
 
 
 @pytest.mark.parametrize("is_last", [False, True])

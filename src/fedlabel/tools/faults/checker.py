@@ -9,7 +9,7 @@ from fedlabel.tools.faults.checks.availability import check_availability
 from fedlabel.tools.faults.checks.durability import check_durability
 from fedlabel.tools.faults.checks.models import check_models
 from fedlabel.tools.faults.checks.privacy import check_privacy
-from fedlabel.tools.faults.checks.replies import check_replies
+from fedlabel.tools.faults.checks.replies import check_copies, check_replies
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Event,
@@ -27,6 +27,7 @@ _CHECKS = {
     "P3": check_privacy,
     "P4": check_models,
     "P5": check_availability,
+    "attribution": check_copies,
 }
 
 

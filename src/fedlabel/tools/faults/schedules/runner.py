@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from fedlabel.errors import FedlabelError
 from fedlabel.tools.faults.checker import check_promises
+from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import LabelSave, select_events
 from fedlabel.tools.faults.schedules.injection import FaultKind, Schedule
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
@@ -76,32 +77,27 @@ def run_schedule(schedule: Schedule) -> ScheduleResult:
     logger.addHandler(errors)
     try:
         with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
-            result = runner.run(_simulate_schedule(schedule))
+            nodes, evidence = runner.run(_simulate_schedule(schedule))
     finally:
         logger.removeHandler(errors)
-    return result._replace(violations=result.violations + errors.messages)
+    violations = check_promises(evidence, nodes.history) if evidence else []
+    texts = [f"{item.promise}: {item.message}" for item in violations] + errors.messages
+    injector, label_count = nodes.injector, len(select_events(nodes.history, LabelSave))
+    return ScheduleResult(schedule, injector.point_count, injector.fault_count, label_count, texts)
 
 
-async def _simulate_schedule(schedule: Schedule) -> ScheduleResult:
-    variant = VARIANTS[schedule.workload]
+async def _simulate_schedule(schedule: Schedule) -> tuple[SimulatedNodes, Evidence | None]:
+    variant, evidence = VARIANTS[schedule.workload], None
     alliance = InProcessAlliance(variant.create_federation(), _START_TIME, schedule.seed)
     nodes = SimulatedNodes(alliance, schedule)
     operator = Operator(nodes, schedule.seed, variant)
     try:
         async with asyncio.timeout(_VIRTUAL_TIMEOUT_SECONDS):
             await _run_workload(nodes, Workload(nodes, schedule.seed, variant), operator, variant)
-    except* (TimeoutError, FedlabelError) as errors:
-        violations = [f"the workload did not finish: {error!r}" for error in errors.exceptions]
-    else:
         evidence = await operator.collect_evidence()
-        violations = [
-            f"{item.promise}: {item.message}" for item in check_promises(evidence, nodes.history)
-        ]
-    label_count = len(select_events(nodes.history, LabelSave))
-    injector = nodes.injector
-    return ScheduleResult(
-        schedule, injector.point_count, injector.fault_count, label_count, violations
-    )
+    except* (TimeoutError, FedlabelError):
+        logging.getLogger(__name__).exception("the workload did not finish")
+    return nodes, evidence
 
 
 async def _run_workload(
