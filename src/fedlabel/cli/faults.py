@@ -7,6 +7,7 @@ import shutil
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -32,6 +33,9 @@ def faults() -> None:
 @click.option("--faults", "fault_count", type=click.IntRange(0), help="Default: every kind once.")
 @click.option("--minutes", type=FiniteFloatRange(0), help="Start no fault after this time.")
 @click.option("--manual-rounds", is_flag=True, help="Start rounds on request, not on a schedule.")
+# Each fault makes replies overrun, so the default of a deployment would soon make a round take a
+# minute. Use 1 to test with the holds of a healthy site. See journal/fault-campaign.md.
+@click.option("--max-hold-factor", default=0.0, help="As in the federation file.")
 @click.option("--sites", "site_count", type=SITE_COUNT, default=3)
 @click.option("--experts", "expert_count", type=click.IntRange(1, 1000), default=120)
 @click.option("--workers", "worker_count", type=click.IntRange(2), default=2, help="At each site.")
@@ -57,19 +61,16 @@ def faults() -> None:
 def run_faults(
     fault_count: int | None,
     minutes: float | None,
-    manual_rounds: bool,
-    site_count: int,
-    expert_count: int,
-    worker_count: int,
     kinds: tuple[str, ...],
     seed: int,
     directory: Path | None,
     history_path: Path | None,
+    **cluster_options: Any,
 ) -> None:
     """Inject faults into a local cluster under load. Exits with status 1 after a violation."""
     cluster_directory = directory or Path(tempfile.mkdtemp(prefix="fedlabel-faults-"))
     print_progress(f"Starting the cluster in {cluster_directory}")
-    cluster = open_cluster(cluster_directory, site_count, expert_count, worker_count, manual_rounds)
+    cluster = open_cluster(cluster_directory, **cluster_options)
     history = HistoryFile(history_path or cluster_directory / "history.jsonl")
     runner = FaultRunner(Testbed(cluster, history, seed), print_progress)
     plan = plan_faults(kinds or FAULT_NAMES, fault_count, seed)

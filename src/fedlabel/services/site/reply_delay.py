@@ -86,7 +86,7 @@ def get_reply_interval(
     federation = state.federation or (request.opening.federation if request.opening else None)
     width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
-    min_seconds = backoff_factor * (
+    min_seconds = min(backoff_factor, timing.max_hold_factor) * (
         (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
         + _COMMIT_SECONDS * ends_round
         + width_factor * (_POOL_SECONDS * reads_pool + _LABEL_SECONDS * reads_labels)

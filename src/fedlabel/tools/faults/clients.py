@@ -36,17 +36,21 @@ class Clients:
         self._connections: dict[int | None, Client] = {}
         self._is_abandoned = False
         self._threads: list[threading.Thread] = []
+        self._wake_events: list[threading.Event] = []
 
     def reconnect(self) -> None:
         """Trust the cluster's current authorities."""
         self._connections = {}
 
-    def start_loop(self, run_step: Callable[[], object], pause_seconds: float) -> None:
+    def start_loop(self, run_step: Callable[[], object], pause_seconds: float) -> threading.Event:
+        """Pause after each step that returns no true value. The result ends a pause early."""
+
         def run_steps() -> None:
-            while not self.stop_event.wait(pause_seconds):
+            while not self.stop_event.is_set():
                 start_time = time.time()
                 try:
-                    run_step()
+                    if not run_step() and wake_event.wait(pause_seconds):
+                        wake_event.clear()
                     continue
                 except StallError:
                     return
@@ -56,12 +60,19 @@ class Clients:
                     self._record(events.UnexpectedError(start_time, time.time(), repr(error)))
                 self.stop_event.wait(_ERROR_PAUSE_SECONDS)
 
+        self._wake_events.append(wake_event := threading.Event())
         self._threads.append(threading.Thread(target=run_steps, daemon=True))
         self._threads[-1].start()
+        return wake_event
+
+    def wake_loops(self) -> None:
+        for event in self._wake_events:
+            event.set()
 
     def join_loops(self) -> None:
         """Wait until each loop has finished its current operation."""
         self.stop_event.set()
+        self.wake_loops()
         for thread in self._threads:
             thread.join()
 

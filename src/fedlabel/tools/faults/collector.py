@@ -7,12 +7,11 @@ from functools import partial
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.services.worker.manifest import ManifestStore
-from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
-from fedlabel.tools.faults.layout import list_configs
+from fedlabel.tools.faults.layout import get_server
 
 Retrier = Callable[[str, Callable[[], object]], None]
 """Repeats a function while it raises `UnavailableError`. The string describes its success."""
@@ -46,7 +45,7 @@ class Collector:
 
     def read_pool(self, name: str) -> None:
         async def read_new_segments(store: Store) -> None:
-            async with open_worker_links(self._get_server(name)) as links:
+            async with open_worker_links(get_server(self._cluster, name)) as links:
                 manifest = await ManifestStore(store, links.get_worker_hosts).read()
                 for file_name, workers in manifest.locate_files().items():
                     if file_name not in self._segment_names:
@@ -56,12 +55,9 @@ class Collector:
 
         self._read_store(name, read_new_segments)
 
-    def _get_server(self, site: str | None) -> NodeConfig:
-        return next(config for config in list_configs(self._cluster, site) if config.initial_tokens)
-
     def _read_store(self, site: str | None, read: Callable[[Store], Awaitable[None]]) -> None:
         async def open_and_read() -> None:
-            async with open_store(self._get_server(site)) as store:
+            async with open_store(get_server(self._cluster, site)) as store:
                 await read(store)
 
         condition = f"the records of {site or 'the coordinator'} are readable"

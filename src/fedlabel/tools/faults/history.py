@@ -117,6 +117,7 @@ class RefusalPeriod(Operation, frozen=True):
 class Command(Operation, frozen=True):
     name: str
     was_killed: bool
+    error_output: str = ""
 
 
 class Fault(Operation, frozen=True):

@@ -22,11 +22,12 @@ from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, get_site_weight
 from fedlabel.tools.faults.history import SentMessage, SentReply
 from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
 
-ALL_DAY = Shift(0, 24)
 _ROUND_SECONDS = 6 * 3600
 """Four rounds use up a day's budget: most rounds pick frames, and most days reach the limit."""
 _DAILY_LABEL_BUDGET = 600
 _JOINING_EXPERT_COUNT = 12
+ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 780, "hourly_label_capacity": None}
+"""What each site declares, except under the procedure `shifts`."""
 
 
 def list_configs(cluster: LocalCluster, site: str | None) -> list[NodeConfig]:
@@ -34,8 +35,12 @@ def list_configs(cluster: LocalCluster, site: str | None) -> list[NodeConfig]:
     return [config for config in cluster.configs.values() if config.site == site]
 
 
+def get_server(cluster: LocalCluster, site: str | None) -> NodeConfig:
+    return next(config for config in list_configs(cluster, site) if config.initial_tokens)
+
+
 def get_organization(cluster: LocalCluster, site: str | None) -> Organization:
-    return Organization(list_configs(cluster, site)[0].tls.ca_file.parent)
+    return Organization(get_server(cluster, site).tls.ca_file.parent)
 
 
 def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
@@ -49,13 +54,18 @@ def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
 
 
 def _create_site_spec(name: str, expert_count: int, worker_count: int = 2) -> SiteSpec:
-    calendar = Member("", "", shifts=(ALL_DAY,), daily_label_capacity=4 * _DAILY_LABEL_BUDGET)
-    calendar = replace(calendar, monthly_frame_count=int(2e6 * get_site_weight(name)))
+    frame_count = int(2e6 * get_site_weight(name))
+    calendar = replace(Member("", "", monthly_frame_count=frame_count), **ALL_DAY)
     return SiteSpec(name, worker_count, expert_count, calendar)
 
 
 def open_cluster(
-    directory: Path, site_count: int, expert_count: int, worker_count: int, manual_rounds: bool
+    directory: Path,
+    site_count: int,
+    expert_count: int,
+    worker_count: int,
+    manual_rounds: bool,
+    max_hold_factor: float = 0,
 ) -> LocalCluster:
     """Write a cluster of very uneven sites behind proxies, or open that of an earlier run."""
     if sys.platform != "linux":
@@ -73,7 +83,7 @@ def open_cluster(
         _create_site_spec(name, count, worker_count + (name == names[0]))
         for name, count in zip(names, counts, strict=True)
     ]
-    timing = TimingSettings(round_seconds=_ROUND_SECONDS, manual_rounds=manual_rounds)
+    timing = TimingSettings(_ROUND_SECONDS, manual_rounds, max_hold_factor=max_hold_factor)
     overrides = {"timing": timing, "daily_label_budget": _DAILY_LABEL_BUDGET}
     cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
     for site in [None, *names]:

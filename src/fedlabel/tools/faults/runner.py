@@ -88,6 +88,7 @@ class FaultRunner:
     def _inject_fault(self, name: str, reported_name: str, target: Target) -> Iterator[None]:
         """The fault lasts for its minimum time, even if the block ends earlier."""
         kind, start_time = FAULT_KINDS[name], time.time()
+        self._testbed.start_requests(target.site)
         with kind.inject_fault(target):
             end_time = time.time() + kind.min_seconds + self._draw_extra_seconds()
             try:

@@ -1,13 +1,17 @@
 """The simulated experts, the uploader and the readers of one site. They know nothing of faults."""
 
 import contextlib
+import itertools
+import math
 import random
+import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 from fedlabel.client import Client, JsonObject
 from fedlabel.core.federation import Shift
+from fedlabel.core.mechanisms.barrier import UNCOUNTED_SLOT_COUNT
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.tools.faults import history as events
@@ -18,8 +22,11 @@ from fedlabel.tools.faults.label_changes import LabelChanges
 _MEAN_THINK_SECONDS = 0.5
 _FAST_THINK_SECONDS = 0.03
 _POLL_SECONDS = 0.1
-_IDLE_SECONDS = 1.0
-_ABSENCE_PROBABILITY = 0.005
+_FAST_PAGE_POLL_SECONDS = 0.5
+_WRITE_PAUSE_SECONDS = 3.0
+_PAGE_POLL_SECONDS = 30.0
+_OFF_SHIFT_STEP_SECONDS = 600
+_ABSENCE_PROBABILITY = 0.03
 _ABSENCE_SECONDS = 7 * 3600
 _INITIAL_UPLOAD_COUNT = 10
 
@@ -44,39 +51,69 @@ class SiteWorkload:
         self.clients = Clients(cluster, history, name)
         self.shifts: Sequence[Shift] = ()
         self.are_claims_paused = False
+        self.allows_absence = True
         self.busy_time = 0.0
         """When an expert last received a frame."""
         self.label_changes = LabelChanges(self.clients, history, name, seed)
         self.has_joined = False
         self.upload_end_times: dict[int, float] = {}
         """By batch id, in the cluster's calendar. It is infinite until there is an answer."""
-        self._expert_count = len(cluster.description.get_site(name).expert_tokens)
+        expert_count = len(cluster.description.get_site(name).expert_tokens)
         self._record = history.append_event
         self._random = random.Random(f"{seed}/{name}")
         self._get_time = get_time
-        self._idle_time = 0.0
-        """When the last claim began that got no frame."""
-        self._busy_experts: set[int] = set()
+        self._idle_times = [0.0] * expert_count
+        """When each expert last found nothing to do. It is 0 while the expert has a frame."""
+        self._wake_events = list[threading.Event]()
+        self._last_wake = 0, 0.0
+        self._return_time = 0.0
+        """When the absent expert answers, in the cluster's calendar."""
 
     def start_clients(self) -> None:
         for _ in range(_INITIAL_UPLOAD_COUNT):
             self._upload_new_batch()
-        self.clients.start_loop(self._upload_new_batch, _IDLE_SECONDS)
-        self.clients.start_loop(self.read_privacy, _IDLE_SECONDS)
+        self.clients.start_loop(self._upload_new_batch, _WRITE_PAUSE_SECONDS)
+        self.clients.start_loop(self.read_privacy, 10 * _POLL_SECONDS)
         self.clients.start_loop(self._read_model, _POLL_SECONDS)
-        for index in range(self._expert_count):
-            # Two experts hardly pause, which serves the barrier's wait and measures every outage.
-            pause_seconds = _IDLE_SECONDS if index > 1 else _FAST_THINK_SECONDS
-            self.clients.start_loop(partial(self._label_frame, index), pause_seconds)
+        for index in range(len(self._idle_times)):
+            # Expert 0 hardly pauses, which measures the length of every outage.
+            seconds = _PAGE_POLL_SECONDS if index else _FAST_PAGE_POLL_SECONDS
+            label_frame = partial(self._label_frame, index)
+            self._wake_events.append(self.clients.start_loop(label_frame, seconds))
 
     def start_label_changes(self) -> None:
         """Call it once the site is a member. No version can include an earlier import."""
         self.has_joined = True
-        self.clients.start_loop(self.label_changes.change_label, _IDLE_SECONDS)
+        self.clients.start_loop(self.label_changes.change_label, _WRITE_PAUSE_SECONDS)
 
-    def was_idle_since(self, start_time: float) -> bool:
-        is_idle = self._idle_time > start_time and not self._busy_experts
-        return is_idle or not self._is_staffed() or self.clients.stop_event.is_set()
+    def is_idle(self) -> bool:
+        """Return whether no expert has a frame, and the one woken last has looked for one."""
+        index, wake_time = self._last_wake
+        is_idle = all(self._idle_times) and self._idle_times[index] > wake_time
+        return is_idle or self.clients.stop_event.is_set()
+
+    def iterate_steps(self, read_wait: Callable[[str], tuple[float, float]]) -> Iterator[float]:
+        """Wake an expert, and then yield how far the calendar may advance once the site is idle.
+
+        Experts 0 and 1 leave their pages open. They claim in turns, until they have been idle for
+        the slot count and the slot length that `read_wait` gives for this site.
+        """
+        slot_count, slot_seconds = read_wait(self.name)
+        remaining_seconds = (slot_count / 2 + UNCOUNTED_SLOT_COUNT) * slot_seconds
+        for index in itertools.cycle(range(2)):
+            start_time = self._get_time()
+            index |= start_time < self._return_time  # The absent expert sends no claim.
+            self._last_wake = index, time.time()
+            self._wake_events[index].set()
+            if not self._is_staffed():
+                yield _OFF_SHIFT_STEP_SECONDS
+            elif start_time < self._return_time:
+                yield self._return_time - start_time
+            else:
+                yield slot_seconds / 2
+                remaining_seconds -= self._get_time() - start_time
+                if remaining_seconds <= 0:
+                    return
 
     def fetch_queued_count(self) -> int:
         return int(self.clients.call(Client.get_queue)[2]["queued_count"])
@@ -88,7 +125,7 @@ class SiteWorkload:
 
     def upload_batch(self, batch_id: int) -> None:
         content = create_upload(parse_site_index(self.name), batch_id)
-        self.upload_end_times[batch_id] = float("inf")
+        self.upload_end_times[batch_id] = math.inf
         start_time, end_time, result = self.clients.call(lambda site: site.upload_frames(content))
         self.upload_end_times[batch_id] = self._get_time()
         count = result["accepted_count"]
@@ -103,36 +140,45 @@ class SiteWorkload:
     def _is_staffed(self) -> bool:
         return not self.are_claims_paused and is_in_shift(self.shifts, self._get_time())
 
-    def _label_frame(self, expert_index: int) -> None:
-        if not (self._is_staffed() or expert_index in self._busy_experts):
-            return
+    def _label_frame(self, expert_index: int) -> bool:
+        """Return `False` if the expert has nothing to do."""
+        is_absent = expert_index == 1 and self._get_time() < self._return_time
+        if is_absent or (self._idle_times[expert_index] and not self._is_staffed()):
+            self._idle_times[expert_index] = time.time()
+            return False
         try:
             start_time, end_time, item = self.clients.call(Client.claim_assignment, expert_index)
         except ConflictError:  # The site has left, or needs a restore.
-            self._idle_time, self._busy_experts = time.time() + _IDLE_SECONDS, set()
+            self._idle_times[expert_index] = math.inf
             raise
         details = (item["assignment_id"], item["frame_id"], tuple(item["features"])) if item else ()
         claim = events.Claim(start_time, end_time, self.name, f"expert_{expert_index}", *details)
         self._record(claim)
         if claim.assignment_id is None:
-            self._idle_time = max(start_time, self._idle_time)
-            self._busy_experts.discard(expert_index)
-            return
-        self.busy_time = end_time
-        self._busy_experts.add(expert_index)
-        self._delay_answer(expert_index)
+            self._idle_times[expert_index] = start_time
+            return False
+        if self._idle_times[expert_index] and not expert_index:
+            for event in self._wake_events:
+                event.set()
+        self.busy_time, self._idle_times[expert_index] = end_time, 0
+        may_leave = expert_index == 1 and self.allows_absence
+        if may_leave and self._random.random() < _ABSENCE_PROBABILITY:
+            self._return_time = self._get_time() + _ABSENCE_SECONDS  # The frame stays open.
+            return True
+        think_seconds = self._random.expovariate(1 / _MEAN_THINK_SECONDS)
+        self.clients.stop_event.wait(think_seconds if expert_index else _FAST_THINK_SECONDS)
         try:
             self._send_answers(expert_index, claim.assignment_id, parse_true_label(claim.frame_id))
         except ConflictError:
             if claim.assignment_id not in self.label_changes.changed_ids:
                 raise
+        return True
 
     def _send_answers(self, expert_index: int, assignment_id: str, label: int) -> None:
         if (choice := self._random.random()) < 0.05:  # The expert reloads the page instead.
             return
         save_label = partial(self._save_label, expert_index, assignment_id)
         save_label(None if choice < 0.08 else label, replace=False)
-        self._busy_experts.discard(expert_index)
         if choice > 0.95:
             save_label(label, replace=False)
         elif choice > 0.85:
@@ -143,19 +189,6 @@ class SiteWorkload:
                 save_label(correction, replace=True)
             except ConflictError:  # A round has used the first label, so that one must stay.
                 save_label(label, replace=False)
-
-    def _delay_answer(self, expert_index: int) -> None:
-        """Expert 1 sometimes leaves a frame open for longer than a round."""
-        stop_event = self.clients.stop_event
-        if expert_index == 1 and self._random.random() < _ABSENCE_PROBABILITY:
-            self._busy_experts.discard(expert_index)
-            end_time = self._get_time() + _ABSENCE_SECONDS
-            while self._get_time() < end_time and not stop_event.wait(_POLL_SECONDS):
-                pass
-        elif expert_index:
-            stop_event.wait(self._random.expovariate(1 / _MEAN_THINK_SECONDS))
-        else:
-            stop_event.wait(_FAST_THINK_SECONDS)
 
     def _save_label(
         self, expert_index: int, assignment_id: str, label: int | None, replace: bool

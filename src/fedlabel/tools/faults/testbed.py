@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import statistics
 import threading
 import time
 from collections import Counter
@@ -15,14 +16,14 @@ from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.collector import Collector
 from fedlabel.tools.faults.history import Event, HistoryFile, RefusalPeriod, Stall
-from fedlabel.tools.faults.layout import list_configs, read_replies
+from fedlabel.tools.faults.layout import ALL_DAY, list_configs, read_replies
 from fedlabel.tools.faults.network import Network, move_listeners
 from fedlabel.tools.faults.workload import Workload
 
 RECOVERY_TIMEOUT_SECONDS = 120.0
 BATCH_TIMEOUT_SECONDS = 300.0
 _LABELING_FAULT_PROBABILITY = 0.3
-_TYPICAL_ROUND_SECONDS = 5.0
+_TYPICAL_REQUEST_SECONDS = 0.25
 _POLL_SECONDS = 0.1
 
 
@@ -113,6 +114,9 @@ class Testbed:
         self.history.append_event(Stall(start_time, time.time(), condition + reason))
         raise StallError
 
+    def has_shifts(self) -> bool:
+        return any(site.shifts != ALL_DAY["shifts"] for site in self.cluster.federation.members)
+
     def fetch_waiting_reasons(self) -> dict[str, str]:
         sites = self.workload.coordinator.get_connection().get_status()["sites"]
         return {site["name"]: site["waiting_reason"] for site in sites if site["waiting_reason"]}
@@ -124,7 +128,13 @@ class Testbed:
         """Return at a random step of a round, or while the experts label the last one's picks."""
         if self.random.random() > _LABELING_FAULT_PROBABILITY:
             self.wait_until("a round starts", lambda: self.workload.is_round_running)
-            time.sleep(self.random.uniform(0, _TYPICAL_ROUND_SECONDS))
+            time.sleep(self.random.uniform(0, statistics.median(self.workload.round_seconds)))
+
+    def start_requests(self, site: str | None) -> None:
+        """Make all clients of `site` send at once, and return while the requests are in flight."""
+        with contextlib.suppress(KeyError):  # The site is joining or has left.
+            self.workload.get_clients(site).wake_loops()
+        time.sleep(self.random.uniform(0, _TYPICAL_REQUEST_SECONDS))
 
     def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
         """`timeout_seconds` counts from the start of the round."""
@@ -150,8 +160,7 @@ class Testbed:
         """A second disk may fail only when every copy of the data has been restored."""
         self.retry_call("every node is ready", self._check_readiness)
         start_time, workload = time.time(), self.workload
-        has_shifts = any(site.shifts for site in workload.sites.values())
-        seconds = BATCH_TIMEOUT_SECONDS if has_shifts else RECOVERY_TIMEOUT_SECONDS
+        seconds = BATCH_TIMEOUT_SECONDS if self.has_shifts() else RECOVERY_TIMEOUT_SECONDS
         self.wait_for_version(seconds)
         self.wait_until("picks are released", lambda: workload.release_time > start_time, seconds)
         for name in self.workload.sites:

@@ -1,24 +1,32 @@
 """All clients of a fault run: those of each site, and one that moves the calendar."""
 
+import asyncio
 import contextlib
+import random
 import time
 from collections.abc import Callable, Iterator
+from datetime import datetime
 
 from fedlabel.client import Client, JsonObject
+from fedlabel.core import codec
+from fedlabel.errors import UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.site.progress import WAIT_KEY
+from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.interface import Item
 from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.clients import Clients
 from fedlabel.tools.faults.clocks import ClusterClocks
+from fedlabel.tools.faults.layout import get_server
 from fedlabel.tools.faults.site_workload import SiteWorkload
 
-_POLL_SECONDS = 0.01
+_POLL_SECONDS = 0.005
 _ROUND_POLL_SECONDS = 0.2
 _MAX_SCHEDULER_WAIT_SECONDS = 5.0
 _MAX_QUEUE_WAIT_SECONDS = 30.0
-_MAX_SKIPPED_ROUND_COUNT = 15
-_IDLE_STEP_COUNT = 72
-_IDLE_STEP_SECONDS = 150
-"""The calendar advances in such steps, so that the barrier sees the experts idle for hours."""
+_EARLY_ROUND_PROBABILITY = 0.2
+_WAIT_STD_COUNT = 4
 
 
 class Workload:
@@ -31,12 +39,14 @@ class Workload:
         self.latest_version = 0
         self.release_time = 0.0
         self.is_round_running = False
-        self._round_index = self._training_round_index = -1
+        self.round_seconds = [1.0]
+        self._round_index = -1
         self._timing = cluster.federation.timing
         self._cluster = cluster
         self._history = history
         self._clocks = clocks
         self._seed = seed
+        self._random = random.Random(seed)
 
     @contextlib.contextmanager
     def run_clients(self) -> Iterator[None]:
@@ -84,27 +94,57 @@ class Workload:
                 summary = self.read_round(
                     Client.start_round if self._timing.manual_rounds else None
                 )
-        index = summary["round_index"]
+        index, start_time = summary["round_index"], time.time()
         while self.is_round_running:
             self.read_round(lambda client: client.get_round(index, _ROUND_POLL_SECONDS))
+        self.round_seconds.append(time.time() - start_time)
 
     def _skip_to_next_round(self) -> None:
-        """Before each step, wait until the experts are idle. A site that times out is left out."""
-        sites, clocks = list(self.sites.values()), self._clocks
-        end_time = clocks.get_period_end(self._timing.round_seconds)
-        for _ in range(1 if self._timing.manual_rounds else _IDLE_STEP_COUNT):
-            start_time = time.time()
-            while busy_sites := [site for site in sites if not site.was_idle_since(start_time)]:
-                if self.coordinator.stop_event.wait(_POLL_SECONDS):
-                    return
-                if time.time() > start_time + _MAX_QUEUE_WAIT_SECONDS:
-                    sites = [site for site in sites if site not in busy_sites]
-            clocks.advance_time(min(end_time, clocks.get_time() + _IDLE_STEP_SECONDS))
-        # Repeated lateness lengthens batches to days, so more rounds are skipped in a long one.
-        skipped_count = min(
-            _MAX_SKIPPED_ROUND_COUNT, self._round_index - self._training_round_index
-        )
-        clocks.advance_time(end_time + max(0, skipped_count) * self._timing.round_seconds)
+        """Go to the next test of the barrier. In a new batch, go to the next tick.
+
+        Only a batch that is not yet late gets an absent expert, or a round while the experts label.
+        """
+        clocks = self._clocks
+        end_time = test_time = clocks.get_period_end(self._timing.round_seconds)
+        batch = self.coordinator.call(Client.get_status)[2].get("batch") or {}
+        if batch.get("next_test_at"):
+            test_time = max(end_time, datetime.fromisoformat(batch["next_test_at"]).timestamp())
+            end_time = end_time if batch["first_round_index"] == self._round_index else test_time
+        sites = list(self.sites.values())
+        for site in sites:
+            site.allows_absence = not batch.get("is_late")
+        is_early = not batch.get("is_late") and self._random.random() < _EARLY_ROUND_PROBABILITY
+        if end_time == test_time and not is_early:
+            steps = {site: site.iterate_steps(self._read_wait) for site in sites}
+            while sites and clocks.get_time() < end_time:
+                seconds = {site: next(steps[site], -1) for site in sites}
+                sites = _wait_for_experts([site for site in sites if seconds[site] >= 0])
+                step_seconds = min((seconds[site] for site in sites), default=0)
+                clocks.advance_time(min(end_time, clocks.get_time() + step_seconds))
+        clocks.advance_time(end_time)
+
+    def _read_wait(self, site: str) -> tuple[float, float]:
+        """Return the most idle slots that the barrier can require of `site`, and their length."""
+
+        async def read_item(config: NodeConfig) -> Item | None:
+            async with open_store(config) as store:
+                return await store.get(WAIT_KEY)
+
+        with contextlib.suppress(UnavailableError, StopIteration):  # The site may have left.
+            if not self._timing.manual_rounds and (
+                item := asyncio.run(read_item(get_server(self._cluster, site)))
+            ):
+                wait = codec.decode(item.value, dict)
+                return wait["max_count"], wait["slot_seconds"]
+        return 0, 0
+
+
+def _wait_for_experts(sites: list[SiteWorkload]) -> list[SiteWorkload]:
+    """Return the sites that have become idle. The others have timed out."""
+    deadline = time.time() + _MAX_QUEUE_WAIT_SECONDS
+    while (idle := [site for site in sites if site.is_idle()]) != sites and time.time() < deadline:
+        time.sleep(_POLL_SECONDS)
+    return idle
 
 
 def _get_latest_round(client: Client) -> JsonObject:

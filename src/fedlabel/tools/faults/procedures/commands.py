@@ -108,7 +108,7 @@ class Operator:
         )
 
     def _run_process(self, command: str, words: list[str], kill_index: int) -> bool:
-        """Return `False` if the command was killed, or failed during a fault."""
+        """Return `False` if the command was killed, or gave an error message during a fault."""
         program = [sys.executable, "-P", "-m", killed_command.__name__, str(kill_index)]
         start_time, record = time.time(), self.testbed.history.append_event
         try:
@@ -123,12 +123,11 @@ class Operator:
             raise StallError from error
         output, _, effect_count = result.stderr.rpartition(killed_command.EFFECT_COUNT_PREFIX)
         was_killed = kill_index != _NO_KILL and result.returncode == -signal.SIGKILL
-        record(Command(start_time, time.time(), command, was_killed))
+        record(Command(start_time, time.time(), command, was_killed, output))
+        is_near_fault = start_time < self.testbed.fault_end_time + _FAULT_AFTEREFFECT_SECONDS
         if result.returncode == 0:
             self._effect_counts[command] = int(effect_count.split()[0])
-        elif (
-            not was_killed and start_time > self.testbed.fault_end_time + _FAULT_AFTEREFFECT_SECONDS
-        ):
+        elif not (was_killed or (is_near_fault and "Traceback" not in output)):
             message = f"`fedlabel {command}` exited with status {result.returncode}: {output}"
             record(UnexpectedError(start_time, time.time(), message))
             raise StallError

@@ -1,6 +1,6 @@
 """Changes of workers, keys and calendars."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 from functools import partial
 
@@ -62,21 +62,26 @@ def _reserve_organization(operator: Operator, *keys: str) -> AbstractContextMana
 def start_shifts(operator: Operator) -> None:
     """Each site declares and follows a random shift, until the next procedures."""
     generator = operator.testbed.random
-    _set_shifts(operator, lambda: (Shift(generator.randrange(24), generator.randint(10, 24)),))
+
+    def draw_calendar() -> dict[str, object]:
+        shift = Shift(generator.randrange(24), generator.randint(10, 24), 2)
+        speed = generator.choice([None, 120])  # Experts on call.
+        return {"shifts": (shift,), "daily_label_capacity": 300, "hourly_label_capacity": speed}
+
+    _set_calendars(operator, draw_calendar)
 
 
 def end_shifts(operator: Operator) -> None:
-    if any(site.shifts for site in operator.testbed.workload.sites.values()):
-        _set_shifts(operator, tuple)
+    if operator.testbed.has_shifts():
+        _set_calendars(operator, ALL_DAY.copy)
 
 
-def _set_shifts(operator: Operator, draw_shifts: Callable[[], tuple[Shift, ...]]) -> None:
+def _set_calendars(operator: Operator, get_calendar: Callable[[], Mapping[str, object]]) -> None:
     cluster, workload = operator.testbed.cluster, operator.testbed.workload
     with operator.reserve(FEDERATION):
-        members = []
-        for member in cluster.federation.members:
-            shifts = workload.sites[member.name].shifts = draw_shifts()
-            members.append(replace(member, shifts=shifts or (ALL_DAY,)))
-        write_federation(cluster.federation_file, replace(cluster.federation, members=(*members,)))
+        members = tuple(replace(item, **get_calendar()) for item in cluster.federation.members)
+        for member in members:
+            workload.sites[member.name].shifts = member.shifts
+        write_federation(cluster.federation_file, replace(cluster.federation, members=members))
         operator.install_federation()
     operator.wait_for_federation()

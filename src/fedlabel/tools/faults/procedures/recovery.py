@@ -31,6 +31,7 @@ def _stop_servers(testbed: Testbed, site: str | None) -> Iterator[None]:
     servers = testbed.list_nodes(site, Role.SITE_SERVER, Role.COORDINATOR)
     clients = testbed.workload.get_clients(site)
     clients.restart_time = math.inf  # Each command has its own timeout.
+    testbed.start_requests(site)
     with testbed.stop_nodes(servers), testbed.network.close_listeners(servers):
         if site:
             testbed.record_replies(site)
