@@ -25,8 +25,12 @@ class FaultKind(NamedTuple):
     """The fault lasts until a whole round has run under it, within the scoring deadline."""
     is_site_cut_off: bool = False
     can_overlap: bool = False
-    waiting_reason: str | None = None
-    """The fault lasts until the alliance's status gives this reason for the site."""
+    is_effective: Callable[[injection.Target], bool] | None = None
+    """The fault is the only one, and lasts until this is true."""
+
+
+def _has_invalid_time(target: injection.Target) -> bool:
+    return (target.site, "invalid_time") in target.testbed.fetch_waiting_reasons().items()
 
 
 def _create_node_chooser(*roles: Role) -> NodeChooser:
@@ -84,7 +88,12 @@ FAULT_KINDS = {
     "partition-node-one-way": _create_single_node_kind(_choose_node, injection.partition_one_way),
     "partition-site": _create_cut_off_kind(injection.partition_nodes),
     "partition-site-one-way": _create_cut_off_kind(injection.partition_one_way),
-    "lost-replies": _create_overlapping_kind(_choose_organization, injection.lose_replies, 3.0),
+    "lost-replies": _create_overlapping_kind(
+        _choose_organization,
+        injection.lose_replies,
+        3.0,
+        is_effective=lambda target: target.testbed.has_resent_message(),
+    ),
     "duplicate-requests": _create_overlapping_kind(_choose_node, injection.delay_requests, 6.0),
     "latency": _create_overlapping_kind(_choose_organization, injection.add_latency, 2.0),
     "empty-store-disk": FaultKind(_choose_member, _erase_disk),
@@ -105,7 +114,7 @@ FAULT_KINDS = {
     ),
     # The prepare phase waits until each site has a server whose clock agrees with the others'.
     "wrong-organization-clock": FaultKind(
-        _choose_site, injection.skew_clocks, waiting_reason="invalid_time"
+        _choose_site, injection.skew_clocks, is_effective=_has_invalid_time
     ),
     "wrong-coordinator-clock": FaultKind(
         lambda testbed: testbed.cluster.find_nodes(Role.COORDINATOR),
@@ -150,7 +159,7 @@ def _get_category(name: str) -> str:
     """Only names of one category share a step."""
     if not (kind := FAULT_KINDS.get(name)):
         return "procedure" if name in PROCEDURES else name
-    is_alone = kind.is_site_cut_off or kind.waiting_reason or name == "kill-everything"
+    is_alone = kind.is_site_cut_off or kind.is_effective or name == "kill-everything"
     return name if is_alone else f"requires_progress={kind.requires_progress}"
 
 

@@ -83,7 +83,8 @@ def open_cluster(
         _create_site_spec(name, count, worker_count + (name == names[0]))
         for name, count in zip(names, counts, strict=True)
     ]
-    timing = TimingSettings(_ROUND_SECONDS, manual_rounds, max_hold_factor=max_hold_factor)
+    round_seconds = _ROUND_SECONDS // (3 if manual_rounds else 1)  # They have no barrier wait.
+    timing = TimingSettings(round_seconds, manual_rounds, max_hold_factor=max_hold_factor)
     overrides = {"timing": timing, "daily_label_budget": _DAILY_LABEL_BUDGET}
     cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
     for site in [None, *names]:

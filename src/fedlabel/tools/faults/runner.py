@@ -111,11 +111,8 @@ class FaultRunner:
         with contextlib.ExitStack() as stack:
             for name, target in targets.values():
                 stack.enter_context(self._inject_fault(name, name, target))
-            if reason := FAULT_KINDS[name].waiting_reason:
-                testbed.wait_until(
-                    f"a round waits for {target.site} with {reason}",
-                    lambda: (target.site, reason) in testbed.fetch_waiting_reasons().items(),
-                )
+            if is_effective := FAULT_KINDS[name].is_effective:
+                testbed.wait_until(f"{name} has its effect", lambda: is_effective(target))
             for _ in range(2 * FAULT_KINDS[name].requires_progress):  # The first began earlier.
                 testbed.wait_for_commit(testbed.cluster.federation.timing.scoring_deadline_seconds)
         if remaining:

@@ -15,7 +15,14 @@ from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.collector import Collector
-from fedlabel.tools.faults.history import Event, HistoryFile, RefusalPeriod, Stall
+from fedlabel.tools.faults.history import (
+    Event,
+    HistoryFile,
+    RefusalPeriod,
+    SentMessage,
+    Stall,
+    select_events,
+)
 from fedlabel.tools.faults.layout import ALL_DAY, list_configs, read_replies
 from fedlabel.tools.faults.network import Network, move_listeners
 from fedlabel.tools.faults.workload import Workload
@@ -82,6 +89,12 @@ class Testbed:
         self._recorded_messages += messages
         for message in messages.elements():
             self.history.append_event(message)
+
+    def has_resent_message(self) -> bool:
+        for site in self.workload.sites:
+            self.record_replies(site)
+        counts = self._recorded_messages
+        return any(counts[message] > 1 for message in select_events(counts, SentMessage))
 
     @contextlib.contextmanager
     def allow_refusals(self, site: str | None) -> Iterator[None]:
