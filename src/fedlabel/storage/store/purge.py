@@ -50,10 +50,19 @@ async def _rewrite_database(gateway: Gateway, member: StoreMember) -> None:
     await gateway.call_member(member.control_address.url, DEFRAGMENT_PATH, {}, timeout_seconds)
 
 
-async def _append_entries(gateway: Gateway, entry_count: int, padding_bytes: int) -> None:
-    """Deleting an absent key adds an entry to the WAL, and nothing to the database."""
-    for _ in range(entry_count):
-        await gateway.call("/v3/kv/deleterange", {"key": RESERVED_PREFIX + bytes(padding_bytes)})
+async def _append_entries(
+    gateway: Gateway, config: NodeConfig, count: int, padding_bytes: int
+) -> None:
+    """Send `count` deletions of an absent key to each member. They add only to the WAL."""
+    path, request = "/v3/kv/deleterange", {"key": RESERVED_PREFIX + bytes(padding_bytes)}
+
+    async def append_entry(member: StoreMember) -> None:
+        try:
+            await gateway.call_member(member.client_address.url, path, request)
+        except UnavailableError:
+            await gateway.call(path, request)
+
+    await asyncio.gather(*map(append_entry, config.store_members * count))
 
 
 async def _wait_for_deletion(gateway: Gateway, member: StoreMember, wal_sequence: int) -> None:
@@ -80,10 +89,8 @@ async def purge_history(config: NodeConfig) -> None:
             await _rewrite_database(gateway, member)
             target_sequence = sequence + _RETAINED_WAL_COUNT
             while (await _fetch_files(gateway, member)).last_wal_sequence < target_sequence:
-                await _append_entries(gateway, 4, _PADDING_BYTES)
-        entry_count = _RETAINED_ENTRY_COUNT // _CONCURRENT_REQUEST_COUNT
-        await asyncio.gather(
-            *(_append_entries(gateway, entry_count, 0) for _ in range(_CONCURRENT_REQUEST_COUNT))
-        )
+                await _append_entries(gateway, config, 1, _PADDING_BYTES)
+        for _ in range(0, _RETAINED_ENTRY_COUNT, _CONCURRENT_REQUEST_COUNT * len(sequences)):
+            await _append_entries(gateway, config, _CONCURRENT_REQUEST_COUNT, 0)
         for member, sequence in sequences.items():
             await _wait_for_deletion(gateway, member, sequence)
