@@ -75,10 +75,10 @@ def run_faults(
     runner = FaultRunner(Testbed(cluster, history, seed), print_progress)
     plan = plan_faults(kinds or FAULT_NAMES, fault_count, seed)
     evidence = runner.run_faults(plan, math.inf if minutes is None else 60 * minutes)
+    (cluster_directory / "evidence.pickle").write_bytes(pickle.dumps(evidence))
     report = create_report(evidence, read_history(history.path))
     print_result(report, format_report(report))
     if report.violations:
-        (cluster_directory / "evidence.pickle").write_bytes(pickle.dumps(evidence))
         print_progress(f"The history is {history.path}; node logs are under {cluster_directory}")
         sys.exit(1)
     if directory is None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.entries import Commit, Step
 from fedlabel.core.messages import Proposal
+from fedlabel.services.site.assignments import DEPARTURE_KEY
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.round_outputs import write_round_outputs
 from fedlabel.services.site.state import SiteState, finish_action, prepare_action
@@ -53,6 +54,7 @@ async def _compare_copy(evidence: Evidence, name: str) -> str | None:
             frame_ids = pa.array(f"{entry.index}-{row}" for row in range(_DEFECT_COUNT))
             site.pool.ingest(FrameBatch(frame_ids, features))
             frames = [Frame(entry.index << 16 | label, "import", features[0]) for label in labels]
+            await site.store.commit({}, {DEPARTURE_KEY: None})  # It may have been suspended.
             await site.queue.import_labels(list(zip(frames, labels, strict=True)))
         record = EntryRecord(Proposal(codec.encode(entry)), await site.pool.get_sequence())
         try:
