@@ -24,7 +24,7 @@ from fedlabel.services.site import progress
 from fedlabel.services.site.assignments import Assignment
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.audit.alliance import ROUNDS_PER_DAY, parse_label
-from fedlabel.tools.audit.settings import SETTINGS
+from fedlabel.tools.audit.settings import SETTINGS, add_absence, add_shifts
 from fedlabel.tools.audit.statistics import run_trials
 from fedlabel.tools.simulation.engine import Claim, SimulationOptions
 from fedlabel.tools.simulation.in_process_engine import create_federation, run_coroutine
@@ -33,6 +33,26 @@ from fedlabel.tools.simulation.staff import SiteStaff
 
 _PLAN_ERROR = 0.08
 _MIN_COUNT_SHARE = 0.5
+
+
+def set_pool_share(scenario, share):
+    """Give the first site `share` of all frames, and the others equal parts of the rest."""
+    counts = [share, *[(1 - share) / 8] * 8]
+    pairs = zip(scenario.sites, counts, strict=True)
+    sites = tuple(replace(site, monthly_frame_count=int(1e6 * count)) for site, count in pairs)
+    return replace(scenario, sites=sites)
+
+
+SCENARIOS = {name: setting.scenario for name, setting in SETTINGS.items()}
+for _name in "on-call", "sittings", "rationed":
+    _scenario = SCENARIOS[_name]
+    _largest_first = replace(_scenario, sites=(*_scenario.sites[1:], _scenario.sites[0]))
+    SCENARIOS[f"{_name}-large-pool"] = set_pool_share(_largest_first, 0.27)
+    SCENARIOS[f"{_name}-small-pool"] = set_pool_share(_scenario, 0.027)
+    for _count in 1, 2, 6, 8:
+        SCENARIOS[f"{_name}-sick-{_count}"] = add_absence(_scenario, _count, range(1, 3))
+SCENARIOS["around-the-clock"] = add_shifts(SCENARIOS["on-call"], [0] * 9, duration_hours=24)
+SCENARIOS["overlap"] = add_shifts(SCENARIOS["on-call"], [6, 10] * 4 + [6])
 
 
 class QueueSite:
@@ -98,12 +118,12 @@ def open_count(federation, budget, forecast, day_count, noise):
 
 
 def run_week(setting, daily_class_count, seed, day_count=7):
-    """Return whether a test differed, and the numbers of tests, late tests and picks."""
-    scenario = SETTINGS[setting].scenario
+    """Return whether a test differed, and the numbers of tests, late tests, picks and defects."""
+    scenario = SCENARIOS[setting]
     federation = create_federation(scenario, SimulationOptions())
     generator, noise = np.random.default_rng(seed), SeededNoise(seed)
     batch, budget, wait = Batch(), Budget(), 0
-    pick_counts, test_count, late_count = collections.Counter(), 0, 0
+    pick_counts, test_count, late_count, defect_count = collections.Counter(), 0, 0, 0
     sites = [QueueSite(scenario, federation, seed) for _ in range(2)]
     for index in range(day_count * ROUNDS_PER_DAY * 3):
         time, is_released = int(scenario.get_round_time(index)), False
@@ -113,7 +133,7 @@ def run_week(setting, daily_class_count, seed, day_count=7):
             public = PublicState(time=time, federation=federation, batch=batch)
             outcomes = {site.is_finished(public, test, wait) for site in sites}
             if len(outcomes) > 1:
-                return True, test_count + 1, late_count + 1, pick_counts.total()
+                return True, test_count + 1, late_count + 1, pick_counts.total(), defect_count
             is_late = bool(batch.releases) and not outcomes.pop()
             next_time = batching.plan_next_test(federation, batch, test, time)
             batch = batch.apply_test(test, is_late, next_time)
@@ -136,6 +156,7 @@ def run_week(setting, daily_class_count, seed, day_count=7):
             is_released = budget.last_count.is_released
         if is_released:
             pick_counts[budget.day] = total
+            defect_count += int(counts[-1])
             batch = replace(batch, releases=(*batch.releases, Release(time, forecast)))
             wait = draw_wait(noise, federation.privacy, len(batch.releases))
             public, frame_ids = PublicState(time=time, federation=federation, batch=batch), []
@@ -144,18 +165,18 @@ def run_week(setting, daily_class_count, seed, day_count=7):
                 site.release_picks(public, index, frame_ids)
         for site in sites:
             site.staff.work_period(site, index, is_released)
-    return False, test_count, late_count, pick_counts.total()
+    return False, test_count, late_count, pick_counts.total(), defect_count
 
 
 def main(week_count, class_count, process_count, *settings):
-    print("| Setting | Weeks that differ | Late tests | Picks a week |")
-    for setting in settings or SETTINGS:
+    print("| Setting | Weeks that differ | Late tests | Picks a week | Of the defect |")
+    for setting in settings or SCENARIOS:
         run_trial = functools.partial(run_week, setting, int(class_count))
         weeks = np.array(run_trials(run_trial, range(int(week_count)), int(process_count)))
-        differing_count, test_count, late_count, _ = weeks.sum(axis=0)
+        differing_count, test_count, late_count, *_ = weeks.sum(axis=0)
         print(
             f"| {setting} | {differing_count} of {len(weeks)} | {late_count} of {test_count} | "
-            f"{np.median(weeks[:, 3]):.0f} |",
+            f"{np.median(weeks[:, 3]):.0f} | {np.median(weeks[:, 4]):.0f} |",
             flush=True,
         )
 
