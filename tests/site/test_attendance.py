@@ -15,7 +15,15 @@ from tests.support.protocol import MIDNIGHT
 
 
 @pytest.mark.parametrize(
-    "setting", ["on-call-sick", "sittings-sick", "rationed-sick", "sick-small", "false-on-call"]
+    "setting",
+    [
+        "on-call-sick",
+        "on-call-17-sick",
+        "sittings-sick",
+        "rationed-sick",
+        "sick-small",
+        "false-on-call",
+    ],
 )
 def test_reduced_team_is_late_with_and_without_a_defect_and_then_catches_up(setting):
     for seed in range(3):

@@ -21,7 +21,8 @@ _Loads = list[tuple[float, float, float]]
 _MAX_EARLIER_RELEASE_COUNT = 100
 _MAX_EARLIER_SECONDS = 7 * SECONDS_PER_DAY
 _MIN_LOAD_SHARE = 0.85
-"""Covers the error of a plan."""
+_MAX_LATE_LOAD_SHARE = 1.05
+"""Both cover the error of a plan. A late batch has few and large releases, so it averages less."""
 
 
 def format_attendance_key(time: float, expert: str = "") -> str:
@@ -38,19 +39,22 @@ async def create_load_writes(
     start_time = batch.opened_at - _MAX_EARLIER_SECONDS * bool(member.hourly_label_capacity)
     loads = [load for load in loads if start_time <= load[0] < release.time]
     share = compute_site_shares(federation)[federation.staffed_members.index(member)]
-    counts = share * release.forecast.pick_count, release.forecast.compute_loads(share)
-    loads.append((release.time, float(counts[0]), float(counts[1])))
+    max_count = release.forecast.compute_loads(share) * _MAX_LATE_LOAD_SHARE**batch.is_late
+    loads.append((release.time, float(share * release.forecast.pick_count), float(max_count)))
     loads = loads[-_MAX_EARLIER_RELEASE_COUNT - len(batch.releases) :]
     if not release.forecast.assigned_count:  # Once a day.
         await store.delete_range(_ATTENDANCE_PREFIX, format_attendance_key(loads[0][0]))
     return {_LOADS_KEY: codec.encode(loads)}
 
 
-async def is_understaffed(store: Store, member: Member, time: int, wait_label_count: float) -> bool:
+async def is_understaffed(
+    store: Store, member: Member, time: int, backlog_counts: dict[int, int], wait_label_count: float
+) -> bool:
     """Return whether the attending experts' capacity until `time` fits only some planned loads.
 
-    The barrier's wait takes the time of `wait_label_count` labels. If not even the smallest load
-    fits, a team finishes only if its size does not limit it, and so is not held back.
+    `backlog_counts` has the answers of each day that ended with queued frames. The barrier's wait
+    takes the time of `wait_label_count` labels. If not even the smallest load fits, a team finishes
+    only if its size does not limit it, and so is not held back.
     """
     if not (item := await store.get(_LOADS_KEY)):
         return False
@@ -65,9 +69,13 @@ async def is_understaffed(store: Store, member: Member, time: int, wait_label_co
         max(1, count_due_experts(member, start, min(time, start + SECONDS_PER_DAY)))
         for start in midnights[:-1]
     ]
+    daily_capacity = get_daily_capacity(member)
+    # Experts stay away once their colleagues have reached the site's daily total.
+    for index, day in enumerate(days[:-2]):
+        count = round(due_counts[index] * backlog_counts.get(day, 0) / daily_capacity)
+        expert_counts[index] = max(expert_counts[index], count)
     spans = _compute_day_spans(member, loads[:, 0], time, midnights)
     attended_days = spans @ np.minimum(1, expert_counts / due_counts)
-    daily_capacity = get_daily_capacity(member)
     if np.any(subtract_day_margin(_MIN_LOAD_SHARE * usual_counts) > attended_days * daily_capacity):
         return False
     capacities = subtract_day_margin(attended_days * daily_capacity - wait_label_count)

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from statistics import median_low
 
 import msgspec
@@ -9,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.federation import Member, PrivacySettings
+from fedlabel.core.federation import SECONDS_PER_DAY, Member, PrivacySettings
 from fedlabel.core.mechanisms.barrier import (
     BarrierQuery,
     QueueProgress,
@@ -52,10 +53,12 @@ _MAX_WAIT_STDS = 8
 _MAX_PAUSE_SLOTS = 4
 _MIN_ON_CALL_ANSWER_COUNT = 31
 """With fewer answers, the missing ones count as having met the declared speed."""
+_DEFECT_TIME_FACTOR = 2
 _MAX_RESPONSE_SECONDS = 660
 _RESPONSE_WEIGHT = 0.25
 _MIN_RESPONSE_RATE = 0.5
 _MIN_OFF_CALL_DAYS = 0.95
+_MAX_BACKLOG_DAYS = 60
 
 
 class _AnswerTime(msgspec.Struct, frozen=True, order=True):
@@ -84,6 +87,9 @@ class _Wait(msgspec.Struct, frozen=True):
     """On call, the slots that the planned picks of a defect's only holder would take."""
     response_rate: float = 0.4
     """A moving average over earlier releases of whether the experts on call responded in time."""
+    is_late: bool = False
+    backlog_counts: tuple[tuple[int, int], ...] = ()
+    """The result of `_count_backlog_answers` at the release."""
     release_revision: int = 0
     """The first empty claim sets it, and scales `slot_seconds`."""
     intervals: dict[str, list[tuple[float, float]]] = {}
@@ -130,9 +136,14 @@ async def create_release_writes(
         pick_allowance,
         paced_seconds,
         reserved_count,
+        is_late=batch.is_late,
     )
     if previous:
-        wait = replace(wait, response_rate=_update_response_rate(member, previous, answers))
+        wait = replace(
+            wait,
+            response_rate=_update_response_rate(member, previous, answers),
+            backlog_counts=tuple(_count_backlog_answers(previous, answers, time).items()),
+        )
     load_writes = await create_load_writes(store, public, member, is_continued=bool(previous))
     return {WAIT_KEY: codec.encode(wait), **load_writes}
 
@@ -155,17 +166,17 @@ def create_answer_writes(
 async def _measure_slot(store: Store, wait: _Wait) -> float:
     """Fit the slot to the median answer, and to the median time between an expert's claims.
 
-    Defects take longer, and must not lengthen the slot of their holder alone.
+    On call, a slot is short enough for slower defects to lengthen it at their holder alone.
     """
     items = await store.list_items(_DURATION_PREFIX, limit=_RECENT_ANSWER_COUNT)
     answers = sorted(codec.decode(item.value, _AnswerTime) for item in items)
+    factor = _DEFECT_TIME_FACTOR if wait.reserved_count else 1
     gaps = [
-        later.claimed_at - earlier.claimed_at
+        (later.claimed_at - earlier.claimed_at) / factor**earlier.is_defect
         for earlier, later in itertools.pairwise(answers)
         if (earlier.expert, earlier.round_index) == (later.expert, later.round_index)
-        and not earlier.is_defect
     ]
-    durations = [item.seconds for item in answers if not item.is_defect]
+    durations = [item.seconds / factor**item.is_defect for item in answers]
     min_count = _MIN_ON_CALL_ANSWER_COUNT if wait.reserved_count else 1
     seconds = max(median_low(part + [0] * (min_count - len(part))) for part in (durations, gaps))
     scaled_seconds = scale_slot(wait.paced_slot_seconds, seconds / (1 + wait.pick_allowance))
@@ -225,6 +236,9 @@ async def _read_wait(store: Store) -> tuple[_Wait | None, list[_AnswerTime]]:
 
 def _update_response_rate(member: Member, wait: _Wait, answers: list[_AnswerTime]) -> float:
     """Return `wait.response_rate` with the experts' response to the last release."""
+    # A late team may have stopped at its daily total, at a time that depends on its picks.
+    if wait.is_late and wait.response_rate >= _MIN_RESPONSE_RATE:
+        return wait.response_rate
     claims = [(own[0][0], expert) for expert, own in wait.intervals.items()]
     claims += [(item.claimed_at, item.expert) for item in answers]
     first_times = {expert: time for time, expert in sorted(claims, reverse=True)}
@@ -234,6 +248,19 @@ def _update_response_rate(member: Member, wait: _Wait, answers: list[_AnswerTime
     return wait.response_rate + _RESPONSE_WEIGHT * (has_responded - wait.response_rate)
 
 
+def _count_backlog_answers(wait: _Wait, answers: list[_AnswerTime], time: int) -> dict[int, int]:
+    """Count a late site's answers of today, and of each UTC day that ended with queued frames."""
+    counts = Counter(dict(wait.backlog_counts))
+    counts.update(int(item.claimed_at // SECONDS_PER_DAY) for item in answers if wait.is_late)
+    idle_time = min((own[0][0] for own in wait.intervals.values()), default=time)
+    idle_day, today = idle_time // SECONDS_PER_DAY, time // SECONDS_PER_DAY
+    return {
+        day: count
+        for day, count in counts.items()
+        if day > today - _MAX_BACKLOG_DAYS and not idle_day <= day < today
+    }
+
+
 def _count_days(member: Member, wait: _Wait, time: float) -> float:
     return float(compute_working_days(member, wait.received_at, np.array([time])).item())
 
@@ -241,13 +268,14 @@ def _count_days(member: Member, wait: _Wait, time: float) -> float:
 async def _lacks_attendance(
     store: Store, member: Member, wait: _Wait, answers: list[_AnswerTime], time: int
 ) -> bool:
+    backlog_counts = _count_backlog_answers(wait, answers, time)
     if not member.hourly_label_capacity:
         wait_label_count = wait.max_count * wait.slot_seconds / compute_paced_slot_seconds(member)
-        return await is_understaffed(store, member, time, wait_label_count)
+        return await is_understaffed(store, member, time, backlog_counts, wait_label_count)
     # Experts who do not respond to releases reach their capacity only in a whole working day.
     is_on_call = _update_response_rate(member, wait, answers) >= _MIN_RESPONSE_RATE
     is_too_early = not is_on_call and _count_days(member, wait, time) < _MIN_OFF_CALL_DAYS
-    return is_too_early or await is_understaffed(store, member, time, 0)
+    return is_too_early or await is_understaffed(store, member, time, backlog_counts, 0)
 
 
 async def read_progress(

@@ -30,7 +30,6 @@ from fedlabel.tools.simulation.staff import SiteStaff
 CLASSES = ("normal", "common_defect", "rare_defect")
 NORMAL, COMMON_DEFECT, RARE_DEFECT = range(len(CLASSES))
 FEATURE_COUNT = 8
-CLASS_CENTERS = 6 * np.eye(len(CLASSES), FEATURE_COUNT, k=-1, dtype=np.float32)
 ROUNDS_PER_DAY = 48
 
 
@@ -44,6 +43,10 @@ def create_scenario(expert_counts: Sequence[int]) -> Scenario:
     )
 
 
+def compute_class_centers(feature_count: int) -> np.ndarray:
+    return 6 * np.eye(len(CLASSES), feature_count, k=-1, dtype=np.float32)
+
+
 def draw_frames(
     labels: np.ndarray, generator: np.random.Generator, feature_count: int = FEATURE_COUNT
 ) -> FrameBatch:
@@ -51,7 +54,7 @@ def draw_frames(
     prefix = generator.bytes(8).hex()
     frame_ids = [f"{prefix}-{row}-{label}" for row, label in enumerate(labels.tolist())]
     features = generator.standard_normal((len(labels), feature_count), np.float32)
-    features[:, :FEATURE_COUNT] += CLASS_CENTERS[labels]
+    features += compute_class_centers(feature_count)[labels]
     return FrameBatch(pa.array(frame_ids, pa.string()), features)
 
 

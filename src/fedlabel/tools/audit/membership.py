@@ -22,11 +22,11 @@ from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import LearnerQuery
 from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
 from fedlabel.tools.audit.alliance import (
-    CLASS_CENTERS,
     COMMON_DEFECT,
     RARE_DEFECT,
     Observation,
     StaffedAlliance,
+    compute_class_centers,
     create_scenario,
     draw_frames,
     draw_ordinary_frames,
@@ -34,6 +34,7 @@ from fedlabel.tools.audit.alliance import (
 from fedlabel.tools.audit.statistics import Accuracy, estimate_accuracy, run_trials
 
 _COLLUDER, _CANARY_SITE = "site_0", "site_1"
+_FEATURE_COUNT = 48
 _COLLUDER_FRAME_COUNT = 600
 """So few that the canary gets a label within the first day."""
 
@@ -99,15 +100,18 @@ def compute_gaussian_epsilon(mu: float, delta: float) -> float:
 def run_trial(options: MembershipOptions, seed: int) -> Trial:
     generator = np.random.default_rng(seed)
     # An outlier is picked early. A label that contradicts its neighbours keeps a large gradient.
-    canary = dataclasses.replace(
-        draw_frames(np.array([RARE_DEFECT]), generator),
-        features=1.2 * CLASS_CENTERS[[COMMON_DEFECT]],
-    )
+    canary = draw_frames(np.array([RARE_DEFECT]), generator, _FEATURE_COUNT)
+    canary.features[:] = 1.2 * compute_class_centers(_FEATURE_COUNT)[COMMON_DEFECT]
     is_present = bool(generator.integers(2))
     with asyncio.Runner() as runner:
-        alliance = _ObservedAlliance(create_scenario([200] * 3), seed, runner, options.noise_scale)
+        alliance = _ObservedAlliance(
+            msgspec.structs.replace(create_scenario([200] * 3), feature_count=_FEATURE_COUNT),
+            seed,
+            runner,
+            options.noise_scale,
+        )
         alliance.is_present, shadow = is_present, alliance.add_shadow(_CANARY_SITE)
-        frames = draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator)
+        frames = draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator, _FEATURE_COUNT)
         alliance.sites[_COLLUDER].pool.ingest(frames)
         (alliance.sites[_CANARY_SITE] if is_present else shadow).pool.ingest(canary)
         for _ in range(options.round_count):
