@@ -149,6 +149,8 @@ def test_pages_follow_a_batch_that_spends_the_budget_and_is_late(page, cluster):
 
     deadline, expert = get_test_time(batch), cluster.create_site_client("site_0", 0)
     coordinator.set_rounds_paused(True)
+    for index in range(1, 6):  # One expert's daily capacity would not cover every planned load.
+        assert cluster.create_site_client("site_0", index).claim_assignment() is None
     for time in np.linspace(FIRST_ROUND_TIME, deadline, 60).tolist():
         cluster.set_clock(ClockSetting(time))
         assert expert.claim_assignment() is None
