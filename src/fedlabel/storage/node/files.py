@@ -32,12 +32,16 @@ def sync_directory(directory: Path) -> None:
 def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
     """Atomically replace `path`. The content is never readable beyond `mode`."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
-        file.write(data)
-        file.flush()
-        os.fchmod(file.fileno(), mode)
-        os.fsync(file.fileno())
-    Path(file.name).replace(path)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fchmod(descriptor, mode)
+            os.fsync(descriptor)
+        Path(temporary_name).replace(path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
 
 

@@ -8,14 +8,9 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.defect_search import compute_defect_scores
 from fedlabel.storage.pool.interface import Frame, PoolView
 from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.pool.text import expand_ranges
 
 _CHUNK_ROW_COUNT = 8192
-
-
-def _expand_ranges(starts: np.ndarray, ends: np.ndarray) -> np.ndarray:
-    """Return the concatenation of each `range(start, end)`."""
-    lengths = ends.astype(np.int64) - starts
-    return np.asarray(np.repeat(ends - lengths.cumsum(), lengths) + np.arange(lengths.sum()))
 
 
 def _select_best_rows(units: np.ndarray, scores: np.ndarray, limit: int) -> np.ndarray:
@@ -38,12 +33,12 @@ def rank_shard_frames(
         runs = (
             np.arange(segment.run_count)
             if units is None
-            else _expand_ranges(
+            else expand_ranges(
                 run_units.searchsorted(units), run_units.searchsorted(units, "right")
             )
         )
         runs = runs[segment.mask_visible_runs(view, runs)]
-        rows = _expand_ranges(offsets[runs], offsets[runs + 1])
+        rows = expand_ranges(offsets[runs], offsets[runs + 1])
         scores = [
             compute_defect_scores(classifier, segment.read_features(chunk))
             for chunk in np.array_split(rows, 1 + len(rows) // _CHUNK_ROW_COUNT)

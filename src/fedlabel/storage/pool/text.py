@@ -16,12 +16,10 @@ def compute_offsets(lengths: np.ndarray) -> np.ndarray:
     return offsets
 
 
-def expand_ranges(starts: np.ndarray, lengths: np.ndarray) -> np.ndarray:
-    """Return the concatenation of `range(start, start + length)` for int64 inputs."""
-    offsets = compute_offsets(lengths)
-    indices = np.repeat(starts - offsets[:-1], lengths)
-    indices += np.arange(len(indices))
-    return indices
+def expand_ranges(starts: np.ndarray, ends: np.ndarray) -> np.ndarray:
+    """Return the concatenation of each `range(start, end)`."""
+    lengths = ends.astype(np.int64) - starts
+    return np.asarray(np.repeat(ends - lengths.cumsum(), lengths) + np.arange(lengths.sum()))
 
 
 @compile_kernel(declare_input(int64), declare_input(uint8), declare_input(int64))

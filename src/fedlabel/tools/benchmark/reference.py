@@ -58,9 +58,7 @@ class ReferenceScan:
         for index in np.unique(get_shards(units, len(self._shards))):
             for segment in self._shards[index].segments:
                 starts = segment.run_units.searchsorted(units)
-                runs = expand_ranges(
-                    starts, segment.run_units.searchsorted(units, "right") - starts
-                )
+                runs = expand_ranges(starts, segment.run_units.searchsorted(units, "right"))
                 for run in runs[segment.mask_visible_runs(self._request.view, runs)]:
                     features.append(segment.features[slice(*segment.run_offsets[run : run + 2])])
                     row_units.append(np.full(len(features[-1]), segment.run_units[run]))
