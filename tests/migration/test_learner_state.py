@@ -38,7 +38,7 @@ def test_first_new_model_is_as_good_as_the_last_old_one(feature_count):
     }
     run = LearnerRun(features, labels)
     settings = compute_learner_settings(run.federation)
-    run.state = convert_learner_state(arrays, settings, version=0, assigned_estimate=0.0)
+    run.state = convert_learner_state(arrays, settings, version=0)
     assert len(run.run_round(42)) > 0
     expected = compute_class_average_precision(labels, predict_probabilities(old, features))[1:]
     assert 0.7 < expected.min() < 0.98

@@ -38,7 +38,7 @@ async def measure_recalls(allocation):
     members = tuple(create_member(name, expert_count=EXPERT_COUNTS[name]) for name in "abc")
     # With these options, the class gets all picks except those that explore, and never turns to
     # its boundary.
-    options = {"sufficient_label_count": 1e6, "candidate_pick_weight": 0.1}
+    options = {"sufficient_label_count": 1e6, "new_mode_pick_weight": 0.1, "exploration_share": 0.1}
     federation = create_alliance(
         members, 0, allocation=allocation, daily_label_budget=10_000, learner_options=options
     ).federation

@@ -33,25 +33,29 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A confirmed component's rate is this multiple of the relative growth of its labels."""
     min_positive_rate: _Factor = 0.2
     negative_rate: _Factor = 0.5
-    gradient_rate: _Factor = 1.0
+    gradient_rate: _Factor = 0.8
     count_share: _Share = 0.07
     """Of the training budget, for the counts that measure purities, biases and wrong labels."""
     retained_epoch_count: _Count = 10
 
     # The classifier.
-    easy_positive_logit: _Logit = 4.5
-    hard_negative_logit: _Logit = -2.7
+    easy_positive_logit: _Logit = 5.5
+    hard_negative_logit: _Logit = -1.5
     """Labels on the correct side of these logits contribute exponentially less."""
     negative_weight: _Weight = 1.0
     candidate_negative_weight: _Weight = 0.7
     """The multiples of the hard negatives' mean that are subtracted from the positives' mean."""
-    gradient_gain: _Weight = 20.0
-    """The step size of the gradient descent that separates similar defect classes."""
+    negative_signal_power: _Share = 0.015
+    """The prior squared norm of that mean."""
+    min_positive_projection: _Logit = 0.3
+    """In deviations. Positives below it keep their budget, so opposite modes do not cancel."""
+    gradient_gain: _Weight = 40.0
+    """The step size of the gradient descent, which only embeddings of few features get."""
     recency_weight: _Share = 0.3
     """New information replaces this multiple of itself in a confirmed component."""
     candidate_decay: _Factor = 0.3
     """The rate at which a candidate forgets, so that wrong labels do not accumulate."""
-    confirmation_confidence: _Share = 0.5
+    confirmation_confidence: _Share = 0.55
     confirmation_label_count: _Count = 6
     confirmation_separation: _Factor = 1.8
     """A candidate is confirmed once it exceeds all three."""
@@ -59,11 +63,12 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """For each class, with its candidate."""
     min_separation: _Factor = 1.2
     """The prior distance of a class from the pool along a noisy direction, in deviations."""
-    prior_signal_power: _Factor = 0.4
+    prior_signal_power: _Factor = 0.3
     """Of the Wiener filter, relative to the noise."""
     prior_norm_weight: _Weight = 5.0
     """The signal that a component's direction still misses shows in the norm of its frames."""
-    bias_prior_count: _Count = 6
+    learned_norm_gain: _Weight = 3.0
+    bias_prior_count: _Count = 12
 
     # Selection.
     novelty_exponent: _Factor = 0.55
@@ -72,12 +77,12 @@ class Hyperparameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Of that log rate, against the likelihood ratio of an uncertain component."""
     stratum_norm_weight: _Weight = 0.4
     """The linear stand-in for novelty in the strata of uncertain components."""
-    candidate_pick_weight: _Factor = 0.45
-    """Relative to a confirmed component that is being learned."""
-    exploration_share: _Share = 0.1
-    claimed_projection: _Factor = 2.8
+    new_mode_pick_weight: _Factor = 0.35
+    """Of a known class's candidate, relative to that of an unknown class."""
+    exploration_share: _Share = 0.3
+    claimed_projection: _Factor = 5.0
     """In deviations. Beyond it, only a confirmed component's own group may pick a unit."""
-    min_purity: _Share = 0.3
+    min_purity: _Share = 0.1
     """No component's picks are assumed to hold a smaller share of its class."""
     sufficient_label_count: _Count = 200
     """From here on, a component picks at its boundary, and half as many units."""

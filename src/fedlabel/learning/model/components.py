@@ -9,6 +9,7 @@ from fedlabel.learning.model.embedding import Embedding
 
 UNTRAINED_LOGIT = -5.3
 """A class starts at a rate of 0.5%."""
+_COUNT_NOISE_BOUND = 10
 
 
 class Components(msgspec.Struct, frozen=True):
@@ -29,8 +30,14 @@ class Components(msgspec.Struct, frozen=True):
     precisions: np.ndarray
     """About n^2 after one sum in which n labels spend their whole budget."""
     label_counts: np.ndarray
-    label_shares: np.ndarray
-    """The share of recent labels that were positives of the component."""
+    label_rates: np.ndarray
+    """The recent growth of `label_counts` in one epoch."""
+
+    @property
+    def growth_rates(self) -> np.ndarray:
+        return np.asarray(
+            np.maximum(self.label_rates, 0) / (self.label_counts + _COUNT_NOISE_BOUND)
+        )
 
     def compute_logits(self, embedded: np.ndarray) -> np.ndarray:
         # In float32, the rounding would depend on the row index, and so on the site's other units.

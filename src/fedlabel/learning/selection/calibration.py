@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.interface import LearnerSettings
@@ -43,11 +44,14 @@ class Groups(msgspec.Struct, frozen=True):
     """The expected numbers, which are lower if a group has too few units."""
     is_resolved: np.ndarray
     """False if the threshold lay outside the precise part of the grid."""
+    uncounted_counts: np.ndarray
+    """The picks that label sums have not yet counted."""
+    pick_rates: np.ndarray
 
 
 def create_groups(group_count: int) -> Groups:
     zeros = np.zeros(group_count)
-    return Groups(zeros + INITIAL_THRESHOLD, zeros, zeros, zeros, zeros > 0)
+    return Groups(zeros + INITIAL_THRESHOLD, zeros, zeros, zeros, zeros > 0, zeros, zeros)
 
 
 def resize_groups(last: Groups, group_count: int) -> Groups:
@@ -140,4 +144,11 @@ def apply_sum(
     is_resolved = (abs(thresholds - groups.thresholds) < MAX_RESOLVED_CHANGE) & (
         groups.target_counts > 0
     )
-    return Groups(thresholds, pick_counts / (widths + 1e-9), targets, pick_counts, is_resolved)
+    return replace(
+        groups,
+        thresholds=thresholds,
+        rates=pick_counts / (widths + 1e-9),
+        target_counts=targets,
+        pick_counts=pick_counts,
+        is_resolved=is_resolved,
+    )

@@ -1,5 +1,6 @@
 """The default strategy: the likeliest units of each component, and a sample of the outliers."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -16,17 +17,23 @@ SCORE_PER_STD = 8.0
 """A score difference of 1 divides a weight by e, so ranks decide beyond an eighth of a deviation.
 """
 FILLER_LOGIT = -4.0
-FILLER_STDS = 1.8
-"""Exploration avoids the frames with a probability over 2%, and the top 4% of a known direction."""
+FILLER_STDS = 2.6
+"""Exploration avoids the frames with a probability over 2%, and the top of a known direction."""
 OUTLIER_QUANTILE = 0.15
 OUTLIER_SHARE = 0.65
 """Of the exploring picks. It is the outliers' share of the prior defect rate."""
 OUTLIER_PURITY = 0.15
 """The share of one class that the outliers are assumed to hold at least."""
-_PRIOR_PICK_SHARE = 0.005
+_PRIOR_PICK_RATE = 10
 _PRIOR_LABEL_COUNT = 35
+_JUMP_GROWTH_RATE = 0.7
 _MAX_PURITY = 1.25
-"""Measured purities lag. A young component counts as pure, and exploration adds to its class."""
+"""It is a margin, because purities and thresholds are noisy."""
+_REFERENCE_PURITY = 0.06
+"""A confirmed component of this purity gets as many picks as the search for an unknown class."""
+_CONFIRMED_WEIGHT_RANGE = (0.25, 2.0)
+_INITIAL_EXCESS_STDS = 5.0
+_INITIAL_STRATA_COUNT = 4
 
 
 def score_normal_frames(model: PublicModel, frames: FrameAnalysis) -> np.ndarray:
@@ -43,13 +50,25 @@ def score_by_component(frames: FrameAnalysis, projections: np.ndarray) -> np.nda
     return np.where(is_eligible, SCORE_PER_STD * np.maximum(projections, 0), -np.inf)
 
 
+def _compute_initial_purity(model: PublicModel, class_limit: float) -> float:
+    """Return the purity with which a pure group exceeds `class_limit` by a few deviations at most.
+
+    A few labels of a common defect can make its candidate pure. The result decays, because a class
+    that stays unknown is rare or faint.
+    """
+    age = max(model.strata_index / _INITIAL_STRATA_COUNT - 1, 0)
+    return math.exp(-age / 2) / (1 + _INITIAL_EXCESS_STDS / math.sqrt(class_limit + 1e-9))
+
+
 def limit_by_class(
     model: PublicModel, weights: np.ndarray, purities: np.ndarray, count: float, class_limit: float
 ) -> np.ndarray:
-    """Divide up to `count` picks so that all classes expect equally many, up to `class_limit`."""
+    """Divide up to `count` picks by `weights`, so that no class expects more than `class_limit`."""
     classes = model.components.classes
-    counts = weights / (np.bincount(classes, weights * purities)[classes] + 1e-12)
-    return np.asarray(counts * min(class_limit, count / (counts.sum() + 1e-12)))
+    max_scales = class_limit / (np.bincount(classes, weights * purities)[classes] + 1e-12)
+    scales = np.sort(np.append(0, max_scales[weights > 0]))
+    scale = np.interp(count, np.minimum.outer(scales, max_scales) @ weights, scales)
+    return np.asarray(weights * np.minimum(max_scales, scale))
 
 
 @dataclass(frozen=True)
@@ -101,23 +120,31 @@ class DefaultStrategy:
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
         components, parameters = model.components, self._parameters
-        is_confirmed, label_shares = components.is_confirmed, np.maximum(components.label_shares, 0)
-        pick_shares = model.pick_shares[2:]
-        pick_shares = np.pad(pick_shares, (0, len(label_shares) - len(pick_shares)))
+        is_confirmed, label_rates = components.is_confirmed, np.maximum(components.label_rates, 0)
+        pick_rates = model.pick_rates[2:]
+        pick_rates = np.pad(pick_rates, (0, len(label_rates) - len(pick_rates)))
         # These count a class's labels from all groups, so a purity can exceed 1.
-        measured = (label_shares + _PRIOR_PICK_SHARE / 2) / (pick_shares + _PRIOR_PICK_SHARE)
+        measured = (label_rates + _PRIOR_PICK_RATE / 2) / (pick_rates + _PRIOR_PICK_RATE)
         anticipated = np.where(
             is_confirmed,
             measured + _PRIOR_LABEL_COUNT / (components.label_counts + 1),
             (components.confidences / parameters.confirmation_confidence) ** 2,
         )
-        purities = np.maximum(measured, anticipated)
-        purities = np.clip(purities, parameters.min_purity, _MAX_PURITY)
+        # A purity can jump only while most of the component's labels are recent.
+        jumps = np.minimum(components.growth_rates / _JUMP_GROWTH_RATE, 1) ** 2 * np.minimum(
+            anticipated, 1
+        )
+        min_purity = parameters.min_purity + _compute_initial_purity(model, class_limit)
+        purities = np.clip(_MAX_PURITY * measured + jumps, min_purity, _MAX_PURITY)
 
-        weights = np.clip(1.5 * measured / parameters.min_purity, parameters.min_purity, 1)
+        is_known = np.isin(components.classes, components.classes[is_confirmed])
+        weights = np.where(
+            is_confirmed,
+            np.clip(measured / _REFERENCE_PURITY, *_CONFIRMED_WEIGHT_RANGE),
+            np.where(is_known, parameters.new_mode_pick_weight, 1) + 2 * components.confidences,
+        )
         weights /= 1 + (components.label_counts > parameters.sufficient_label_count)
-        weights = np.where(is_confirmed, weights, parameters.candidate_pick_weight)
-        weights *= (components.precisions > 0) & (is_confirmed | model.pick_shares.any())
+        weights *= (components.precisions > 0) & (is_confirmed | model.pick_rates.any())
         component_count = (1 - parameters.exploration_share) * count
         counts = limit_by_class(model, weights, purities, component_count, class_limit)
         other_count = count - counts.sum()

@@ -52,8 +52,8 @@ class PublicModel(NamedTuple):
     components: Components
     codebook: Codebook
     pool: PoolSummary
-    pick_shares: np.ndarray
-    """Each group's share of the recent picks. Groups that were added since have no element."""
+    pick_rates: np.ndarray
+    """Each group's picks, averaged like `Components.label_rates`. Newer groups have no element."""
     strata_index: int
     """The number of strata changes so far."""
 

@@ -4,7 +4,6 @@ New strata or new uploads first need a histogram, which finds the tails. A day's
 one sum that looks for an unknown defect among the outliers.
 """
 
-import math
 import zlib
 
 import msgspec
@@ -24,6 +23,7 @@ from fedlabel.learning.interface import (
 from fedlabel.learning.model.codebook import Codebook
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.rates import compute_counted_share, update_rates
 from fedlabel.learning.sections import read_section, write_sections
 from fedlabel.learning.selection import calibration, pool_summary, tails
 from fedlabel.learning.selection.calibration import Groups
@@ -40,8 +40,8 @@ MAX_UNRESOLVED_SHARE = 0.4
 MIN_COUNT_SHARE = 0.6
 """While a class is being learned, a release shrinks this far if that raises the class limit."""
 INITIAL_DAY_COUNT = 3
-MIN_LABEL_SHARE = 0.015
-"""After those days, a class is being learned while a young component gets this share."""
+MIN_LABEL_RATE = 30
+"""After those days, a class is being learned while a young component grows at this rate."""
 MIN_FIRST_UNIT_COUNT = 60
 """Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
 _RAMP_START_SHARE = 0.3
@@ -51,7 +51,6 @@ class Selection(msgspec.Struct, frozen=True):
     components: Components
     """Those of the last calibration. A label sum of the same step does not change its picks."""
     groups: Groups
-    pick_shares: np.ndarray
     next_strata: Strata
     class_limit: float = 0.0
     strata_index: int = 0
@@ -82,13 +81,21 @@ class Selector:
         pool = replace(pool, unit_count=unit_count)
         model = PublicModel(embedding, components, codebook, pool, np.zeros(0), 0)
         strata = self._strategy.create_strata(model)
-        selection = Selection(components, calibration.create_groups(0), np.zeros(0), strata)
+        selection = Selection(components, calibration.create_groups(0), strata)
         selection = replace(selection, strategy_id=self._strategy_id)
         return write_sections(pool, strata, selection, tails.create_tail_sample())
 
     def record_training(self, state: LearnerState, epoch_count: float) -> LearnerState:
-        """Prepare new strata once the components have had enough training to turn."""
+        """Count picks with the lag of their labels, and prepare new strata when they are due."""
         selection = read_section(state, Selection)
+        groups = selection.groups
+        counts = groups.uncounted_counts * compute_counted_share(epoch_count)
+        groups = replace(
+            groups,
+            uncounted_counts=groups.uncounted_counts - counts,
+            pick_rates=update_rates(groups.pick_rates, counts, epoch_count),
+        )
+        selection = replace(selection, groups=groups)
         age = selection.strata_age + epoch_count
         if age < self._parameters.strata_epoch_count:
             return write_sections(replace(selection, strata_age=age))
@@ -165,18 +172,16 @@ class Selector:
             return write_sections(replace(selection, cluster_admission_index=admission_index), pool)
         model = _read_model(state)
         if not context.assigned_estimate:
-            model = model._replace(pick_shares=np.zeros(0))
+            model = model._replace(pick_rates=np.zeros(0))
         targets = self._strategy.allocate_picks(model, count, class_limit)
         groups = calibration.resize_groups(selection.groups, len(targets))
         is_repeated = selection.round_index == context.round_index
-        shares = np.pad(selection.pick_shares, (0, len(targets)))[: len(targets)]
-        window_count = min(context.assigned_estimate + 1, self._parameters.epoch_label_count)
-        gain = -math.expm1(-count / window_count) * (not is_repeated)
+        earlier_counts = np.maximum(groups.uncounted_counts - is_repeated * groups.pick_counts, 0)
+        groups = calibration.apply_sum(groups, self._settings, total, targets)
         selection = replace(
             selection,
             components=model.components,
-            groups=calibration.apply_sum(groups, self._settings, total, targets),
-            pick_shares=shares + gain * (targets / count - shares),
+            groups=replace(groups, uncounted_counts=earlier_counts + groups.pick_counts),
             class_limit=class_limit,
             round_index=context.round_index,
             calibration_count=1 + is_repeated * selection.calibration_count,
@@ -204,7 +209,7 @@ class Selector:
     ) -> list[np.ndarray]:
         rates = read_section(state, TailSample).tails.rates[batch.strata]
         # These fields change between the calibration and the picks.
-        model = model._replace(pick_shares=np.zeros(0), strata_index=0)
+        model = model._replace(pick_rates=np.zeros(0), strata_index=0)
         return self._score_cache.score_units(model, batch.features, rates)
 
     def _choose_pick_count(self, components: Components, context: RoundContext) -> float:
@@ -214,7 +219,7 @@ class Selector:
         counts = limits.max_count * min(share, 1) * np.linspace(1, MIN_COUNT_SHARE, 21)
         class_limits = np.array([limits.compute_exclusive_limit(count) for count in counts])
         is_young = components.label_counts < parameters.sufficient_label_count
-        is_learning = np.any(is_young & (components.label_shares > MIN_LABEL_SHARE))
+        is_learning = np.any(is_young & (components.label_rates > MIN_LABEL_RATE))
         is_learning |= context.age_days < INITIAL_DAY_COUNT
         return float(counts[np.argmax(class_limits >= 0.95 * is_learning * class_limits.max())])
 
@@ -226,7 +231,7 @@ def _read_model(state: LearnerState) -> PublicModel:
         read_section(state, Components),
         read_section(state, Codebook),
         read_section(state, PoolSummary),
-        selection.pick_shares,
+        selection.groups.pick_rates,
         selection.strata_index,
     )
 

@@ -84,7 +84,7 @@ class MarginStrategy(RandomStrategy):
         return [filler[:, None], score_by_component(frames, projections)]
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
-        weights = 1.0 * (model.components.label_counts > 1)
+        weights = 2.0 * model.components.is_confirmed + (model.components.label_counts > 1)
         counts = limit_by_class(model, weights, np.ones(len(weights)), count, class_limit)
         return np.append(max(count - counts.sum(), 0), counts)
 

@@ -20,8 +20,8 @@ _SMOOTHING_STDS = 0.7
 """Of the log variances, so that about four parts of the spectrum have their own signal power."""
 _TAIL_DIRECTION_COUNT = 16
 """Added to the width, because a projection of a ball of few dimensions has light tails."""
-_NEGATIVE_SIGNAL_POWER = 0.125
-"""The prior squared norm of the hard negatives' mean."""
+_DISCRIMINANT_EXPONENT = 0.5
+"""A precise mean is divided by the pool's variance to this power. That would amplify noise."""
 _PRIOR_LABEL_COUNT = 3
 
 
@@ -49,10 +49,10 @@ def _compute_spectrum(embedding: Embedding) -> _Spectrum:
     return _Spectrum(axes, variances, kernel / kernel.sum(axis=1, keepdims=True))
 
 
-def _estimate_negative_means(means: RunningMeans, size: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the posterior means, and the factors by which they were shrunk."""
+def _estimate_negative_means(means: RunningMeans, power: float) -> tuple[np.ndarray, np.ndarray]:
+    """Return the posterior means, and the factors that shrank them. `power` is a column's prior."""
     masses = np.maximum(means.values[-1] / MASS_GAIN, 0)
-    scales = masses / (masses**2 + size * means.variances / _NEGATIVE_SIGNAL_POWER)
+    scales = masses / (masses**2 + means.variances / power)
     return scales * means.values[:-1], scales * masses
 
 
@@ -77,15 +77,19 @@ def decode_components(
     confidences = signals / (signals + size * noise)
     means = values[:-1] / np.maximum((values[-1] + np.sqrt(noise)) / MASS_GAIN, np.sqrt(energies))
 
-    negatives, negative_confidences = _estimate_negative_means(statistics.negatives, size)
+    negatives, negative_confidences = _estimate_negative_means(
+        statistics.negatives, parameters.negative_signal_power / size
+    )
     weights = means - negatives * np.where(
         components.is_confirmed, parameters.negative_weight, parameters.candidate_negative_weight
     )
     ratios = np.maximum(smoother @ powers / noise - 1, 0)
     ratios += parameters.prior_signal_power * variances[:, None]
     filters = ratios / (1 + ratios)
+    filters[:size] /= variances[:size, None] ** (_DISCRIMINANT_EXPONENT * confidences**4)
     weights[:-1] = axes @ (filters / filters[:size].mean(axis=0) * (axes.T @ weights[:-1]))
-    weights[-1] *= components.is_confirmed * confidences * negative_confidences
+    norm_gains = parameters.learned_norm_gain * components.is_confirmed
+    weights[-1] *= norm_gains * confidences * negative_confidences
     weights /= compute_stds(weights)
 
     separations = np.sum(weights[:-1] * means[:-1], axis=0) * signals / energies

@@ -14,21 +14,24 @@ from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.interface import LabelBatch, LearnerSettings
 from fedlabel.learning.model.classifier import compute_softmax
 from fedlabel.learning.model.components import Components
-from fedlabel.learning.model.embedding import normalize_rows
+from fedlabel.learning.model.embedding import compute_squared_norms, normalize_rows
+from fedlabel.learning.rates import MAX_RATE, compute_counted_share
 from fedlabel.learning.training.statistics import MASS_GAIN
 
-MAX_RATE = 3.0
-"""No label spends faster. The counts are spread over versions at this rate too."""
 SURGE_SHARE = 0.05
 """Of the training budget, once, for a defect label that no confirmed component explains."""
 _CANDIDATE_BOUNDARY_STDS = 3.5
 _CANDIDATE_SLOPE = 3.0
+_CANDIDATE_HARDNESS = 0.5
 """A candidate predicts nothing, so its negatives are weighted as if it had this boundary."""
 _ATYPICAL_STDS = 1.5
 """A label this close to the pool's mean along all components of its class is assumed wrong."""
 _MIN_PLAUSIBLE_LOGIT = -4.0
-"""A label that its own class does not claim either is likelier wrong than confusable."""
-_SATURATED_RESIDUAL = 0.3
+"""A defect label with a lower logit is likelier wrong than misclassified."""
+_MAX_LOGIT = 60
+_SATURATED_RESIDUAL = 0.6
+_MODE_SLOPE = 1.5
+"""Of a positive's log weight, for each deviation below `min_positive_projection`."""
 _EXPOSURE_GAIN = 0.3
 _LABEL_NOISE_PROBABILITY = 0.03
 """Below this predicted probability, a defect label says little about the bias."""
@@ -41,6 +44,8 @@ class StepPlan(NamedTuple):
     step_size: float
     """In epochs."""
     positive_rates: np.ndarray
+    has_gradient: np.ndarray
+    """For each component. Means suffice unless the embedding has columns that are not whitened."""
     error_rate: float
     settings: LearnerSettings
     parameters: Hyperparameters
@@ -80,12 +85,11 @@ def _mark_nearest(logits: np.ndarray, classes: np.ndarray) -> np.ndarray:
 
 
 def _compute_residuals(logits: np.ndarray, is_own: np.ndarray) -> np.ndarray:
-    """Return the softmax residuals among the defect classes. A normal label has none."""
+    """Return the softmax residuals, with a norm of at most 1."""
     probabilities = compute_softmax(logits)[:, 1:]
     own = probabilities * is_own
-    scales = probabilities.sum(axis=1) / (own.sum(axis=1) + 1e-300)
-    residuals = own * scales[:, None] - probabilities
-    own_logits = np.where(is_own, logits, -np.inf).max(axis=1)
+    residuals = own / (own.sum(axis=1, keepdims=True) + 1e-300) - probabilities
+    own_logits = np.where(is_own, logits, -_MAX_LOGIT).max(axis=1) * is_own.any(axis=1)
     weights = np.exp(np.minimum(own_logits - _MIN_PLAUSIBLE_LOGIT, 0))
     weights /= np.maximum(np.linalg.norm(residuals, axis=1), _SATURATED_RESIDUAL)
     return np.asarray(residuals * weights[:, None])
@@ -94,18 +98,19 @@ def _compute_residuals(logits: np.ndarray, is_own: np.ndarray) -> np.ndarray:
 def compute_label_vectors(
     plan: StepPlan, batch: LabelBatch, embedded: np.ndarray, ages: np.ndarray
 ) -> list[OuterProduct]:
-    """A label is a positive of its class's nearest component, and a negative of one other.
+    """A label is a positive of its class's nearest component, and a negative of other classes.
 
     Each label also subtracts what it would add if it were mislabeled, times the probability of
     that. So wrong labels cancel on average. `ages` are in epochs.
     """
-    components, step_size, rates, error_rate, settings, parameters = plan
-    logits, classes = np.clip(components.compute_logits(embedded), -60, 60), components.classes
+    components, step_size, rates, has_gradient, error_rate, settings, parameters = plan
+    logits = np.clip(components.compute_logits(embedded), -_MAX_LOGIT, _MAX_LOGIT)
+    classes = components.classes
     projections = components.standardize_logits(logits)
     is_own, is_nearest = batch.labels[:, None] == classes, _mark_nearest(logits, classes)
     rho = batch.remaining_rho * -math.expm1(-parameters.gradient_rate * step_size)
     residuals = _compute_residuals(logits, is_own) * np.sqrt(2 * rho)[:, None]
-    residuals = residuals[:, components.is_confirmed]
+    residuals = residuals[:, has_gradient]
 
     # A label is also hard if the model confuses it with another defect class.
     own_logits = np.where(is_own, logits, 0).max(axis=1, keepdims=True, initial=0)
@@ -116,16 +121,20 @@ def compute_label_vectors(
 
     usual_rho = (settings.training_rho + settings.tail_rho / 2) * np.exp(-np.outer(ages, rates))
     rho = np.where(is_own, batch.remaining_rho[:, None], usual_rho) * -np.expm1(-rates * step_size)
-    hardness = np.exp(np.minimum(parameters.easy_positive_logit - logits, 0))
-    positives = targets * hardness * np.sqrt(2 * rho)
+    log_weights = np.minimum(parameters.easy_positive_logit - logits, 0)
+    log_weights += _MODE_SLOPE * np.minimum(projections - parameters.min_positive_projection, 0)
+    positives = targets * np.exp(log_weights) * np.sqrt(2 * rho)
 
     boundary_logits = _CANDIDATE_SLOPE * (projections - _CANDIDATE_BOUNDARY_STDS)
     rivals = np.where(is_own, -np.inf, np.where(components.is_confirmed, logits, boundary_logits))
     is_rival = (np.arange(len(rates)) == rivals.argmax(axis=1)[:, None]) & ~is_own
     rho = batch.remaining_rho * -math.expm1(-parameters.negative_rate * step_size)
     rho *= np.where(batch.labels > 0, 0.25, 1)  # A defect is worth more as a positive.
-    hardness = np.exp(np.minimum(rivals.max(axis=1) - parameters.hard_negative_logit, 0))
-    negatives = is_rival * (hardness * np.sqrt(2 * rho))[:, None]
+    hardness = np.exp(np.minimum(rivals - parameters.hard_negative_logit, 0))
+    hardness *= np.where(components.is_confirmed, 1, _CANDIDATE_HARDNESS)
+    negatives = hardness * np.sqrt(
+        2 * rho[:, None] / np.maximum(compute_squared_norms(hardness), 1)
+    )
 
     probabilities = 1 / (1 + np.exp(-logits))
     weights = (is_rival | is_own & is_nearest) / (1 + _LABEL_NOISE_PROBABILITY / probabilities)
@@ -151,16 +160,14 @@ def compute_label_vectors(
 
 def read_label_sum(plan: StepPlan, total: np.ndarray) -> LabelSum:
     """Split the opened sum of `compute_label_vectors`."""
-    is_confirmed = plan.components.is_confirmed
-    size, confirmed_count = len(is_confirmed), np.count_nonzero(is_confirmed)
+    size, gradient_count = len(plan.has_gradient), np.count_nonzero(plan.has_gradient)
     vectors, counts = np.split(total[:-1], [-3 * size - 2])
-    vectors, masses = np.split(vectors / plan.settings.noise_std, [len(vectors) - confirmed_count])
-    vectors = vectors.reshape(-1, 2 * size + confirmed_count)
+    vectors, masses = np.split(vectors / plan.settings.noise_std, [len(vectors) - gradient_count])
+    vectors = vectors.reshape(-1, 2 * size + gradient_count)
     positives, negatives, residual_sums = np.hsplit(vectors, [size, 2 * size])
     gradients = np.zeros((len(vectors) + 1, size))
-    gradients[:, is_confirmed] = np.vstack([residual_sums, masses])
-    # A label's amplitudes form a geometric series, so it counts as 1 over all steps.
-    counts = counts * -math.expm1(-MAX_RATE * plan.step_size / 2) / plan.compute_count_amplitude()
+    gradients[:, plan.has_gradient] = np.vstack([residual_sums, masses])
+    counts = counts * compute_counted_share(plan.step_size) / plan.compute_count_amplitude()
     label_counts, bias_gradients, curvatures = counts[:-2].reshape(3, size)
     return LabelSum(
         positives,

@@ -13,13 +13,13 @@ from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.interface import LabelBatch, LearnerSettings, LearnerState, RoundContext
 from fedlabel.learning.model.components import Components, create_components
 from fedlabel.learning.model.embedding import Embedding, embed_features, normalize_rows
+from fedlabel.learning.rates import MAX_RATE, update_rates
 from fedlabel.learning.sections import join_columns, read_section, write_sections
 from fedlabel.learning.training import label_vectors
 from fedlabel.learning.training.decoding import decode_components
-from fedlabel.learning.training.label_vectors import MAX_RATE, SURGE_SHARE, LabelSum, StepPlan
+from fedlabel.learning.training.label_vectors import SURGE_SHARE, LabelSum, StepPlan
 from fedlabel.learning.training.statistics import (
     SMOOTHED_MASS_STD,
-    SMOOTHING_RATE,
     RunningMeans,
     Statistics,
     create_statistics,
@@ -40,9 +40,8 @@ _CANDIDATE_PRIOR_MASS = 13.0
 _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
 _GRADIENT_RECENCY_WEIGHT = 0.6
-_GRADIENT_PRIOR_PRECISION = 60
-_GRADIENT_MASS_STDS = 1.5
-_LABEL_COUNT_RANGE = (10, 5000)
+_GRADIENT_PRIOR_PRECISION = 500
+_MAX_LABEL_COUNT = 5000
 
 
 class Schedule(msgspec.Struct, frozen=True):
@@ -52,8 +51,6 @@ class Schedule(msgspec.Struct, frozen=True):
     version: int = 0
     round_index: int = -1
     """Both are those of the last label sum."""
-    label_count: float = 0.0
-    """The estimate for all closed batches."""
     remaining_step_count: int = 0
     step_size: float = 0.0
     """Of those steps, in epochs."""
@@ -76,10 +73,10 @@ class Optimizer:
             return replace(schedule, remaining_step_count=0)
         if schedule.round_index == context.round_index:
             return schedule
-        schedule = replace(schedule, label_count=float(context.assigned_estimate))
         count = max(context.new_label_estimate, MIN_BATCH_COUNT)
         step_count = int(np.clip(count // parameters.step_label_count, 1, MAX_STEP_COUNT))
-        epoch_count = parameters.learning_rate * count / self._get_epoch_length(schedule)
+        epoch_length = min(context.assigned_estimate, parameters.epoch_label_count)
+        epoch_count = parameters.learning_rate * count / max(epoch_length, 1.5 * MIN_BATCH_COUNT)
         return replace(
             schedule,
             round_index=context.round_index,
@@ -115,9 +112,8 @@ class Optimizer:
         opened = label_vectors.read_label_sum(plan, total)
         schedule = self.plan_round(state, context)
         statistics = _update_statistics(read_section(state, Statistics), plan, opened)
-        components = _update_counts(plan, opened, self._get_epoch_length(schedule))
         components = decode_components(
-            components, statistics, embedding, pool_count, self.parameters
+            _update_counts(plan, opened), statistics, embedding, pool_count, self.parameters
         )
         if (is_promoted := self._find_promotions(components)).any():
             added = create_components(embedding, components.classes[is_promoted])
@@ -129,22 +125,17 @@ class Optimizer:
         schedule = self._advance_schedule(schedule, context, plan, opened)
         return write_sections(components, statistics, schedule)
 
-    def _get_epoch_length(self, schedule: Schedule) -> float:
-        label_count = min(schedule.label_count, self.parameters.epoch_label_count)
-        return max(label_count, 1.5 * MIN_BATCH_COUNT)
-
     def _create_plan(self, state: LearnerState, query: LabelQuery) -> StepPlan:
         components, schedule = read_section(state, Components), read_section(state, Schedule)
-        parameters = self.parameters
-        growth_rates = components.label_shares * self._get_epoch_length(schedule)
-        growth_rates /= components.label_counts + _LABEL_COUNT_RANGE[0]
-        rates = parameters.growth_rate_factor * growth_rates
+        parameters, embedding = self.parameters, read_section(state, Embedding)
+        rates = parameters.growth_rate_factor * components.growth_rates
         rates = np.clip(rates, parameters.min_positive_rate, 2 / 3 * MAX_RATE)
         error_count, exposure = np.maximum(schedule.error_counts, 0) + PRIOR_ERROR_COUNTS
         return StepPlan(
             components,
             -math.log((1 - query.max_share) / (1 - SURGE_SHARE)) / MAX_RATE,
             np.where(components.is_confirmed, rates, parameters.candidate_rate),
+            components.is_confirmed & (embedding.output_count > embedding.direction_count + 1),
             min(error_count / exposure, MAX_ERROR_RATE),
             self.settings,
             parameters,
@@ -186,17 +177,16 @@ class Optimizer:
         )
 
 
-def _update_counts(plan: StepPlan, opened: LabelSum, epoch_length: float) -> Components:
-    components, gain = plan.components, -math.expm1(-SMOOTHING_RATE * plan.step_size)
-    shares = opened.label_counts / (plan.step_size * epoch_length)
+def _update_counts(plan: StepPlan, opened: LabelSum) -> Components:
+    components = plan.components
     decays = plan.parameters.candidate_decay * ~components.is_confirmed
     counts = components.label_counts * np.exp(-decays * plan.step_size) + opened.label_counts
     # Over years, the noise of the counts would otherwise erase a class that no longer occurs.
     min_counts = components.is_confirmed * np.sqrt(components.precisions) / 3
     return replace(
         components,
-        label_counts=np.clip(counts, min_counts, _LABEL_COUNT_RANGE[1]),
-        label_shares=components.label_shares + gain * (shares - components.label_shares),
+        label_counts=np.clip(counts, min_counts, _MAX_LABEL_COUNT),
+        label_rates=update_rates(components.label_rates, opened.label_counts, plan.step_size),
     )
 
 
@@ -204,14 +194,12 @@ def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> 
     zeros, empty = np.zeros(total.shape[1]), replace(old, values=np.zeros_like(old.values))
     hazards = zeros + plan.parameters.gradient_rate * plan.step_size
     step = update_means(empty, total, hazards, zeros + 1, zeros, _GRADIENT_RECENCY_WEIGHT)
-    # Steps add up, so their noise needs a stricter test than that of a mean.
-    gains = step.precisions / (step.precisions + 2 * len(total) + _GRADIENT_PRIOR_PRECISION)
-    gains *= step.masses > _GRADIENT_MASS_STDS * SMOOTHED_MASS_STD
+    gains = step.precisions / (step.precisions + _GRADIENT_PRIOR_PRECISION)
     return replace(step, values=(old.values + gains * step.values).astype(np.float32))
 
 
 def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Statistics:
-    components, step_size, rates, _, _, parameters = plan
+    components, step_size, rates, *_, parameters = plan
     is_candidate = ~components.is_confirmed
     retentions = np.exp(-parameters.candidate_decay * step_size * is_candidate)
     positives = update_means(

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.learning.model.components import Components
+from fedlabel.learning.rates import SMOOTHING_RATE
 
 MASS_GAIN = 0.3
 """Of the constant column that measures the labels in a sum. It takes 8% of their budget."""
@@ -11,8 +12,6 @@ MIN_PRECISION = 0.01
 """Without it, a barely significant first sum would make the result sensitive to rounding."""
 MAX_PRECISION = 3e5
 """That of about 1,000 labels. Beyond it old labels fade, so that the model follows drift."""
-SMOOTHING_RATE = 3.0
-"""Moving averages forget this many times faster than what they measure changes."""
 SMOOTHED_MASS_STD = (SMOOTHING_RATE / 2) ** 0.5 / MASS_GAIN
 
 

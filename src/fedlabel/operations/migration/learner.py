@@ -20,7 +20,7 @@ _NARROW_DIRECTION_COUNT = 64
 
 
 def convert_learner_state(
-    old: LearnerState, settings: LearnerSettings, version: int, assigned_estimate: float
+    old: LearnerState, settings: LearnerSettings, version: int
 ) -> LearnerState:
     old = {name.replace("Survey.", "EncoderFit."): array for name, array in old.items()}
     # Labels have paid for the opened steps of an interrupted epoch.
@@ -39,7 +39,7 @@ def convert_learner_state(
         first_round_index=first_round_index,
     )
     ages = np.ones(min(version, _RETAINED_VERSION_COUNT), np.float32)
-    schedule = replace(create_schedule(), ages=ages, version=version, label_count=assigned_estimate)
+    schedule = replace(create_schedule(), ages=ages, version=version)
     state = write_sections(embedding, components, fit, schedule)
     state |= DefaultLearner(settings).update_state(state)  # It installs `fit.draft`.
     # The old weights are sums of gradient steps, so further steps must start small.

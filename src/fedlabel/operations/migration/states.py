@@ -18,7 +18,7 @@ def convert_public_state(old: PublicState, lag: int = MAX_MISSING_ENTRY_COUNT) -
         state = replace(state, learner={}, published_arrays={})
     elif old.get_federation().learner == "default":  # A plugin converts in its `update_state`.
         settings = compute_learner_settings(old.get_federation())
-        learner = convert_learner_state(old.learner, settings, version, old.assigned_estimate)
+        learner = convert_learner_state(old.learner, settings, version)
         published = convert_classifier(old.revert_learner(old.published_arrays if version else {}))
         state = replace(state, learner=learner, published_arrays=dict(write_sections(*published)))
     if version and batch.is_closed:  # A site may lack the entry that opened the barrier's sum.
