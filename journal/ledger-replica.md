@@ -40,6 +40,14 @@ rounds would otherwise look like a crash before the next round's first step.
   later uploads to healthy shards hide the loss. But a frame and the hash of its id lie in different
   shards, so a surviving row whose hash is missing shows it. This can miss an upload of a few frames.
   The ledger then still excludes its picks, and only its statistics budget could be spent again.
+  That check was later replaced by a counter *for each shard*, which I had wrongly dismissed with the total.
+  A shard that lacks a file accepts no upload, so nothing can hide its loss. The replica now carries each
+  shard's number of fingerprints. The existing `hash_count` did not serve, because it grows when units
+  expire, so a pool from an older backup would have looked damaged.
+- **Tokens after a false `--workers-intact`.** The rollback shows only when the site rejoins, and then no
+  command is running that could hand out a new token. Revoking everything would lock the operator out, and
+  sparing the token in `client.json` could spare a stolen one. So the restore prepares a table with one new
+  account, and the site switches to it. Always revoking would cost every expert's token in the common case.
 - **A second restore** now charges merged labels only if an earlier restore really lost label steps,
   and then by the public bound since their backup.
 - **An interrupted upload** left the hashes of frames that had reached no disk. A restore kept them, and
@@ -67,6 +75,11 @@ The learner's `max_share` is at least 5% in every step, and covers the hardest l
 pay almost nothing. In 20 manual rounds of three in-process sites (rounds 12 to 31, one seed), the median
 label kept 93% of its budget, and the bound left it 1.5%. So after a total loss, the backup's labels add
 little to later versions. The lost versions already include them.
+
+If all sites are restored before any has rejoined, they still retire their pools. Trusting a replica that
+matches the coordinator's head was considered and not built. The replica is best effort and the public state
+is then signed by nobody, so a coordinator could present an older head or lower cohort charges. That would
+trade P3 for one month's pool, in a case that a drill avoids by restoring one site at a time.
 
 A site that is restored while suspended lacks many entries, and has answered none of them. The public
 state records where each site left the roster, so that this does not count as a rollback.

@@ -28,12 +28,15 @@ ended. Otherwise the end of a kill would start a server in the middle of a resto
 
 ## With and without a defect
 
-Two runs cannot be compared step by step, because their sums and plans diverge. Two comparisons are possible:
+Two runs cannot be compared step by step, because their sums and plans diverge. Three comparisons are possible:
 
 - In every run, each added class exists at one site. All sites get the same request, so the checker compares the
   holder's status and reply size with those of the others.
 - In `tests/protocol/test_failure_isolation.py`, a copy of a site with the same key receives every request too. Only
   the copy holds the defects, and its replies must equal the original's apart from the masked values.
+- The checker does the same afterwards for every site of every run. It gives the logged entries to a copy that gains outliers
+  and a label of every class in each round, even of classes that are not yet in force. It calls the code that computes the
+  sums, because the members' signatures and rotated keys are not kept.
 
 ## The six unresolved runs of the previous campaign
 

@@ -16,6 +16,7 @@ import pyarrow.parquet
 import pytest
 
 from fedlabel import Client
+from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.store_server.archiver import THRESHOLD_VARIABLE
@@ -270,13 +271,17 @@ def erase_group(operators):
 
 @pytest.mark.exclusive
 @pytest.mark.timeout(1200)
-def test_first_year(tmp_path, monkeypatch):
-    monkeypatch.setenv(THRESHOLD_VARIABLE, "0")
+def test_first_year(tmp_path, monkeypatch, request):
     cluster = open_cluster(tmp_path / "cluster", 4, 12, worker_count=2, manual_rounds=True)
     history = events.HistoryFile(tmp_path / "history.jsonl")
     history.append_event(events.RosterChange(cluster.federation.site_names))
     testbed = testbeds.Testbed(cluster, history, seed=0)
     operators = Operators(testbed, tmp_path)
+    # Archiving every label at once takes much CPU time, so only the operated site does it.
+    others = LocalCluster(cluster.directory)
+    request.addfinalizer(others.stop)
+    others.start([f"site_{index}-store-0" for index in (1, 2, 3)], wait=False)
+    monkeypatch.setenv(THRESHOLD_VARIABLE, "0")
     with testbed.network.run_proxies(), cluster, testbed.workload.run_clients():
         for run_section, node in [
             (add_class, "site_0-server-0"),

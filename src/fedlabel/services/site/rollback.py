@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping
 
 from fedlabel.core import codec
 from fedlabel.core.refusals import RefusalError
@@ -32,7 +32,7 @@ from fedlabel.services.worker.watermarks import (
 )
 from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.store.interface import ABSENT, Item, Store
+from fedlabel.storage.store.interface import ABSENT, Store
 from fedlabel.storage.store.log import HEAD_KEY
 
 _MARKER_KEY_COUNT = 256
@@ -56,6 +56,8 @@ class GuardedStore:
 
     def __init__(self, store: Store, config: NodeConfig, links: WorkerLinks) -> None:
         self._store = store
+        self.get, self.get_many, self.list_items = store.get, store.get_many, store.list_items
+        self.count_keys, self.delete_range = store.count_keys, store.delete_range
         self._own_watermarks = WatermarkStore(config.data_directory)
         self._marker_keys = itertools.cycle(
             f"watermarks/{config.name}/{index}" for index in range(_MARKER_KEY_COUNT)
@@ -69,21 +71,6 @@ class GuardedStore:
         self._is_verified = False
         self._exchanges: dict[str | None, asyncio.Task[None]] = {}
         self._verification = CoalescedRead(self._run_verification)
-
-    async def get(self, key: str) -> Item | None:
-        return await self._store.get(key)
-
-    async def get_many(self, keys: Sequence[str]) -> list[Item | None]:
-        return await self._store.get_many(keys)
-
-    async def list_items(self, prefix: str, *, after: str = "", limit: int = 1000) -> list[Item]:
-        return await self._store.list_items(prefix, after=after, limit=limit)
-
-    async def count_keys(self, prefix: str) -> int:
-        return await self._store.count_keys(prefix)
-
-    async def delete_range(self, start: str, end: str) -> None:
-        await self._store.delete_range(start, end)
 
     async def commit(
         self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]

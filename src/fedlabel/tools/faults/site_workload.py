@@ -63,8 +63,9 @@ class SiteWorkload:
         self._random = random.Random(f"{seed}/{name}")
         self._get_time = get_time
         self._idle_times = [0.0] * expert_count
-        """When each expert last found nothing to do. It is 0 while the expert has a frame."""
+        """When each expert last found nothing to do. It is 0 while the expert is labeling."""
         self._wake_events = list[threading.Event]()
+        self._busy_experts: set[int] = set()
         self._last_wake = 0, 0.0
         self._return_time = 0.0
         """When the absent expert answers, in the cluster's calendar."""
@@ -143,7 +144,7 @@ class SiteWorkload:
     def _label_frame(self, expert_index: int) -> bool:
         """Return `False` if the expert has nothing to do."""
         is_absent = expert_index == 1 and self._get_time() < self._return_time
-        if is_absent or (self._idle_times[expert_index] and not self._is_staffed()):
+        if is_absent or not (self._is_staffed() or expert_index in self._busy_experts):
             self._idle_times[expert_index] = time.time()
             return False
         try:
@@ -156,11 +157,13 @@ class SiteWorkload:
         self._record(claim)
         if claim.assignment_id is None:
             self._idle_times[expert_index] = start_time
+            self._busy_experts.discard(expert_index)
             return False
         if self._idle_times[expert_index] and not expert_index:
             for event in self._wake_events:
                 event.set()
         self.busy_time, self._idle_times[expert_index] = end_time, 0
+        self._busy_experts.add(expert_index)
         may_leave = expert_index == 1 and self.allows_absence
         if may_leave and self._random.random() < _ABSENCE_PROBABILITY:
             self._return_time = self._get_time() + _ABSENCE_SECONDS  # The frame stays open.
@@ -179,6 +182,7 @@ class SiteWorkload:
             return
         save_label = partial(self._save_label, expert_index, assignment_id)
         save_label(None if choice < 0.08 else label, replace=False)
+        self._busy_experts.discard(expert_index)
         if choice > 0.95:
             save_label(label, replace=False)
         elif choice > 0.85:

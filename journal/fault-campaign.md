@@ -1,0 +1,62 @@
+# Making the fault campaign affordable
+
+## Problem
+
+The campaign needs 1,000 faults, and the first attempt on the new barrier reached 15. A round took about a minute, one
+run sent 23,969 claims for 2,596 saves, and three runs timed out waiting for a version. The workload was then eased
+without a diagnosis ([overlapping-procedures.md](overlapping-procedures.md)).
+
+## Where the time went
+
+CPU time of all processes for one operation, on 3 pinned cores of a shared machine, with 3 sites behind the proxies:
+
+| Operation | CPU time | Former rate |
+|---|---|---|
+| An idle cluster (12 etcd members, 4 proxies) | 0.83 s a second | |
+| Empty claim, which is three linearizable reads | 14 ms | 6 experts without a pause, and all others once a second |
+| Empty claim that adds to the barrier's wait | 25 ms | 432 a round |
+| Claim and save | 34 ms | 100 to 150 a round |
+| Upload at the largest site | 225 ms | 1 a second at each site |
+| Import or correction | 142 ms | 1 a second at each site |
+
+So the clients asked for more than 3 cores while nothing happened. I had expected that to be all. But rounds stayed slow
+when the polling was gone, and the outbound logs showed replies 0.9 s apart, and 1.8 s apart after the first fault.
+
+## The two causes of the stalls
+
+The histories of the stalled runs were not kept, so both causes come from the code and from new runs.
+
+1. **Reply holds.** A site server that overruns its hold in two of 12 rounds doubles all holds, up to 8 times, for 336 rounds.
+   Nearly every fault is an overrun, and so is a saturated machine. A round has 6 to 12 exchanges, so it grows from 6 s towards
+   a minute, and two late tests no longer fit into the 120 s for a version. This matches the "two rounds of 20 s" of seed 302.
+2. **A fixed idle time.** Two experts idled for 72 slots each. The barrier asks for about 36 slots and half a slot for each pick,
+   so a site with more than about 210 picks could not pass. The skipped rounds of a long batch gave it no further idle time, and
+   each late release restarted its wait. Raising the declared capacity had only made such batches rarer.
+
+Neither loses or misreports anything. The first is a real cost of the holds: a site with recurring faults slows every round.
+
+## Options
+
+| Change | Result |
+|---|---|
+| Idle experts wait for an event. One polls twice a second, and wakes the others when it gets a frame | Kept |
+| Six experts claim after each step of the calendar | A step took 150 ms, because they conflict on the one key of the wait. The gap between rounds was 11 to 18 s. |
+| Two experts claim in turns, half a slot apart | Kept. About 200 empty claims a round, and a gap of 6 to 8 s with the labeling. |
+| Compute the wait from the calendar, as the site does | Dropped before it ran for long: the barrier's formula changed meanwhile. The harness now reads the site's own upper bound from its store. |
+| `GOMAXPROCS=1` for etcd | No visible gain: 0.99 cores against 1.00. |
+| No reply holds at all | Not chosen. The hold separates a record from its reply, and faults should fall between the two. |
+| `max_hold_factor = 0`, which leaves the holds of 0.5 s and 25 ms that the previous campaign had | Kept. A training round takes 3 to 5 s, against 9 to 19 s. |
+
+## Strictness
+
+- Frames stay open in 3% of one expert's claims again. A fifth of the rounds start while the experts label, as in release 0.2.0.
+  That had been lost. Neither is drawn again while a batch is late, so that the workload itself cannot use up the 120 s.
+- The declared capacity is 780 instead of 2,400. Release 0.2.0 declared none, which meant 40 for each expert, and 300 under
+  `shifts`. The latter is back, and half of those sites are now on call.
+- Uploads and imports come every 3 s instead of every second. In exchange, all clients send just before each fault. An import
+  of 130 ms was in flight during about 12% of the faults, and is now during about half, by these durations.
+- A command near a fault is still repeated, because release 0.2.0 had no faults during commands at all. A traceback no longer is.
+- The training replay still leaves out a label that a restored store lacks and that paid nothing. That hides no loss: a separate
+  check reports every acknowledged label that is missing and that preceded the backup.
+- `lost-replies` lasted 3 to 5 s, and with short rounds it often lost no vector. It now lasts until one has been sent twice.
+
