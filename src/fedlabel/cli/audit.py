@@ -179,9 +179,10 @@ def run_membership_audit(
 @click.option("--days", "day_count", type=click.IntRange(1), default=365)
 @click.option("--retry-rate", type=FiniteFloatRange(0, 1), default=0.1)
 @_seed_option
-def run_endurance_audit(day_count: int, retry_rate: float, seed: int) -> None:
+@click.option("--learner-option", "learner_options", type=(str, float), multiple=True)
+def run_endurance_audit(**options: Any) -> None:
     """Simulate a year with retried rounds, and audit every site's log."""
-    result = audit_endurance(day_count, retry_rate, seed)
+    result = audit_endurance(**options)
     summary = (
         f"{result.round_count:,} rounds, {result.retried_round_count:,} retried, "
         f"{result.version_count:,} versions. Epsilon "

@@ -1,6 +1,7 @@
 """Many simulated rounds on a small pool, with retries, while every site's log is audited."""
 
 import asyncio
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -9,6 +10,7 @@ from tqdm import trange
 
 from fedlabel.core.accounting import compute_epsilon
 from fedlabel.core.messages import Reply, Request, StepRequest
+from fedlabel.learning.settings import validate_settings
 from fedlabel.services.coordinator.rounds import RoundSummary
 from fedlabel.services.site.state import SiteState
 from fedlabel.tools.audit.alliance import (
@@ -71,9 +73,14 @@ class _RetryingAlliance(StaffedAlliance):
         return await super().run_round(is_scheduled)
 
 
-def audit_endurance(day_count: int, retry_rate: float, seed: int) -> EnduranceResult:
+def audit_endurance(
+    day_count: int, retry_rate: float, seed: int, learner_options: Iterable[tuple[str, float]] = ()
+) -> EnduranceResult:
     with asyncio.Runner() as runner:
-        return _run_days(_RetryingAlliance(seed, runner), day_count, retry_rate)
+        alliance = _RetryingAlliance(seed, runner)
+        alliance.federation = replace(alliance.federation, learner_options=dict(learner_options))
+        validate_settings(alliance.federation)
+        return _run_days(alliance, day_count, retry_rate)
 
 
 async def _audit_new_records(site: InProcessSite, auditor: LogAuditor, start_index: int) -> None:
