@@ -1,10 +1,15 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from examples.likely_defect_strategy.likely_defect import LikelyDefectStrategy
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.selection import strategies
+from fedlabel.learning.selection.default_strategy import limit_by_class
 from fedlabel.learning.selection.selector import MIN_COUNT_SHARE
 from tests.support.defect_data import draw_defects
 from tests.support.learner_run import LearnerRun
@@ -14,14 +19,22 @@ SMALL_LIMITS = PickLimits(300, np.array([45.0]), np.array([1 / 9]))
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin", "random"])
-def test_batches_have_the_expected_size_and_late_ones_fill_the_limit(strategy):
+def test_batches_have_the_expected_size_and_late_ones_fill_the_limit(monkeypatch, strategy):
     features, labels = draw_defects(60_000, defect_rate=0.04)
     run, expected_counts, errors = LearnerRun(features, labels, strategy=strategy), [], []
+    fetched_counts, compute_probabilities = [], run.learner.compute_pick_probabilities
+
+    def count_fetched_units(state, batch):
+        fetched_counts[-1] += len(batch.features)
+        return compute_probabilities(state, batch)
+
+    monkeypatch.setattr(run.learner, "compute_pick_probabilities", count_fetched_units)
     for _ in range(22):
+        fetched_counts.append(0)
         rows = run.run_round(LIMITS, days=1 / 3)
         expected_counts.append(run.forecast.pick_count)
         errors.append(len(rows) - run.forecast.pick_count)
-        assert run.state["TailSample.counts"] @ run.state["TailSample.tails.rates"] < 50_000
+        assert 0 < fetched_counts[-1] < 50_000
     assert min(expected_counts) > 0.999 * MIN_COUNT_SHARE * LIMITS.max_count
     assert expected_counts[-4:] == pytest.approx([LIMITS.max_count] * 4)
     assert np.abs(errors).max() < 3.5 * np.hypot(10, 600**0.5)
@@ -96,6 +109,19 @@ def test_tiny_pool_gets_picks_in_its_first_round(pool_size):
     counts = [len(LearnerRun(features, labels, seed).run_round(42)) for seed in range(12)]
     assert min(counts) > 0
     assert 30 < np.mean(counts) < 55
+
+
+@given(st.integers(0, 2**32), st.floats(0, 3000), st.floats(0, 200))
+def test_picks_that_one_class_may_not_take_go_to_the_others(seed, count, class_limit):
+    rng = np.random.default_rng(seed)
+    classes, purities = rng.integers(1, 5, 12), rng.uniform(0.1, 1.25, 12)
+    weights = rng.uniform(0.1, 3, 12) * (rng.random(12) < 0.8)
+    model = SimpleNamespace(components=SimpleNamespace(classes=classes))
+    counts = limit_by_class(model, weights, purities, count, class_limit)
+    class_counts = np.bincount(classes, counts * purities)[classes[weights > 0]]
+    assert counts.sum() < count + 1e-6
+    assert np.all(class_counts < class_limit + 1e-6)
+    assert counts.sum() > count - 1e-6 or np.all(class_counts > class_limit - 1e-6)
 
 
 def test_random_strategy_ignores_the_model():

@@ -10,6 +10,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core.contribution import sum_contributions
 from fedlabel.core.entries import Step
 from fedlabel.core.mechanisms.sums import SampleQuery
 from fedlabel.core.state import apply_results
@@ -94,6 +96,24 @@ def test_round_without_picks_or_labels_has_no_queries_and_keeps_the_scorer():
     run.run_round(0, is_training_round=False)
     assert run.round_steps == []
     assert codec.encode(run.learner.create_scorer(run.state)) == scorer
+
+
+@pytest.mark.parametrize(("feature_count", "pick_count"), [(12, 500), (48, 42), (48, 500)])
+def test_sites_clip_little_of_what_the_learner_contributes(monkeypatch, feature_count, pick_count):
+    requested_rho, charged_rho = [], []
+
+    def record_charges(blocks, limits):
+        vector, charges = sum_contributions(blocks, limits)
+        requested_rho.extend((left**2).sum(1) @ (right**2).sum(1) / 2 for left, right in blocks)
+        charged_rho.append(charge_to_rho(charges.sum(dtype=float)))
+        return vector, charges
+
+    monkeypatch.setattr("fedlabel.core.mechanisms.sums.sum_contributions", record_charges)
+    run = LearnerRun(*draw_defects(12_000, feature_count, defect_rate=0.03, severity=4))
+    run.run_round(pick_count)
+    del requested_rho[:], charged_rho[:]  # The encoder fit would outweigh all later sums.
+    run.run_rounds(8, pick_count)
+    assert 0.95 < sum(charged_rho) / sum(requested_rho) < 1.001
 
 
 def test_ordinary_round_has_one_learner_step():
