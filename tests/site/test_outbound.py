@@ -1,6 +1,7 @@
 """The mask guard and the reply delay."""
 
 import asyncio
+import os
 
 import numpy as np
 import pytest
@@ -85,7 +86,7 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
     async def intercept(site, request):
         reply = await site.participant.handle(request)
         await site.create_participant().handle(request)
-        assert intervals[-1] == intervals[-2] >= (0.85 if has_query(request, PoolQuery) else 0.3)
+        assert intervals[-1] == intervals[-2] >= (0.7 if has_query(request, PoolQuery) else 0.3)
         return reply
 
     monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
@@ -99,8 +100,23 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
     ("overrun_rounds", "round_count", "expected_factor"),
     [([5], 9, 1), ([5, 50], 60, 1), ([5, 6], 300, 2), (range(9), 9, 8), (range(9), 400, 4)],
 )
-def test_only_repeated_overruns_lengthen_the_holds(overrun_rounds, round_count, expected_factor):
+def test_only_repeated_overruns_lengthen_the_holds(
+    monkeypatch, overrun_rounds, round_count, expected_factor
+):
+    monkeypatch.setattr(os, "getloadavg", lambda: (0, 0, 0))
     backoff = HoldBackoff()
     for round_index in np.repeat(range(round_count), 5):
         backoff.record_reply(round_index, round_index in overrun_rounds)
+    assert backoff.factor == expected_factor
+
+
+@pytest.mark.parametrize(
+    ("loads", "expected_factor"),
+    [([1.2], 1), ([2], 3), ([50], 4), ([0.2, *[9] * 40], 1), ([0.2, *[2] * 48], 3), ([9, 0.2], 1)],
+)
+def test_only_lasting_overload_lengthens_the_holds(monkeypatch, loads, expected_factor):
+    backoff, samples = HoldBackoff(), iter(loads)
+    monkeypatch.setattr(os, "getloadavg", lambda: [next(samples) * os.cpu_count()])
+    for round_index in np.repeat(range(1, len(loads) + 1), 5):
+        backoff.record_reply(round_index, is_overrun=False)
     assert backoff.factor == expected_factor

@@ -3,23 +3,33 @@
 import asyncio
 import logging
 import math
+import os
 import secrets
+from collections import deque
+from types import UnionType
 
-from fedlabel.core.entries import Step, list_queries
+from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
 from fedlabel.core.messages import Request
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.pool_sums import PoolQuery
 
 _STORE_STEP_FACTOR = 4
 """Steps that read labels, and the writes at the end of a round, take longer than the others."""
-_SYNC_SECONDS = 0.3
-_ENTRY_SECONDS = 0.5
-"""For a request that appends to the site's log. The following three are added to it."""
-_COMMIT_SECONDS = 0.2
-_LABEL_SECONDS = 0.2
-_POOL_SECONDS = 0.35
+_SYNC_SECONDS = 0.35
+_ENTRY_SECONDS = 0.6
+"""For a request that appends to the site's log."""
+_QUERY_SECONDS: dict[type | UnionType, float] = {
+    LabelQuery: 0.15,
+    CohortQuery: 0.25,
+    TailQuery: 0.4,
+    ReservationQuery: 0.1,
+}
+"""Added for each query of a step. They suffice for a site that holds all of the query's units."""
+_UNCACHED_SAMPLE_SECONDS = 4.0
+"""Added for a refit's sum in a round that admits uploads, which no prefetch can have computed."""
 _READ_FEATURE_COUNT = 192
 """Above it, the times for labels and for the pool grow in proportion."""
 _VALUE_SECONDS = 1e-5
@@ -29,40 +39,60 @@ _MIN_UNSCALED_ROUND_SECONDS = 60
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 _MAX_JITTER_SHARE = 0.05
-_COMPUTATION_SHARE = 0.6
+_COMPUTATION_SHARE = 0.5
 """Of an interval. The rest is for storing the record."""
 _REPEAT_ROUND_COUNT = 12
 _RECOVERY_ROUND_COUNT = 336
 _MAX_BACKOFF_FACTOR = 8
+_LOAD_ROUND_COUNT = 48
+_MAX_LOAD_FACTOR = 4
 
 _logger = logging.getLogger(__name__)
 
 
 class HoldBackoff:
-    """Lengthens all holds of a server that keeps overrunning them.
+    """Lengthens all holds of a server whose host is overloaded, or that keeps overrunning them.
 
-    Each overrun shows that the site was busy in that round. A longer hold shows only earlier
-    overruns, which the coordinator has seen.
+    An overrun shows that the site was busy in that round. `factor` shows only overruns that the
+    coordinator has seen, and the host's lowest load of a day, which no burst of uploads raises.
     """
 
     def __init__(self) -> None:
-        self.factor = 1
+        self._overrun_factor = 1
         self._overrun_round_index = -math.inf
         self._change_round_index = self._last_round_index = -1
         self._round_count = 0
+        self._loads = deque[float](maxlen=_LOAD_ROUND_COUNT)
+        """The runnable threads for each core, once a round."""
+
+    @property
+    def factor(self) -> int:
+        load_factor = math.floor(2 * min(self._loads, default=0) - 0.5)
+        return max(self._overrun_factor, min(load_factor, _MAX_LOAD_FACTOR))
 
     def record_reply(self, logged_round_index: int, is_overrun: bool) -> None:
         """Rounds are counted here, because the coordinator may skip indexes."""
-        self._round_count += logged_round_index != self._last_round_index
+        if logged_round_index < 1:  # The first round encodes the whole pool.
+            return
+        if logged_round_index != self._last_round_index:
+            self._round_count += 1
+            self._loads.append(os.getloadavg()[0] / (os.cpu_count() or 1))
         round_index, self._last_round_index = self._round_count, logged_round_index
-        age = round_index - self._overrun_round_index
-        if is_overrun and 0 < age <= _REPEAT_ROUND_COUNT:
-            self.factor = min(2 * self.factor, _MAX_BACKOFF_FACTOR)
+        if is_overrun and 0 < round_index - self._overrun_round_index <= _REPEAT_ROUND_COUNT:
+            self._overrun_factor = min(2 * self.factor, _MAX_BACKOFF_FACTOR)
             _logger.warning("replies keep overrunning; holds are now %d times as long", self.factor)
         if is_overrun:
             self._overrun_round_index = self._change_round_index = round_index
         elif round_index - self._change_round_index >= _RECOVERY_ROUND_COUNT:
-            self.factor, self._change_round_index = max(1, self.factor // 2), round_index
+            self._overrun_factor = max(1, self._overrun_factor // 2)
+            self._change_round_index = round_index
+
+
+def _compute_query_seconds(state: PublicState, query: Query) -> float:
+    is_admitting = state.cohorts.round_indexes[-1:].tolist() == [state.round_index]
+    if isinstance(query, SampleQuery) and is_admitting and state.assigned_estimate:
+        return _UNCACHED_SAMPLE_SECONDS
+    return sum(seconds for kind, seconds in _QUERY_SECONDS.items() if isinstance(query, kind))
 
 
 def get_reply_interval(
@@ -88,8 +118,7 @@ def get_reply_interval(
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
     min_seconds = min(backoff_factor, timing.max_hold_factor) * (
         (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
-        + _COMMIT_SECONDS * ends_round
-        + width_factor * (_POOL_SECONDS * reads_pool + _LABEL_SECONDS * reads_labels)
+        + width_factor * sum(_compute_query_seconds(state, query) for query in queries)
         + _VALUE_SECONDS * sum(lengths)
     )
     return max(seconds, min_seconds * min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS))

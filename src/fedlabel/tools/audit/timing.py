@@ -78,7 +78,10 @@ def _measure_trials(
     differences = seconds[:, 1] - seconds[:, 0]
     # Reply times have heavy tails, which ranks and signs remove.
     ranks = (differences[:, None] > differences).sum(axis=1)
-    by_round = np.dstack([differences, ranks, np.sign(differences)])
+    # Relative to the prepare phase, an overrun stands out however long a server's holds are.
+    ratios = np.log(seconds[:, 1] + 0.01) - np.log(seconds[:, 0] + 0.01)
+    overruns = np.rint((ratios - ratios[:, :1]) * (differences != 0) / np.log(2)).clip(-1, 1)
+    by_round = np.dstack([differences, ranks, np.sign(differences), overruns])
     return np.dstack([by_round[:-1], by_round[1:]]), site_indexes[:-1] == 1
 
 
