@@ -18,7 +18,7 @@ from fedlabel.services.worker.storage import SegmentStorage, is_fenced
 from fedlabel.services.worker.transport import TRANSFER_TIMEOUT_SECONDS
 from fedlabel.storage.pool.segment import Segment
 
-MIN_STRAGGLER_TIMEOUT_SECONDS = 1.0
+MIN_STRAGGLER_TIMEOUT_SECONDS = 0.5
 STRAGGLER_TIMEOUT_FACTOR = 3.0
 """After the first acknowledgement, other replicas get this multiple of the time that it took."""
 
