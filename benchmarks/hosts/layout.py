@@ -15,7 +15,6 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from benchmarks.hosts.rounds import SIZE_EXPONENT
 from fedlabel.core.federation import Member
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.cluster.spec import (
@@ -28,14 +27,19 @@ from fedlabel.operations.deployment.credentials import CLIENT_FILE_NAME
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.tools.benchmark import workload
-from fedlabel.tools.benchmark.resources import wait_for_idle_workers
 from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, create_calendar
-from fedlabel.tools.faults import frames
 
 HOSTS_PER_SITE = 3
 IDENTITY_FIELDS = "name", "masking_key", "ca_certificate", "expert_count"
-BUDGET_FACTOR = 10
-"""One real day has this many times the default number of rounds, each with the usual picks."""
+FRAME_COUNT = 360_000_000
+directory_argument = click.argument("directory", type=click.Path(exists=True, path_type=Path))
+frames_option = click.option("--frames", default=FRAME_COUNT, help="At all sites.")
+
+
+def create_workload(frame_count: int, site_count: int) -> workload.Workload:
+    return workload.Workload(
+        frame_count, site_count=site_count, has_float_features=True, size_exponent=0.35
+    )
 
 
 def run_command(directory: Path, line: str) -> None:
@@ -44,7 +48,7 @@ def run_command(directory: Path, line: str) -> None:
 
 
 def declare_calendars(members: tuple[Member, ...]) -> tuple[Member, ...]:
-    counts = workload.Workload(360_000_000, site_count=len(members), size_exponent=SIZE_EXPONENT)
+    counts = create_workload(FRAME_COUNT, len(members))
     return tuple(
         replace(
             create_calendar(member.expert_count, frame_count),
@@ -67,25 +71,12 @@ def describe_deployment(directory: Path, site_names: list[str]) -> None:
     write_description(directory, description)
 
 
-def open_deployment(directory: Path) -> LocalCluster:
-    """Wait for all workers, and give each site one simulated expert."""
-    cluster, sites = LocalCluster(directory), []
-    wait_for_idle_workers(cluster)
-    for site in cluster.description.sites:
-        with cluster.create_site_client(site.name) as operator:
-            token = operator.add_account("expert_0", replace=True)
-        sites.append(replace(site, expert_tokens=[token]))
-    cluster.description = replace(cluster.description, sites=sites)
-    return cluster
-
-
 @click.command(help=__doc__)
 @click.argument("directory", type=click.Path(path_type=Path))
 @click.argument("coordinator_host")
 @click.argument("site_hosts", nargs=-1)
 @click.option("--workers", default=3)
 @click.option("--port", default=8440)
-@click.option("--for-host-loss", is_flag=True, help="Use the frames of the fault workload.")
 def main(directory, coordinator_host, site_hosts, **options) -> None:
     directory.mkdir(parents=True)
     port = f"--port {options['port']}"
@@ -99,30 +90,22 @@ def main(directory, coordinator_host, site_hosts, **options) -> None:
         settings += " ".join(itertools.islice(hosts, HOSTS_PER_SITE))
         run_command(directory, f"site init --directory {name} --name {name} {settings}")
     classes, feature_count = workload.CLASSES, workload.Workload.feature_count
-    factor = 1
-    if options["for_host_loss"]:
-        classes, feature_count, factor = frames.CLASSES, frames.FEATURE_COUNT, BUDGET_FACTOR
     run_command(
         directory,
         "federation create federation.toml --coordinator alliance/coordinator.toml "
         f"--classes {','.join(classes)} --feature-count {feature_count} "
-        f"--daily-label-budget {2000 * factor} --round-seconds {1800 // factor} "
         + " ".join(f"{name}/{name}.member.toml" for name in names),
     )
     federation = read_federation(directory / "federation.toml")
-    if options["for_host_loss"]:
-        federation = replace(federation, timing=replace(federation.timing, manual_rounds=True))
-    else:
-        federation = replace(federation, members=declare_calendars(federation.members))
+    federation = replace(federation, members=declare_calendars(federation.members))
     write_federation(directory / "federation.toml", federation)
     for name in ["alliance", *names]:
         run_command(directory, f"federation install federation.toml --directory {name}")
     describe_deployment(directory, names)
-    if not options["for_host_loss"]:
-        cluster = LocalCluster(directory)
-        for config in list(cluster.configs.values()):
-            cluster.update_config(replace(config, clock_file=config.config_file.with_name("clock")))
-        cluster.set_clock(ClockSetting(MIDNIGHT - ROUND_SECONDS))
+    cluster = LocalCluster(directory)
+    for config in list(cluster.configs.values()):
+        cluster.update_config(replace(config, clock_file=config.config_file.with_name("clock")))
+    cluster.set_clock(ClockSetting(MIDNIGHT - ROUND_SECONDS))
 
 
 if __name__ == "__main__":

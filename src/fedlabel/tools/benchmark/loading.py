@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlabel.client import Client
+from fedlabel.client import Client, JsonObject
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.worker.manifest import (
     Manifest,
@@ -63,8 +63,8 @@ async def load_frames(
             first_frame = frames.stop
 
 
-def upload_frames(operator: Client, workload: Workload, first_frame: int, row_count: int) -> None:
-    operator.upload_frames(generate_batch(workload, first_frame, row_count).encode_parquet())
+def upload_frames(site: Client, workload: Workload, first_frame: int, row_count: int) -> JsonObject:
+    return site.upload_frames(generate_batch(workload, first_frame, row_count).encode_parquet())
 
 
 def upload_arrivals(

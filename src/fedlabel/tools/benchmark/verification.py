@@ -79,7 +79,7 @@ class _SiteCheck(NamedTuple):
 
 
 class SiteVerifier:
-    """With a `host`, it covers only the shards whose first replica is there."""
+    """With a `host`, it covers only the shards of which that host has a replica."""
 
     def __init__(self, cluster: LocalCluster, site: str, store: Store, host: str = "") -> None:
         self.state = SiteState()
@@ -121,11 +121,21 @@ class SiteVerifier:
                 if (await manifests.read()).shards == manifest.shards:
                     raise
 
+    def _find_complete_replica(self, replicas: Sequence[str], names: list[str]) -> str | None:
+        """Any replica may be lost or still being copied, also the first."""
+        for worker in filter(self._directories.__contains__, replicas):
+            if all(get_segment_path(self._directories[worker], name).exists() for name in names):
+                return worker
+        if self._directories.keys() >= set(replicas):
+            raise FileNotFoundError(f"none of {replicas} has all of its shard's segments")
+        return None
+
     def _open_shards(self, manifest: Manifest) -> list[ReferenceShard]:
         shards, opened = [], {}
         for shard in manifest.shards:
-            if directory := self._directories.get(worker := shard.replicas[0]):
-                names = manifest.list_file_names(shard.segments)
+            names = manifest.list_file_names(shard.segments)
+            if worker := self._find_complete_replica(shard.replicas, names):
+                directory = self._directories[worker]
                 for name in names:
                     segment = self._segments.get(name)
                     opened[name] = segment or open_segment(get_segment_path(directory, name))

@@ -1,0 +1,97 @@
+"""Summarizes a run of `benchmarks.hosts.rounds`, and checks it against the five promises."""
+
+import asyncio
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import click
+import numpy as np
+
+from benchmarks.hosts.layout import directory_argument
+from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.services.worker.client.pool_client import open_worker_pool
+from fedlabel.storage.node.config import Role
+from fedlabel.tools.benchmark.results import format_percentiles
+from fedlabel.tools.benchmark.setup import open_stores
+from fedlabel.tools.faults import history as events
+from fedlabel.tools.faults.checker import check_promises
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
+from fedlabel.tools.faults.layout import read_replies
+
+main = click.Group(help=__doc__)
+
+
+@main.command("rounds")
+@click.argument("files", nargs=-1, type=click.File())
+@click.option("--rounds", "bounds", type=(int, int), default=(1, 1000), help="First and last.")
+def report_rounds(files, bounds):
+    """Summarize the outputs of `benchmarks.hosts.rounds` on all hosts."""
+    lines = defaultdict(list)
+    for _, kind, index, *fields in (line.split() for file in files for line in file):
+        if bounds[0] <= int(index) <= bounds[1]:
+            lines[kind].append((index, *fields))
+    full_rounds = [line for line in lines["round"] if line[2] != "None" and line[3] == "True"]
+    for name, group in ("rounds", lines["round"]), ("rounds that trained and picked", full_rounds):
+        print(f"{len(group)} {name}: {format_percentiles([float(e[1]) for e in group] or [0])}")
+    picks, expected = (
+        {(index, frame_id) for index, *frame_ids in lines[kind] for frame_id in frame_ids}
+        for kind in ("picks", "expected")
+    )
+    print(f"{len(picks)} picks; a second scan differs in {len(picks ^ expected)}")
+
+
+async def read_site(cluster, name, store):
+    """Units that paid for no sum of their own are alike, so one stands for each upload."""
+    site, config = SiteEvidence(), cluster.configs[cluster.find_nodes(Role.SITE_SERVER, name)[0]]
+    await site.read_store(store)
+    paid = [item for record in site.list_entry_records() for _, item in record.list_paid_queries()]
+    units = np.unique(np.concatenate([item.units for item in paid]))
+    async with open_worker_pool(config, store, cluster.federation.feature_count) as pool:
+        sequences = await pool.register_units(units)
+        assert sequences.all(), f"{name} has lost units of its pool"
+        unit_sequences = {index: index for index in range(1, await pool.get_sequence() + 1)}
+    unit_sequences.update(zip(units.tolist(), sequences.tolist(), strict=True))
+    site.generations[-1].unit_sequences = unit_sequences
+    return name, site
+
+
+async def read_evidence(cluster):
+    async with open_stores(cluster) as (alliance_store, stores):
+        evidence = Evidence(dict([await read_site(cluster, *item) for item in stores.items()]))
+        await evidence.read_alliance_log(alliance_store)
+    return evidence
+
+
+def report_operations(history, site):
+    parts = []
+    for kind in (events.Claim, events.LabelSave, events.Upload):
+        operations = [item for item in events.select_events(history, kind) if item.site == site]
+        seconds, start = max((op.end_time - op.start_time, op.start_time) for op in operations)
+        clock = time.strftime("%H:%M:%S", time.gmtime(start))
+        parts.append(f"{len(operations)} {kind.__name__}, slowest {seconds:.2f} s at {clock}")
+    print(f"{site}: {'; '.join(parts)}", flush=True)
+
+
+@main.command("promises")
+@directory_argument
+@click.argument("history_files", nargs=-1, type=Path)
+def check_history(directory, history_files):
+    """Run the fault checker, on the coordinator's host while the deployment still runs.
+
+    First copy each site server's outbound log to its path under DIRECTORY.
+    """
+    cluster = LocalCluster(directory)
+    history = [event for path in history_files for event in events.read_history(path)]
+    for name in cluster.federation.site_names:
+        report_operations(history, name)
+        history += read_replies(cluster, name)
+    violations = check_promises(asyncio.run(read_evidence(cluster)), history)
+    message_count = len(events.select_events(history, events.SentMessage))
+    print(*violations, sep="\n")
+    print(f"{len(violations)} violations in {len(history)} events and {message_count} sent vectors")
+    raise SystemExit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()
