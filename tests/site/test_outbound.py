@@ -1,9 +1,9 @@
 """The mask guard and the reply delay."""
 
 import asyncio
-import os
 
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -98,12 +98,12 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
 
 @pytest.mark.parametrize(
     ("overrun_rounds", "round_count", "expected_factor"),
-    [([5], 9, 1), ([5, 50], 60, 1), ([5, 6], 300, 2), (range(9), 9, 8), (range(9), 400, 4)],
+    [([5], 9, 1), ([5, 50], 60, 1), ([5, 6], 100, 2), (range(9), 9, 8), (range(9), 110, 4)],
 )
 def test_only_repeated_overruns_lengthen_the_holds(
     monkeypatch, overrun_rounds, round_count, expected_factor
 ):
-    monkeypatch.setattr(os, "getloadavg", lambda: (0, 0, 0))
+    monkeypatch.setattr(psutil, "cpu_percent", lambda: 0)
     backoff = HoldBackoff()
     for round_index in np.repeat(range(round_count), 5):
         backoff.record_reply(round_index, round_index in overrun_rounds)
@@ -111,12 +111,12 @@ def test_only_repeated_overruns_lengthen_the_holds(
 
 
 @pytest.mark.parametrize(
-    ("loads", "expected_factor"),
-    [([1.2], 1), ([2], 3), ([50], 4), ([0.2, *[9] * 40], 1), ([0.2, *[2] * 48], 3), ([9, 0.2], 1)],
+    ("percents", "expected_factor"),
+    [([90], 1), ([100], 4), ([20, 100, 100, 100], 1), ([20, *[100] * 4], 4), ([100, 20], 1)],
 )
-def test_only_lasting_overload_lengthens_the_holds(monkeypatch, loads, expected_factor):
-    backoff, samples = HoldBackoff(), iter(loads)
-    monkeypatch.setattr(os, "getloadavg", lambda: [next(samples) * os.cpu_count()])
-    for round_index in np.repeat(range(1, len(loads) + 1), 5):
+def test_only_lasting_saturation_lengthens_the_holds(monkeypatch, percents, expected_factor):
+    backoff = HoldBackoff()
+    monkeypatch.setattr(psutil, "cpu_percent", iter(percents).__next__)
+    for round_index in np.repeat(range(1, len(percents) + 1), 5):
         backoff.record_reply(round_index, is_overrun=False)
     assert backoff.factor == expected_factor

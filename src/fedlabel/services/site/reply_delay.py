@@ -3,10 +3,11 @@
 import asyncio
 import logging
 import math
-import os
 import secrets
 from collections import deque
 from types import UnionType
+
+import psutil
 
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
@@ -42,10 +43,11 @@ _MAX_JITTER_SHARE = 0.05
 _COMPUTATION_SHARE = 0.5
 """Of an interval. The rest is for storing the record."""
 _REPEAT_ROUND_COUNT = 12
-_RECOVERY_ROUND_COUNT = 336
+_RECOVERY_ROUND_COUNT = 96
 _MAX_BACKOFF_FACTOR = 8
-_LOAD_ROUND_COUNT = 48
-_MAX_LOAD_FACTOR = 4
+_SATURATED_ROUND_COUNT = 4
+_SATURATED_CPU_PERCENT = 95
+_SATURATED_FACTOR = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -54,7 +56,7 @@ class HoldBackoff:
     """Lengthens all holds of a server whose host is overloaded, or that keeps overrunning them.
 
     An overrun shows that the site was busy in that round. `factor` shows only overruns that the
-    coordinator has seen, and the host's lowest load of a day, which no burst of uploads raises.
+    coordinator has seen, and a CPU saturation that has outlasted several rounds.
     """
 
     def __init__(self) -> None:
@@ -62,13 +64,13 @@ class HoldBackoff:
         self._overrun_round_index = -math.inf
         self._change_round_index = self._last_round_index = -1
         self._round_count = 0
-        self._loads = deque[float](maxlen=_LOAD_ROUND_COUNT)
-        """The runnable threads for each core, once a round."""
+        self._cpu_percents = deque[float](maxlen=_SATURATED_ROUND_COUNT)
+        """The host's mean CPU utilization from each round to the next."""
 
     @property
     def factor(self) -> int:
-        load_factor = math.floor(2 * min(self._loads, default=0) - 0.5)
-        return max(self._overrun_factor, min(load_factor, _MAX_LOAD_FACTOR))
+        is_saturated = min(self._cpu_percents, default=0) >= _SATURATED_CPU_PERCENT
+        return max(self._overrun_factor, _SATURATED_FACTOR * is_saturated)
 
     def record_reply(self, logged_round_index: int, is_overrun: bool) -> None:
         """Rounds are counted here, because the coordinator may skip indexes."""
@@ -76,7 +78,7 @@ class HoldBackoff:
             return
         if logged_round_index != self._last_round_index:
             self._round_count += 1
-            self._loads.append(os.getloadavg()[0] / (os.cpu_count() or 1))
+            self._cpu_percents.append(psutil.cpu_percent())
         round_index, self._last_round_index = self._round_count, logged_round_index
         if is_overrun and 0 < round_index - self._overrun_round_index <= _REPEAT_ROUND_COUNT:
             self._overrun_factor = min(2 * self.factor, _MAX_BACKOFF_FACTOR)
