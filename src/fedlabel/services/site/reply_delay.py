@@ -31,6 +31,8 @@ _QUERY_SECONDS: dict[type | UnionType, float] = {
 """Added for each query of a step. They suffice for a site that holds all of the query's units."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
 """Added for a refit's sum in a round that admits uploads, which no prefetch can have computed."""
+_PICK_SECONDS = 0.002
+"""For each expected pick that a commit queues, or whose label a step reads."""
 _READ_FEATURE_COUNT = 192
 """Above it, the times for labels and for the pool grow in proportion."""
 _VALUE_SECONDS = 1e-5
@@ -117,10 +119,15 @@ def get_reply_interval(
         return seconds
     federation = state.federation or (request.opening.federation if request.opening else None)
     width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
+    forecasts = [release.forecast for release in state.batch.releases]
+    if ends_round and state.round and state.round.released:  # The commit is not yet applied.
+        forecasts.append(state.round.released)
+    forecasts = forecasts if reads_labels else forecasts[-1:] * ends_round
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
     min_seconds = min(backoff_factor, timing.max_hold_factor) * (
         (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
         + width_factor * sum(_compute_query_seconds(state, query) for query in queries)
+        + _PICK_SECONDS * sum(forecast.pick_count for forecast in forecasts)
         + _VALUE_SECONDS * sum(lengths)
     )
     return max(seconds, min_seconds * min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS))
