@@ -28,7 +28,7 @@ from fedlabel.storage.store.interface import (
     Store,
     format_descending_key,
 )
-from fedlabel.tools.benchmark.resources import format_usage, measure_usage
+from fedlabel.tools.benchmark.resources import describe_usage
 from fedlabel.tools.benchmark.setup import open_stores
 
 ROUNDS_PER_YEAR = 17_520
@@ -92,7 +92,7 @@ def report_rounds(cluster: LocalCluster, round_count: int) -> None:
             start_time = time.perf_counter()
             client.get_status()
             print(f"Status of the {name}: {time.perf_counter() - start_time:.3f} s")
-    print(format_usage(measure_usage(cluster)))
+    print(describe_usage(cluster))
 
 
 @click.command()

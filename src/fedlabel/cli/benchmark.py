@@ -56,11 +56,6 @@ _SETTINGS_OPTIONS: OptionTable = {
         bool,
         "The delays that hide each site's workload.",
     ),
-    "--prefetch/--no-prefetch": (
-        "prefetches",
-        bool,
-        "Without it, rounds run on request, and each scans inside the timed span.",
-    ),
     "--gap-seconds": (
         "gap_seconds",
         FiniteFloatRange(0.6, 60),

@@ -2,35 +2,19 @@
 
 import contextlib
 import time
-from collections import Counter
 from collections.abc import Iterator
 
-import msgspec
 import psutil
 
 from fedlabel.client import Client
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.storage.node.config import STORE_ROLES, Role
+from fedlabel.storage.node.config import Role
 
 _STATUS_DELAY_SECONDS = 2.5
 """A site server prefetches within a second, and a later heartbeat reports the backlog."""
 _POLL_SECONDS = 0.5
 _IDLE_TIMEOUT_SECONDS = 1800.0
-
-
-class RoleUsage(msgspec.Struct):
-    """Totals over the processes of one role, etcd included."""
-
-    resident_bytes: int = 0
-    """Includes mapped files, and counts a shared page once for each process."""
-    anonymous_bytes: int = 0
-    descriptor_count: int = 0
-    socket_count: int = 0
-    """The TCP sockets among the descriptors."""
-    cpu_seconds: float = 0.0
-    max_database_bytes: int = 0
-    """The largest etcd database file, which is what the store's quota limits."""
 
 
 def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Process]]:
@@ -41,32 +25,14 @@ def _iterate_processes(cluster: LocalCluster) -> Iterator[tuple[Role, psutil.Pro
                 yield role, process
 
 
-def measure_usage(cluster: LocalCluster) -> dict[Role, RoleUsage]:
-    usage = {role: RoleUsage() for role in Role}
-    socket_counts = Counter(connection.pid for connection in psutil.net_connections("tcp"))
-    for role, process in _iterate_processes(cluster):
-        memory, cpu_times = process.memory_info(), process.cpu_times()
-        usage[role].resident_bytes += memory.rss
-        usage[role].anonymous_bytes += memory.rss - memory.shared
-        usage[role].descriptor_count += process.num_fds()
-        usage[role].socket_count += socket_counts[process.pid]
-        usage[role].cpu_seconds += cpu_times.user + cpu_times.system
-    for config in cluster.configs.values():
-        paths = config.data_directory.glob("**/snap/db") if config.role in STORE_ROLES else ()
-        for path in paths:
-            role_usage = usage[config.role]
-            role_usage.max_database_bytes = max(role_usage.max_database_bytes, path.stat().st_size)
-    return usage
-
-
-def format_usage(usage: dict[Role, RoleUsage]) -> str:
-    roles = usage.values()
+def describe_usage(cluster: LocalCluster) -> str:
+    processes = [process for _, process in _iterate_processes(cluster)]
+    memories = [process.memory_info() for process in processes]
+    database_bytes = max(path.stat().st_size for path in cluster.directory.glob("**/snap/db"))
     return (
-        f"{sum(role.anonymous_bytes for role in roles) / 1e6:.0f} MB of anonymous memory, "
-        f"{sum(role.descriptor_count for role in roles)} descriptors "
-        f"({sum(role.socket_count for role in roles)} sockets), "
-        f"alliance store {usage[Role.ALLIANCE_STORE].max_database_bytes / 1e6:.1f} MB, "
-        f"largest site store {usage[Role.SITE_STORE].max_database_bytes / 1e6:.1f} MB"
+        f"{sum(item.rss - item.shared for item in memories) / 1e6:.0f} MB of anonymous memory, "
+        f"{sum(process.num_fds() for process in processes)} descriptors, "
+        f"largest store {database_bytes / 1e6:.1f} MB"
     )
 
 

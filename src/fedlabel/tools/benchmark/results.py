@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 
 from fedlabel.storage.node.config import Role
-from fedlabel.tools.benchmark.resources import RoleUsage, format_usage
 from fedlabel.tools.benchmark.verification import RoundCheck, RoundKind
 
 
@@ -34,8 +33,8 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     p99_seconds: float
     checks: list[RoundCheck]
     """One for each round with picks, including the warm-up rounds."""
-    first_usage: dict[Role, RoleUsage]
-    last_usage: dict[Role, RoleUsage]
+    first_usage: str
+    last_usage: str
 
 
 def format_percentiles(seconds: Sequence[float]) -> str:
@@ -70,8 +69,8 @@ def format_result(result: BenchmarkResult) -> str:
             f"First round: {result.warmup_rounds[0].seconds:.1f} s",
             f"CPU time in a round: {_format_mean_cpu([item.cpu_seconds for item in rounds])}",
             f"Between rounds: {_format_mean_cpu([item.background_cpu_seconds for item in rounds])}",
-            f"At the start: {format_usage(result.first_usage)}",
-            f"At the end: {format_usage(result.last_usage)}",
+            f"At the start: {result.first_usage}",
+            f"At the end: {result.last_usage}",
             f"Against a second scan: minimum recall {min(c.top_k_recall for c in checks):.3f}",
             f"Against float32 scores: recall {statistics.fmean(c.float_recall for c in checks):.3f}"
             f", largest error {max(check.max_score_error for check in checks):.4f}",

@@ -66,7 +66,7 @@ class _RoundRunner:
     async def measure_rounds(self, workload: Workload) -> BenchmarkResult:
         cluster, settings = self._cluster, self._settings
         await self._warm_up(workload)
-        first_usage = resources.measure_usage(cluster)
+        first_usage = resources.describe_usage(cluster)
         kill_roles = itertools.cycle(settings.kill_roles)
         for count in range(1, settings.round_count + 1):
             frame_count = workload.frame_count * ARRIVAL_SHARE
@@ -89,7 +89,7 @@ class _RoundRunner:
             p99_seconds=float(p99_seconds),
             checks=self._checks,
             first_usage=first_usage,
-            last_usage=resources.measure_usage(cluster),
+            last_usage=resources.describe_usage(cluster),
         )
 
     async def _warm_up(self, workload: Workload) -> None:

@@ -31,7 +31,7 @@ def create_calendar(expert_count: int, frame_count: int | None = None) -> Member
         "",
         "",
         daily_label_capacity=_DAILY_LABEL_CAPACITY,
-        shifts=(Shift(0.0, 24.0, expert_count),),
+        shifts=(Shift(0.0, 24.0, _ACTIVE_EXPERT_COUNT),),
         monthly_frame_count=frame_count,
         hourly_label_capacity=expert_count * _LABELS_PER_EXPERT_HOUR,
     )
@@ -68,8 +68,6 @@ class RoundSchedule:
         real_time = time.time() + gap_seconds
         self._cluster.set_clock(ClockSetting(offset_seconds=tick_time - real_time))
         time.sleep(max(0, real_time - time.time()))
-        if self._cluster.federation.timing.manual_rounds:
-            self._coordinators[0].start_round(scheduled=True)
         return real_time
 
     def wait_for_delivery(self, round_index: int) -> float:

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
@@ -35,8 +34,6 @@ class BenchmarkSettings:
     """One in this many timed rounds loses a node of the next of `kill_roles`."""
     workers_per_site: int | None = None
     has_reply_delays: bool = True
-    prefetches: bool = True
-    """If false, the federation has `manual_rounds`, so that all work falls inside the round."""
     gap_seconds: float = 1.5
     """The real time between the last upload and the tick, which sites use for their prefetch."""
     changes_encoder: bool = False
@@ -67,9 +64,9 @@ def _create_site(workload: Workload, settings: BenchmarkSettings, index: int) ->
 
 def _create_spec(workload: Workload, settings: BenchmarkSettings) -> ClusterSpec:
     sites = [_create_site(workload, settings, index) for index in range(workload.site_count)]
-    timing = TimingSettings(manual_rounds=not settings.prefetches)
+    timing = TimingSettings()
     if not settings.has_reply_delays:
-        timing = replace(timing, pool_reply_seconds=0, step_reply_seconds=0)
+        timing = TimingSettings(pool_reply_seconds=0, step_reply_seconds=0)
     return ClusterSpec(CLASSES, workload.feature_count, sites, {"timing": timing})
 
 
