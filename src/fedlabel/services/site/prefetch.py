@@ -20,6 +20,7 @@ from fedlabel.learning.planner import plan_entry
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.pool_sums import PoolQuery
 from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.reply_delay import is_uncached_sample
 from fedlabel.services.site.state import SiteState, apply_charges, finish_action, prepare_action
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.node.clock import Clock
@@ -87,7 +88,8 @@ class RoundPrefetcher:
         await label_reader.load_features(state)
         for query in list_queries(step):
             paid = Contribution()
-            if isinstance(query, PoolQuery):
+            # The next upload would void the sum, which takes seconds and cannot be cancelled.
+            if isinstance(query, PoolQuery) and not is_uncached_sample(state.public, query):
                 _, paid, coverage, _ = await pool_reader.compute_sum(state, query)
                 if coverage is not None and coverage < 1:
                     raise UnavailableError(f"only {coverage:.0%} of the shards answered")

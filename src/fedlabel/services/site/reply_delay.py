@@ -30,7 +30,6 @@ _QUERY_SECONDS: dict[type | UnionType, float] = {
 }
 """Added for each query of a step. They suffice for a site that holds all of the query's units."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
-"""Added for a refit's sum in a round that admits uploads, which no prefetch can have computed."""
 _PICK_SECONDS = 0.002
 """For each expected pick that a commit queues, or whose label a step reads."""
 _READ_FEATURE_COUNT = 192
@@ -92,9 +91,14 @@ class HoldBackoff:
             self._change_round_index = round_index
 
 
-def _compute_query_seconds(state: PublicState, query: Query) -> float:
+def is_uncached_sample(state: PublicState, query: Query) -> bool:
+    """Return whether `query` is a sum of a refit, in a round that admits uploads."""
     is_admitting = state.cohorts.round_indexes[-1:].tolist() == [state.round_index]
-    if isinstance(query, SampleQuery) and is_admitting and state.assigned_estimate:
+    return isinstance(query, SampleQuery) and is_admitting and state.assigned_estimate > 0
+
+
+def _compute_query_seconds(state: PublicState, query: Query) -> float:
+    if is_uncached_sample(state, query):
         return _UNCACHED_SAMPLE_SECONDS
     return sum(seconds for kind, seconds in _QUERY_SECONDS.items() if isinstance(query, kind))
 
