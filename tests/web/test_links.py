@@ -6,7 +6,10 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.messages import Pong, Reply, SyncRequest, Versions
+from fedlabel.core import codec
+from fedlabel.core.entries import Commit, Entry, Opening
+from fedlabel.core.federation import TimingSettings
+from fedlabel.core.messages import Pong, Proposal, Reply, StepRequest, SyncRequest, Versions
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.site.uplink import Uplink
@@ -21,7 +24,7 @@ class LinkedSite:
     """One coordinator and the two servers of `site_0`. A reply's `time` is its server's index."""
 
     def __init__(self, cluster):
-        federation = cluster.federation
+        federation = replace(cluster.federation, timing=TimingSettings())
         self.members, self.version, self.statuses = federation.members, None, ["ok", "ok"]
         self.link = WebSocketSiteLink(
             lambda: self.members,
@@ -81,6 +84,20 @@ async def test_requests_stay_with_one_server_until_it_fails(site):
         await site.link.call("site_0", REQUEST)
     with pytest.raises(UnavailableError, match="is connected"):
         await site.link.call("site_1", REQUEST)
+
+
+async def test_each_round_replaces_the_socket_without_a_failed_call(site, caplog):
+    entry = Entry(0, b"", 0, Commit(), opening=Opening(0, is_scheduled=True))
+    first_step = StepRequest(REQUEST.versions, Proposal(codec.encode(entry)))
+    for _ in range(3):
+        previous = site.link._rank_connections("site_0")[0]
+        await site.link.call("site_0", first_step)
+        async with asyncio.timeout(60):
+            while previous in site.link._rank_connections("site_0"):
+                assert (await site.link.call("site_0", REQUEST)).time == 0
+                site.uplinks[0].check_links()
+        assert len(site.link._rank_connections("site_0")) == 2
+    assert "disconnected" not in caplog.text
 
 
 async def test_an_internal_error_is_reported_only_if_no_server_succeeds(site):

@@ -206,6 +206,10 @@ class WebSocketSiteLink:
             connection = others[0] if others else connection
         self._preferred_servers[connection.site_name] = connection.server_name
 
+    def _is_server_connected(self, excluded: _Connection) -> bool:
+        others = self._rank_connections(excluded.site_name, [excluded])
+        return any(other.server_name == excluded.server_name for other in others)
+
     def _rank_connections(
         self, site_name: str, excluded: Collection[_Connection] = ()
     ) -> list[_Connection]:
@@ -246,13 +250,15 @@ class WebSocketSiteLink:
         await socket.prepare(request)
         connection = _Connection(site_name, request.query.get("server", ""), socket)
         description = f"server {connection.server_name!r} of site {site_name!r}"
-        self._connections.append(connection)
-        logger.info("%s connected", description)
+        if not self._is_server_connected(connection):
+            logger.info("%s connected", description)
+        self._connections.insert(0, connection)  # It supersedes the server's earlier connection.
         check_task = asyncio.create_task(self._check_site(site_name))
         try:
             await connection.exchange_messages(self._latest_version, create_ping)
         except* (OSError, ForbiddenError, FormatError) as errors:
-            logger.warning("%s disconnected: %r", description, errors.exceptions[0])
+            if not self._is_server_connected(connection):
+                logger.warning("%s disconnected: %r", description, errors.exceptions[0])
         finally:
             check_task.cancel()
             self._connections.remove(connection)

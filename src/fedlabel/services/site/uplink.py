@@ -26,6 +26,7 @@ from fedlabel.core.messages import (
     Reply,
     Request,
     SiteMessage,
+    StepRequest,
     SyncRequest,
     Versions,
 )
@@ -46,6 +47,8 @@ _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_SECONDS = 0.25
 _URL_RELOAD_SECONDS = 1.0
 _MAX_UNCONFIRMED_PONG_COUNT = 64
+
+_Socket = aiohttp.ClientWebSocketResponse
 
 logger = logging.getLogger(__name__)
 
@@ -74,6 +77,8 @@ class Uplink:
         self._handle_request = handle_request
         self._receive_times: dict[str, float] = {}
         self._stalled_sites_by_url: dict[str, dict[str, str]] = {}
+        self._renewals: dict[str, asyncio.Event] = {}
+        """For the newest socket to each URL, the event that asks for its successor."""
         self._call_tasks: set[asyncio.Task[None]] = set()
         self._confirmation_changed = asyncio.Condition()
         self._confirmed_version: int | None = None
@@ -129,27 +134,44 @@ class Uplink:
                     links[url, authority] = tasks.create_task(loop)
                 await asyncio.sleep(_URL_RELOAD_SECONDS)
 
+    def _opens_scheduled_round(self, request: Request) -> bool:
+        is_first_step = isinstance(request, StepRequest) and request.opening is not None
+        return is_first_step and not self._get_federation().timing.manual_rounds
+
     def _get_urls(self) -> tuple[str, ...]:
         return self._config.coordinator_urls or self._get_federation().coordinator.urls
 
     async def _run_connection(self, session: aiohttp.ClientSession, url: str) -> None:
+        """Each scheduled round gets a new socket, because heartbeats shrink an old one's window."""
         try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                socket = await session.ws_connect(
-                    url.rstrip("/") + LINK_PATH,
-                    params={"server": self._config.name},
-                    max_msg_size=MAX_MESSAGE_BYTES,
-                    timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_SECONDS),
-                )
-            logger.info("connected to the coordinator at %s", url)
-            async with socket:
-                await self._receive_messages(url, socket)
-        except (aiohttp.ClientError, OSError, FormatError) as error:
-            raise UnavailableError(str(error) or type(error).__name__) from error
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                        socket = await session.ws_connect(
+                            url.rstrip("/") + LINK_PATH,
+                            params={"server": self._config.name},
+                            max_msg_size=MAX_MESSAGE_BYTES,
+                            timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_SECONDS),
+                        )
+                    if url not in self._renewals:
+                        logger.info("connected to the coordinator at %s", url)
+                    renewal = self._renewals[url] = asyncio.Event()
+                    tasks.create_task(self._serve_socket(url, socket, renewal))
+                    await renewal.wait()
+        except* (aiohttp.ClientError, OSError, FormatError) as errors:
+            error = errors.exceptions[0]
         finally:
             self._receive_times.pop(url, None)
+            self._renewals.pop(url, None)
+        raise UnavailableError(str(error) or type(error).__name__) from error
 
-    async def _receive_messages(self, url: str, socket: aiohttp.ClientWebSocketResponse) -> None:
+    async def _serve_socket(self, url: str, socket: _Socket, renewal: asyncio.Event) -> None:
+        async with socket:
+            await self._receive_messages(url, socket, renewal)
+        if renewal is self._renewals[url]:
+            raise ConnectionResetError("closed by the coordinator")
+
+    async def _receive_messages(self, url: str, socket: _Socket, renewal: asyncio.Event) -> None:
         pong_times: OrderedDict[int, float] = OrderedDict()
         async for message in iterate_messages(socket, CoordinatorMessage, _ForeignCall):
             self._receive_times[url] = time.monotonic()
@@ -160,6 +182,10 @@ class Uplink:
                 task = asyncio.create_task(self._answer_call(socket, message))
                 self._call_tasks.add(task)
                 task.add_done_callback(self._call_tasks.discard)
+                if self._opens_scheduled_round(message.request):
+                    renewal.set()
+            elif renewal is not self._renewals[url] and not self._call_tasks:
+                return
             elif isinstance(message, Ping):
                 self.are_rounds_paused = message.is_paused
                 self._stalled_sites_by_url[url] = message.stalled_sites
@@ -173,7 +199,7 @@ class Uplink:
                 async with self._confirmation_changed:
                     self._confirmation_changed.notify_all()
 
-    async def _answer_call(self, socket: aiohttp.ClientWebSocketResponse, call: Call) -> None:
+    async def _answer_call(self, socket: _Socket, call: Call) -> None:
         try:
             reply = await self._handle_request(call.request)
             if call.request.versions == FIRST_VERSIONS:  # It cannot decode "version_mismatch".
@@ -184,7 +210,5 @@ class Uplink:
             logger.warning("cannot answer a request: %r", error)
             await socket.close()
 
-    async def _send_message(
-        self, socket: aiohttp.ClientWebSocketResponse, message: SiteMessage
-    ) -> None:
+    async def _send_message(self, socket: _Socket, message: SiteMessage) -> None:
         await socket.send_bytes(codec.encode(message))
