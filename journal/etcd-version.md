@@ -64,3 +64,5 @@ machine's mirror. It has only been run on Debian 12. The cost: a machine without
 own etcd, and so must every new machine once Debian replaces the package, until the pin is updated.
 
 etcd's upgrade guides require 3.5.32 before 3.6, and 3.6.11 before 3.7. We had checked only the series.
+
+conda-forge was checked as a source that keeps old builds. Its newest etcd is 3.4.16, which is refused.

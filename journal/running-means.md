@@ -11,6 +11,7 @@ Figures are macro AP in percent. "Prototype" is a single-file learner on cached 
 with exact thresholds. "Central" is the real learner over one array, with floating-point noise and
 each unit's budgets. Only tuning scenarios were run. **One scenario's seeds differ by 5 or more,**
 because a rare class is either found or not. [docs/quality.md](../docs/quality.md) has the final runs.
+[Weak classes](weak-classes.md) has the later changes to the modes, the purities and the gradient steps.
 
 ## How a label spends
 
