@@ -25,8 +25,8 @@ class FaultKind(NamedTuple):
     """The fault lasts until a whole round has run under it, within the scoring deadline."""
     is_site_cut_off: bool = False
     can_overlap: bool = False
-    is_effective: Callable[[injection.Target], bool] | None = None
-    """The fault is the only one, and lasts until this is true."""
+    count_effects: Callable[[injection.Target], int] | None = None
+    """The fault is the only one, and lasts until this count has risen."""
 
 
 def _has_invalid_time(target: injection.Target) -> bool:
@@ -92,7 +92,7 @@ FAULT_KINDS = {
         _choose_organization,
         injection.lose_replies,
         3.0,
-        is_effective=lambda target: target.testbed.has_resent_message(),
+        count_effects=lambda target: target.testbed.count_resent_messages(),
     ),
     "duplicate-requests": _create_overlapping_kind(_choose_node, injection.delay_requests, 6.0),
     "latency": _create_overlapping_kind(_choose_organization, injection.add_latency, 2.0),
@@ -114,7 +114,7 @@ FAULT_KINDS = {
     ),
     # The prepare phase waits until each site has a server whose clock agrees with the others'.
     "wrong-organization-clock": FaultKind(
-        _choose_site, injection.skew_clocks, is_effective=_has_invalid_time
+        _choose_site, injection.skew_clocks, count_effects=_has_invalid_time
     ),
     "wrong-coordinator-clock": FaultKind(
         lambda testbed: testbed.cluster.find_nodes(Role.COORDINATOR),
@@ -159,7 +159,7 @@ def _get_category(name: str) -> str:
     """Only names of one category share a step."""
     if not (kind := FAULT_KINDS.get(name)):
         return "procedure" if name in PROCEDURES else name
-    is_alone = kind.is_site_cut_off or kind.is_effective or name == "kill-everything"
+    is_alone = kind.is_site_cut_off or kind.count_effects or name == "kill-everything"
     return name if is_alone else f"requires_progress={kind.requires_progress}"
 
 

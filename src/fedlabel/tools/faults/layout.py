@@ -24,9 +24,9 @@ from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
 
 _ROUND_SECONDS = 6 * 3600
 """Four rounds use up a day's budget: most rounds pick frames, and most days reach the limit."""
-_DAILY_LABEL_BUDGET = 600
+_DAILY_LABEL_BUDGET = 240
 _JOINING_EXPERT_COUNT = 12
-ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 780, "hourly_label_capacity": None}
+ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 600, "hourly_label_capacity": None}
 """What each site declares, except under the procedure `shifts`."""
 
 
@@ -83,9 +83,9 @@ def open_cluster(
         _create_site_spec(name, count, worker_count + (name == names[0]))
         for name, count in zip(names, counts, strict=True)
     ]
-    round_seconds = _ROUND_SECONDS // (3 if manual_rounds else 1)  # They have no barrier wait.
-    timing = TimingSettings(round_seconds, manual_rounds, max_hold_factor=max_hold_factor)
-    overrides = {"timing": timing, "daily_label_budget": _DAILY_LABEL_BUDGET}
+    scale = 3 if manual_rounds else 1  # Rounds without the barrier's wait can be more frequent.
+    timing = TimingSettings(_ROUND_SECONDS // scale, manual_rounds, max_hold_factor=max_hold_factor)
+    overrides = {"timing": timing, "daily_label_budget": scale * _DAILY_LABEL_BUDGET}
     cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
     for site in [None, *names]:
         _separate_organization(cluster, site)

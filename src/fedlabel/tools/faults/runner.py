@@ -87,8 +87,8 @@ class FaultRunner:
     @contextlib.contextmanager
     def _inject_fault(self, name: str, reported_name: str, target: Target) -> Iterator[None]:
         """The fault lasts for its minimum time, even if the block ends earlier."""
-        kind, start_time = FAULT_KINDS[name], time.time()
         self._testbed.start_requests(target.site)
+        kind, start_time = FAULT_KINDS[name], time.time()
         with kind.inject_fault(target):
             end_time = time.time() + kind.min_seconds + self._draw_extra_seconds()
             try:
@@ -108,11 +108,15 @@ class FaultRunner:
                 targets[target.site] = name, target
                 remaining.remove(name)
         testbed.wait_for_activity()
+        count_effects = FAULT_KINDS[name].count_effects
+        initial_count = count_effects(target) if count_effects else 0
         with contextlib.ExitStack() as stack:
             for name, target in targets.values():
                 stack.enter_context(self._inject_fault(name, name, target))
-            if is_effective := FAULT_KINDS[name].is_effective:
-                testbed.wait_until(f"{name} has its effect", lambda: is_effective(target))
+            if count_effects:
+                testbed.wait_until(
+                    f"{name} takes effect", lambda: count_effects(target) > initial_count
+                )
             for _ in range(2 * FAULT_KINDS[name].requires_progress):  # The first began earlier.
                 testbed.wait_for_commit(testbed.cluster.federation.timing.scoring_deadline_seconds)
         if remaining:
@@ -126,6 +130,7 @@ class FaultRunner:
         site.are_claims_paused, deadline = True, time.monotonic() + _MAX_BACKLOG_WAIT_SECONDS
         while not site.fetch_queued_count() and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
+        self._testbed.start_requests(site.name)
         start_time, shifts, site.shifts = time.time(), site.shifts, ()
         with kind.inject_fault(target):
             time.sleep((kind.min_seconds + self._draw_extra_seconds()) / 2)

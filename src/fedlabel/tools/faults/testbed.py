@@ -90,11 +90,11 @@ class Testbed:
         for message in messages.elements():
             self.history.append_event(message)
 
-    def has_resent_message(self) -> bool:
+    def count_resent_messages(self) -> int:
         for site in self.workload.sites:
             self.record_replies(site)
         counts = self._recorded_messages
-        return any(counts[message] > 1 for message in select_events(counts, SentMessage))
+        return sum(counts[message] - 1 for message in select_events(counts, SentMessage))
 
     @contextlib.contextmanager
     def allow_refusals(self, site: str | None) -> Iterator[None]:

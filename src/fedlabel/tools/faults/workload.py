@@ -24,9 +24,8 @@ from fedlabel.tools.faults.site_workload import SiteWorkload
 _POLL_SECONDS = 0.005
 _ROUND_POLL_SECONDS = 0.2
 _MAX_SCHEDULER_WAIT_SECONDS = 5.0
-_MAX_QUEUE_WAIT_SECONDS = 30.0
+_MAX_QUEUE_WAIT_SECONDS = 40.0
 _EARLY_ROUND_PROBABILITY = 0.2
-_WAIT_STD_COUNT = 4
 
 
 class Workload:
@@ -116,9 +115,10 @@ class Workload:
         is_early = not batch.get("is_late") and self._random.random() < _EARLY_ROUND_PROBABILITY
         if end_time == test_time and not is_early:
             steps = {site: site.iterate_steps(self._read_wait) for site in sites}
+            deadline = time.time() + _MAX_QUEUE_WAIT_SECONDS
             while sites and clocks.get_time() < end_time:
                 seconds = {site: next(steps[site], -1) for site in sites}
-                sites = _wait_for_experts([site for site in sites if seconds[site] >= 0])
+                sites = _wait_for_experts([site for site in sites if seconds[site] >= 0], deadline)
                 step_seconds = min((seconds[site] for site in sites), default=0)
                 clocks.advance_time(min(end_time, clocks.get_time() + step_seconds))
         clocks.advance_time(end_time)
@@ -139,9 +139,8 @@ class Workload:
         return 0, 0
 
 
-def _wait_for_experts(sites: list[SiteWorkload]) -> list[SiteWorkload]:
+def _wait_for_experts(sites: list[SiteWorkload], deadline: float) -> list[SiteWorkload]:
     """Return the sites that have become idle. The others have timed out."""
-    deadline = time.time() + _MAX_QUEUE_WAIT_SECONDS
     while (idle := [site for site in sites if site.is_idle()]) != sites and time.time() < deadline:
         time.sleep(_POLL_SECONDS)
     return idle
