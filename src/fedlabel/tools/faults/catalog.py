@@ -166,14 +166,14 @@ def _get_category(name: str) -> str:
 def plan_faults(names: Sequence[str], fault_count: int | None, seed: int) -> list[list[str]]:
     """Return steps with `fault_count` names in all, or else with each of `names` at least once.
 
-    A step has up to three faults, or two procedures and three faults that overlap them.
+    A step has up to three faults, or two procedures and five faults that overlap them.
     """
     generator, plan = random.Random(seed), list[list[str]]()
     overlapping = [name for name in names if name in OVERLAPPING_NAMES]
     while (not plan) if fault_count is None else fault_count > 0:
         steps, shuffled = [], sorted(generator.sample(names, len(names)), key=_get_category)
         for category, group in itertools.groupby(shuffled, _get_category):
-            size, extra_count = (2, min(3, len(overlapping))) if category == "procedure" else (3, 0)
+            size, extra_count = (2, min(5, len(overlapping))) if category == "procedure" else (3, 0)
             while step := list(itertools.islice(group, size)):
                 steps.append(step + generator.sample(overlapping, extra_count))
         for step in generator.sample(steps, len(steps)):
