@@ -4,8 +4,6 @@ import time
 from collections.abc import Iterable
 
 from fedlabel.core import codec
-from fedlabel.operations.deployment.organization import Organization
-from fedlabel.operations.deployment.setup import write_client_file
 from fedlabel.storage.node.accounts import (
     ACCOUNTS_KEY,
     FALLBACK_ACCOUNTS_KEY,
@@ -31,19 +29,19 @@ async def recover_accounts(
     token = None
     if not (are_copies_current or config.is_local_cluster):
         token, table = _revoke_tokens(table, "operator")
-    await store.commit({}, {ACCOUNTS_KEY: codec.encode(table)})
+    await store.commit({}, {ACCOUNTS_KEY: codec.encode(table), FALLBACK_ACCOUNTS_KEY: None})
     return token
 
 
-async def add_fallback_operator(config: NodeConfig, store: Store) -> None:
-    """Give client.json a new token, which alone stays valid if the copies prove to be old."""
+async def add_fallback_operator(store: Store) -> str:
+    """Return a new token, which alone stays valid if the copies prove to be old."""
     table = await read_account_table(store)
     token, fallback = _revoke_tokens(table, name := "restore-operator")
     earlier = frozenset(item.token_hash for item in table.added if item.name == name)
     table = table.merge_table(AccountTable(fallback.added, earlier, table.generation, table.key_id))
     writes = {ACCOUNTS_KEY: codec.encode(table), FALLBACK_ACCOUNTS_KEY: codec.encode(fallback)}
     await store.commit({}, writes)
-    write_client_file(Organization(config.tls.ca_file.parent), token)
+    return token
 
 
 def _revoke_tokens(table: AccountTable, operator_name: str) -> tuple[str, AccountTable]:

@@ -24,6 +24,8 @@ from fedlabel.operations.backup.pool import PoolRebuilder, SegmentSources
 from fedlabel.operations.backup.server_check import check_servers_stopped
 from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
+from fedlabel.operations.deployment.organization import Organization
+from fedlabel.operations.deployment.setup import write_client_file
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.assignments import GENERATION_KEY
 from fedlabel.services.site.erasure import Eraser
@@ -107,13 +109,15 @@ async def restore_site(
         tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable(), AccountTable)
         tables.append(await read_account_table(restore.other))
         token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
-        if not (token or config.is_local_cluster):
-            await add_fallback_operator(config, restore.staging)
+        keeps_tokens = not (token or config.is_local_cluster)
+        fallback_token = await add_fallback_operator(restore.staging) if keeps_tokens else None
         await _start_generation(restore.staging, links)
         check_servers_stopped(config)
         retired_count = await restore.write_store(
             store, manifest.sequence, replica, not is_suspended
         )
+    if fallback_token:
+        write_client_file(Organization(config.tls.ca_file.parent), fallback_token)
     frame_count = manifest.count_frames()
     recovered_count = max(0, frame_count - snapshot.manifest.count_frames())
     return RestoreResult(
@@ -197,7 +201,7 @@ async def _rebuild_pool(
     manifest = await rebuilder.manifests.read()
     if replica and (expected := replica.fingerprint_counts):
         shape = math.gcd(len(expected), manifest.shard_count), -1  # Shards may have been split.
-        actual = np.reshape(manifest.count_fingerprints(unknown_count=math.inf), shape)
+        actual = np.reshape(manifest.count_fingerprints(), shape)
         if np.any(actual.sum(axis=1) < np.reshape(expected, shape).sum(axis=1)):
             return False
     return base.suspended_at is None and all(

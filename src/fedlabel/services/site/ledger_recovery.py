@@ -70,8 +70,8 @@ async def recover_ledger(
             lambda manifest: replace(manifest, suspended_at=float(current.time))
         )
         sequence = manifest.sequence
-        if accounts := await store.get(FALLBACK_ACCOUNTS_KEY):  # They may lack revocations too.
-            await store.commit({}, {ACCOUNTS_KEY: accounts.value})
+    if tail_charge is None and (accounts := await store.get(FALLBACK_ACCOUNTS_KEY)):
+        await store.commit({}, {ACCOUNTS_KEY: accounts.value})  # They may lack revocations too.
     if tail_charge is None or not is_attested:
         ledger = replace(ledger, retired_sequence=max(sequence, ledger.pins.get_last_sequence()))
     elif tail_charge:

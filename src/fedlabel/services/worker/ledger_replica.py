@@ -43,7 +43,7 @@ class LedgerReplica(msgspec.Struct, frozen=True):
     base_position: tuple[int, int] | None = None
     """If set, the tables of `ledger` hold only the rows that have changed since then."""
     sequence: int = 0
-    fingerprint_counts: list[float] = []
+    fingerprint_counts: list[int] = []
     """Those of the pool at `sequence`. A shard that now has fewer was rolled back."""
 
     def extract_changes(self, base: "LedgerReplica") -> "LedgerReplica":

@@ -42,7 +42,7 @@ class SegmentEntry(msgspec.Struct, frozen=True, array_like=True):
     max_unit_sequence: int
     half: int | None = None
     """During a split, the half of the shard's hash range (0 or 1) that contains the segment."""
-    fingerprint_count: int | None = None
+    expired_count: int = 0
     """Releases before 0.3.0 did not record it."""
 
 
@@ -111,10 +111,12 @@ class Manifest(msgspec.Struct, frozen=True):
     def count_frames(self) -> int:
         return sum(entry.row_count for shard in self.shards for entry in shard.segments)
 
-    def count_fingerprints(self, unknown_count: float = 0) -> list[float]:
+    def count_fingerprints(self) -> list[int]:
         """Return the count of each shard. It never falls, because no fingerprint is deleted."""
-        counts = ([entry.fingerprint_count for entry in shard.segments] for shard in self.shards)
-        return [sum(unknown_count if count is None else count for count in row) for row in counts]
+        return [
+            sum(entry.hash_count - entry.expired_count for entry in shard.segments)
+            for shard in self.shards
+        ]
 
     def get_shard(self, index: int, shard_count: int) -> Shard:
         """Return segments that cover range `index` of `shard_count`, before or after a split."""
@@ -162,7 +164,7 @@ def describe_segment(segment: Segment, epoch: int, half: int | None = None) -> S
         segment.min_unit_sequence,
         segment.max_unit_sequence,
         half,
-        len(segment.fingerprints),
+        len(segment.expired.units),
     )
 
 
