@@ -39,7 +39,7 @@ _MIN_FIRST_COUNT = 150
 """Fewer first labels show no class above the noise, so small teams get up to a day for them."""
 _MAX_GRACE_SECONDS = 16_200
 """If nobody works after a deadline, it is this much later, so that the last wait can end."""
-_PLANNED_GRACE_SHARE = 0.6
+_PLANNED_GRACE_SHARE = 0.5
 """The rest is a margin for the error of a plan, which the budget does not bound for slow teams."""
 _MAX_LENGTHENED_DAYS = 4
 _LATE_PICK_DAYS = 5
