@@ -163,3 +163,14 @@ async def test_concurrent_small_uploads_share_commits(site: WorkerSite) -> None:
         np.testing.assert_array_equal(frame.features, batch.features[0])
         assert frame.group_id == (batch.group_ids and batch.group_ids[0].as_py())
     assert await site.pools[0].get_sequence() <= 10
+
+
+async def test_upload_waits_for_a_repaired_replica_instead_of_a_lost_host(site: WorkerSite) -> None:
+    await site.upload_batch(create_batch(0))
+    survivor, lost = site.workers[:2]
+    site.cluster.send_signal(lost, signal.SIGSTOP)
+    path = site.list_files(survivor)[0]
+    moved_path = path.rename(path.with_suffix(".moved"))
+    asyncio.get_running_loop().call_later(2, moved_path.rename, path)
+    async with asyncio.timeout(30):
+        await site.upload_batch(create_batch(1))

@@ -12,7 +12,7 @@ from typing import Generic, NamedTuple, TypeVar, cast
 
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.client.links import WorkerLinks
-from fedlabel.services.worker.manifest import Manifest, ManifestStore
+from fedlabel.services.worker.manifest import Manifest, ManifestStore, Shard
 from fedlabel.services.worker.messages import (
     READ_PATH,
     ProbeQuery,
@@ -28,6 +28,7 @@ HEDGE_DELAY_FACTOR = 2.0
 """A request is hedged once it has taken this multiple of the median of the other ones."""
 MAX_REPLY_MARGIN_SECONDS = 0.25
 """Workers stop this long before the deadline, so that their partial replies arrive in time."""
+_RETRY_SECONDS = 0.5
 
 T = TypeVar("T")
 
@@ -79,7 +80,7 @@ class _Request(NamedTuple):
 
 
 class _Attempt(Generic[T]):
-    """Asks each replica of each unanswered shard at most once, under one manifest."""
+    """Asks each replica of each unanswered shard, and again only while another one is silent."""
 
     def __init__(
         self, links: WorkerLinks, manifest: Manifest, read: ShardRead[T], deadline: float
@@ -88,16 +89,19 @@ class _Attempt(Generic[T]):
         self._manifest = manifest
         self._read = read
         self._deadline = deadline
-        self._shards = {
-            index: manifest.get_shard(index, read.shard_count) for index in read.list_unanswered()
-        }
+        self._retry_time = math.inf
         self._tried: defaultdict[int, set[str]] = defaultdict(set)
         self._pending: dict[asyncio.Task[list[T | None]], _Request] = {}
         self._durations: list[float] = []
 
-    async def run(self) -> None:
+    async def run(self, manifests: ManifestStore) -> None:
         try:
             while self._read.list_unanswered() and time.monotonic() < self._deadline:
+                if self._pending and time.monotonic() > self._retry_time:
+                    # A lost host never answers, and a missing file is soon repaired or unlisted.
+                    self._manifest, self._retry_time = await manifests.read(), math.inf
+                    for worker, indexes, _ in self._pending.values():
+                        self._tried.update((index, {worker}) for index in indexes)
                 self._dispatch_requests()
                 if not self._pending:
                     return
@@ -138,7 +142,7 @@ class _Attempt(Generic[T]):
         previous = self._read.workers.get(index)
         if previous is not None and previous not in excluded:
             return [previous]
-        workers = [worker for worker in self._shards[index].replicas if worker not in excluded]
+        workers = [worker for worker in self._get_shard(index).replicas if worker not in excluded]
         return [worker for worker in workers if worker not in self._links.suspected] or workers
 
     async def _send_request(self, worker: str, indexes: list[int]) -> list[T | None]:
@@ -155,12 +159,15 @@ class _Attempt(Generic[T]):
         except UnavailableError:
             return [None] * len(indexes)
 
+    def _get_shard(self, index: int) -> Shard:
+        return self._manifest.get_shard(index, self._read.shard_count)
+
     def _create_task(self, index: int) -> ShardTask:
         query = self._read.queries[index]
         # Segments without rows accumulate over the years, and only deduplication reads them.
         needs_hashes = isinstance(query, ProbeQuery)
         entries = [
-            entry for entry in self._shards[index].segments if entry.row_count or needs_hashes
+            entry for entry in self._get_shard(index).segments if entry.row_count or needs_hashes
         ]
         return ShardTask(index, self._manifest.list_file_names(entries), query)
 
@@ -168,6 +175,8 @@ class _Attempt(Generic[T]):
         if all(result is not None for result in results):
             self._durations.append(time.monotonic() - request.start_time)
             self._links.suspected.discard(request.worker)
+        else:
+            self._retry_time = time.monotonic() + _RETRY_SECONDS
         for index, result in zip(request.indexes, results, strict=True):
             if result is not None and index not in self._read.results:
                 self._read.results[index] = result
@@ -193,7 +202,7 @@ class ShardReader:
         """Return the results in shard order, omitting shards that no replica answered in time."""
         deadline = time.monotonic() + read.timeout_seconds
         while True:
-            await _Attempt(self._links, manifest, read, deadline).run()
+            await _Attempt(self._links, manifest, read, deadline).run(self.manifests)
             unanswered = read.list_unanswered()
             if not unanswered or time.monotonic() >= deadline:
                 return read.list_results()

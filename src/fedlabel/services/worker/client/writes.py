@@ -21,6 +21,8 @@ from fedlabel.storage.pool.segment import Segment
 MIN_STRAGGLER_TIMEOUT_SECONDS = 0.5
 STRAGGLER_TIMEOUT_FACTOR = 3.0
 """After the first acknowledgement, other replicas get this multiple of the time that it took."""
+_HANDSHAKE_SECONDS = 0.15
+"""A cancelled request closes its connection, so a straggler needs a new one to recover."""
 
 T = TypeVar("T")
 
@@ -42,6 +44,8 @@ class SegmentWriter:
     def __init__(self, links: WorkerLinks, hints: SegmentStorage) -> None:
         self._links = links
         self._hints = hints
+        self._stragglers: set[str] = set()
+        """The workers that did not acknowledge their last write. A slow read does not count."""
 
     async def write_segment(
         self, manifest: Manifest, index: int, segment: Segment, half: int | None = None
@@ -109,7 +113,7 @@ class SegmentWriter:
         call: Callable[[str], Coroutine[Any, Any, T]],
         min_straggler_timeout: float,
     ) -> dict[str, T]:
-        """Return at least one reply, keyed by worker. Suspected workers get no minimum timeout."""
+        """Return at least one reply, keyed by worker. Known stragglers get a shorter timeout."""
         start_time = time.monotonic()
         pending = {asyncio.create_task(call(worker)): worker for worker in replicas}
         replies: dict[str, T] = {}
@@ -117,8 +121,8 @@ class SegmentWriter:
         try:
             while pending:
                 timeout = STRAGGLER_TIMEOUT_FACTOR * (time.monotonic() - start_time)
-                if not self._links.suspected.issuperset(pending.values()):
-                    timeout = max(timeout, min_straggler_timeout)
+                is_known = self._stragglers.issuperset(pending.values())
+                timeout = max(timeout, _HANDSHAKE_SECONDS if is_known else min_straggler_timeout)
                 finished, _ = await asyncio.wait(
                     pending,
                     timeout=timeout if replies else None,
@@ -136,6 +140,7 @@ class SegmentWriter:
         finally:
             for task in pending:
                 task.cancel()
+        self._stragglers = self._stragglers.union(replicas) - replies.keys()
         if not replies:
             raise UnavailableError(f"no replica stored the segment: {'; '.join(errors)}")
         return replies
