@@ -69,6 +69,18 @@ A margin of 1.4 still left 6 of 160 batches above 1.55 times the limit. Picks no
 labels, which left none of 160, with a margin of 1.25. The first batches assume a higher purity, because ten
 labels of a common defect once made 168 of a candidate's 168 picks positive.
 
+## The low class limit locked itself in
+
+The first suite run after these changes still lost with uneven teams: `fashion` had 64, and 130 labels of its
+commonest defect after 14 days. Neither harness could show why, because both fix the class limit. The real
+planner offers a trade, such as 817 picks with 8 of a class, or 637 with 60. After three days, the learner took
+the second only if a young component got 1.5% of the labels. Under a limit of 8 no component can, so one slow
+day ended learning for good. The same run of `glitches` ended at 56 or 79, depending on that day.
+
+The threshold is now below what the lowest limit allows, and the first 30 days use the high limit until every
+class has 200 labels. I stopped that suite run and started again. By then I had seen one seed of the unseen
+scenarios, but the diagnosis used only `fashion`, `nonlinear` and `glitches`.
+
 ## Negatives and gradients
 
 | Change (replay) | Embeddings and `manifold` | Synthetic | Tables of 9 and 16 features | Kept |

@@ -51,6 +51,15 @@ def count_class_picks(run, labels, round_count, limits, **options):
     return np.array(counts), np.array(class_limits)
 
 
+def test_class_with_few_labels_keeps_the_high_limit():
+    features, labels = draw_defects(20_000, feature_count=48, severity=3)
+    limits = PickLimits(800, np.array([96.0, 60]), np.array([1 / 9, 0]))
+    run = LearnerRun(features, labels)
+    for _ in range(6):
+        run.run_round(limits, days=2)
+        assert run.forecast.exclusive_count > 5 * limits.compute_exclusive_limit(800)
+
+
 def compute_spare_count(limits):
     """A site's capacity leaves three standard deviations of its load unused."""
     return 3 * limits.site_capacities[0] ** 0.5

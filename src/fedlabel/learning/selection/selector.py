@@ -39,9 +39,8 @@ MAX_UNRESOLVED_SHARE = 0.4
 """The calibration is repeated while more picks have an imprecise threshold."""
 MIN_COUNT_SHARE = 0.6
 """While a class is being learned, a release shrinks this far if that raises the class limit."""
-INITIAL_DAY_COUNT = 3
-MIN_LABEL_RATE = 30
-"""After those days, a class is being learned while a young component grows at this rate."""
+MIN_LABEL_RATE = 12
+"""A young component that grows at this rate is being learned. The lowest class limit allows it."""
 MIN_FIRST_UNIT_COUNT = 60
 """Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
 _RAMP_START_SHARE = 0.3
@@ -220,7 +219,9 @@ class Selector:
         class_limits = np.array([limits.compute_exclusive_limit(count) for count in counts])
         is_young = components.label_counts < parameters.sufficient_label_count
         is_learning = np.any(is_young & (components.label_rates > MIN_LABEL_RATE))
-        is_learning |= context.age_days < INITIAL_DAY_COUNT
+        if context.age_days < self._settings.unit_lifetime_days:
+            class_counts = np.bincount(components.classes, components.label_counts)[1:]
+            is_learning |= class_counts.min() < parameters.sufficient_label_count
         return float(counts[np.argmax(class_limits >= 0.95 * is_learning * class_limits.max())])
 
 
