@@ -18,12 +18,14 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     mark_labels_published,
 )
-from fedlabel.services.site.cancellation import find_cancelled_batches
+from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
+from tests.support.protocol import create_alliance
+from tests.support.restores import list_trained_units
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -194,6 +196,35 @@ async def test_failed_import_counts_as_a_cancellation_although_every_pick_was_an
     store.remaining_commit_count = math.inf
     await queue.importer.wait_until_idle()
     assert (await find_cancelled_batches(store, [pick])).tolist() == [0]
+
+
+async def test_import_that_races_with_the_experts_answer_cancels_nothing():
+    store, frame = InterruptedStore(), create_frame(0)
+    queue = LabelingQueue(store)
+    pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
+    await create_assignments(store, [pick])
+    await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 0)
+    assert await queue.import_labels([(frame, 1)]) == 1
+    stored = await queue.get_assignment(pick.assignment_id)
+    assert (stored.label, [item.label for item in stored.history]) == (1, [0])
+    assert (await find_cancelled_batches(store, [pick])).tolist() == [-1]
+
+
+async def test_failed_import_for_a_later_release_leaves_no_label_of_the_batch_out():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    old = await site.queue.save_label((await site.queue.claim("x")).assignment_id, "x", None)
+    await alliance.finish_queues()
+    for _ in range(2):
+        await alliance.run_next_round()
+    labels = (await alliance.finish_queues())["a"]
+    assert len({item.round_index for item in labels}) == 2
+    await record_failed_import(site.store, [old, max(labels, key=lambda item: item.round_index)])
+    labels.append(await correct_label(site.store, Correction(old.assignment_id, 1, "operator", 0)))
+    assert (await alliance.run_next_round()).model_version
+    records = await site.participant.log.list_retained_records(0, site.participant.log.record_count)
+    assert list_trained_units(records) >= {item.frame.unit for item in labels}
 
 
 async def test_correction_by_another_frame_changes_only_the_features_of_its_class():

@@ -117,7 +117,7 @@ class Ledger(msgspec.Struct, frozen=True):
         They then add up to half of the norm that the training budget allows, so two sets differ by
         at most that budget. A label that comes after the batch's first sum gets nothing.
         """
-        is_shared = batches == public.batch.first_round_index
+        is_shared = batches >= public.batch.first_round_index
         is_shared &= not self.labels.find_rows(labels.units[is_shared])[1].any()
         share = _get_budget(public, Purpose.TRAINING) // max(1, 2 * int(is_shared.sum())) ** 2
         charges = np.maximum(0, labels.limits - is_shared * share)

@@ -18,6 +18,7 @@ from fedlabel.services.site.assignments import (
     update_assignments,
 )
 from fedlabel.services.site.progress import WAIT_KEY, list_indexed_ids
+from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import Store, iterate_items
 
 _CANCELLATION_PREFIX = "labeling/cancellations/"
@@ -49,9 +50,10 @@ async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
 
 async def record_failed_import(store: Store, records: Sequence[Assignment]) -> None:
     """A failed import cancels its picks. It counts so even if the experts had answered them all."""
-    picks = [item for item in records if item.round_index is not None and not item.was_published]
-    if picks:
-        first, last = (select(item.round_index or 0 for item in picks) for select in (min, max))
+    first_index = (await open_site_log(store).refresh()).public.batch.first_round_index
+    rounds = [item.round_index for item in records if item.round_index is not None]
+    if rounds := [index for index in rounds if index >= first_index]:
+        first, last = min(rounds), max(rounds)
         # This key precedes an operator's, which covers the whole batch and so must prevail.
         key = f"{_CANCELLATION_PREFIX}-{first:012d}-{last:012d}"
         await store.commit({}, {key: codec.encode((first, last))})

@@ -87,12 +87,17 @@ class LabelImporter:
             is_created[assignment_id] = old.state in UNANSWERED_STATES or old.import_id == import_id
             if is_created[assignment_id]:
                 return replace(old, frame=frame, state="labeled", label=label, import_id=import_id)
-            if is_contradicted(old, frame, label):
+            if not is_contradicted(old, frame, label):
+                return None
+            if old.round_index is None:
                 raise ConflictError(
                     f"nothing was imported, because frame_id {frame.frame_id!r} got another "
                     "answer during the import; repeat the import"
                 )
-            return None
+            # The expert has answered meanwhile. A failure would count as a cancellation.
+            is_created[assignment_id], time = True, old.claimed_at or 0
+            new = apply_correction(old, Correction(assignment_id, label, "import", time, frame))
+            return new and replace(new, import_id=import_id)
 
         assignment_ids = sorted(rows.keys() | corrections_by_id.keys())
         if not assignment_ids:

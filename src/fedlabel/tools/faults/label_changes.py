@@ -65,8 +65,7 @@ class LabelChanges:
                 LabelSave(start, end, self._site, assignment_id, label, True, is_trainable)
             )
         except ConflictError as error:
-            is_documented = "during the import" in str(error) or "privacy budget" in str(error)
-            if not (is_documented and "state" in item):
+            if not ("privacy budget" in str(error) and "state" in item):
                 raise
 
     def _send(self, item: JsonObject, name: str, client: Client) -> bool:
