@@ -19,7 +19,7 @@ from fedlabel.services.site.assignments import (
     mark_labels_published,
 )
 from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
-from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.corrections import Correction, classify_training, correct_label
 from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
@@ -179,6 +179,7 @@ async def test_rolled_back_import_leaves_its_picks_cancelled_and_can_be_repeated
     await queue.importer.wait_until_idle()
     assert [item.state for item in (await queue.list_assignments())[0]] == ["cancelled"] * 3
     assert (await find_cancelled_batches(store, picks)).tolist() == [0] * 3
+    assert await classify_training(store, picks, LabelAccounts()) == ["none"] * 3
     assert await queue.claim("expert") is None
     assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
     assert (await queue.get_counts()).unpublished_count == 3

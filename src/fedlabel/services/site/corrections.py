@@ -1,6 +1,6 @@
 """An operator's changes to saved answers. A corrected label enters the next training round."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -23,6 +23,7 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     resolve_imports,
 )
+from fedlabel.services.site.cancellation import find_cancelled_batches
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.text import TextColumn
@@ -44,13 +45,20 @@ class Correction(NamedTuple):
     """The frame of the group that shows `label`. The default is the stored one."""
 
 
-def classify_training(assignment: Assignment, accounts: LabelAccounts) -> Training:
-    """Return how much of its training budget the unit of `assignment` has left for a new label."""
+async def classify_training(
+    store: Store, assignments: Sequence[Assignment], accounts: LabelAccounts
+) -> list[Training]:
+    """Return how much of its training budget each unit has left for a new label."""
+    pairs = zip(assignments, await find_cancelled_batches(store, assignments), strict=True)
+    return [_classify_unit(item, accounts, is_cancelled=batch >= 0) for item, batch in pairs]
+
+
+def _classify_unit(assignment: Assignment, accounts: LabelAccounts, is_cancelled: bool) -> Training:
     if assignment.is_retired or not len(assignment.frame.features):
         return "none"
     (row,), (is_active,) = accounts.find_rows(np.array([assignment.frame.unit], np.uint64))
     if not is_active:
-        return "none" if assignment.was_published else "full"
+        return "none" if assignment.was_published or is_cancelled else "full"
     has_budget = accounts.charges[row] < (1 - _MIN_USEFUL_SHARE) * accounts.limits[row]
     return "partial" if has_budget else "none"
 

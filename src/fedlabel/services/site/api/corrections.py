@@ -94,7 +94,7 @@ class CorrectionApi(SiteApi):
         correction = Correction(assignment_id, label, account.name, services.clock())
         corrected = await correct_label(services.store, correction)
         state = await services.participant.log.refresh()
-        training = classify_training(corrected, state.ledger.labels)
+        (training,) = await classify_training(services.store, [corrected], state.ledger.labels)
         message = _TRAINING_MESSAGES[training]
         if version := corrected.first_model_version:
             message = f"The label is unchanged. Model version {version} already includes it."

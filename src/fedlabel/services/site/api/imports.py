@@ -90,7 +90,9 @@ class ImportApi(SiteApi):
         labeled = [row[0] for row in changed] + [
             item for item in stored if item.state == "cancelled"
         ]
-        untrainable_count = sum(classify_training(item, accounts) == "none" for item in labeled)
+        untrainable_count = (await classify_training(services.store, labeled, accounts)).count(
+            "none"
+        )
         return LabelImportResult(
             imported_count,
             duplicate_count,
