@@ -51,6 +51,7 @@ for _name in "on-call", "sittings", "rationed":
     SCENARIOS[f"{_name}-small-pool"] = set_pool_share(_scenario, 0.027)
     for _count in 1, 2, 6, 8:
         SCENARIOS[f"{_name}-sick-{_count}"] = add_absence(_scenario, _count, range(1, 3))
+SCENARIOS["absent"] = add_absence(SCENARIOS["on-call"], 8, range(1, 8))
 SCENARIOS["around-the-clock"] = add_shifts(SCENARIOS["on-call"], [0] * 9, duration_hours=24)
 SCENARIOS["overlap"] = add_shifts(SCENARIOS["on-call"], [6, 10] * 4 + [6])
 

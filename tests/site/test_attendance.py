@@ -19,6 +19,7 @@ from tests.support.protocol import MIDNIGHT
     [
         "on-call-sick",
         "on-call-17-sick",
+        "on-call-sick-6",
         "sittings-sick",
         "rationed-sick",
         "sick-small",
@@ -34,12 +35,22 @@ def test_reduced_team_is_late_with_and_without_a_defect_and_then_catches_up(sett
 
 @pytest.mark.parametrize(
     ("present_count", "unattended_count", "day_count", "is_expected_to_finish"),
-    [(8, 0, 1, True), (6, 0, 1, False), (6, 2, 1, False), (6, 0, 2, True), (2, 0, 1, True)],
+    [
+        (8, 0, 1, True),
+        (6, 0, 1, False),
+        (6, 2, 1, False),
+        (6, 0, 2, True),
+        (2, 0, 1, True),
+        (1, 0, 5, True),
+    ],
 )
 async def test_site_waits_while_its_experts_could_finish_only_some_planned_loads(
     present_count, unattended_count, day_count, is_expected_to_finish
 ):
-    """Each of 8 experts has 40 labels a day. The site expects 200 picks, or 240 with a defect."""
+    """Each of 8 experts has 40 labels a day. The site expects 200 picks, or 240 with a defect.
+
+    After the first day no frame arrives, so all pages are unattended.
+    """
     members = tuple(Member(name, name, expert_count=8, shifts=(Shift(0, 8, 8),)) for name in "abc")
     releases = (Release(MIDNIGHT, Forecast(600, 60, 0, 0)),)
     batch = Batch(0, MIDNIGHT, is_timed=True, is_closed=False, releases=releases)
@@ -52,7 +63,9 @@ async def test_site_waits_while_its_experts_could_finish_only_some_planned_loads
     for midnight in range(MIDNIGHT, MIDNIGHT + day_count * 86_400, 86_400):
         for time in range(midnight, midnight + 3600, 100):
             for index in range(present_count + unattended_count):
-                await queue.claim(str(index), time, is_unattended=index >= present_count)
+                await queue.claim(
+                    str(index), time, is_unattended=index >= present_count or midnight > MIDNIGHT
+                )
     test = BarrierQuery(midnight + 8 * 3600, is_timed=True)
     progress = await read_progress(store, public, "a", test)
     assert test.is_finished(progress, 18) == is_expected_to_finish

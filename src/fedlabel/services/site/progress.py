@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from collections import Counter
 from statistics import median_low
 
 import msgspec
@@ -10,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.federation import SECONDS_PER_DAY, Member, PrivacySettings
+from fedlabel.core.federation import Member, PrivacySettings
 from fedlabel.core.mechanisms.barrier import (
     BarrierQuery,
     QueueProgress,
@@ -58,7 +57,6 @@ _MAX_RESPONSE_SECONDS = 660
 _RESPONSE_WEIGHT = 0.25
 _MIN_RESPONSE_RATE = 0.5
 _MIN_OFF_CALL_DAYS = 0.95
-_MAX_BACKLOG_DAYS = 60
 
 
 class _AnswerTime(msgspec.Struct, frozen=True, order=True):
@@ -87,9 +85,7 @@ class _Wait(msgspec.Struct, frozen=True):
     """On call, the slots that the planned picks of a defect's only holder would take."""
     response_rate: float = 0.4
     """A moving average over earlier releases of whether the experts on call responded in time."""
-    is_late: bool = False
-    backlog_counts: tuple[tuple[int, int], ...] = ()
-    """The result of `_count_backlog_answers` at the release."""
+    deadline: int = 0
     release_revision: int = 0
     """The first empty claim sets it, and scales `slot_seconds`."""
     intervals: dict[str, list[tuple[float, float]]] = {}
@@ -136,15 +132,13 @@ async def create_release_writes(
         pick_allowance,
         paced_seconds,
         reserved_count,
-        is_late=batch.is_late,
+        deadline=batch.deadline,
     )
     if previous:
-        wait = replace(
-            wait,
-            response_rate=_update_response_rate(member, previous, answers),
-            backlog_counts=tuple(_count_backlog_answers(previous, answers, time).items()),
-        )
-    load_writes = await create_load_writes(store, public, member, is_continued=bool(previous))
+        wait = replace(wait, response_rate=_update_response_rate(member, previous, answers))
+    load_writes = await create_load_writes(
+        store, public, member, previous.deadline if previous else None
+    )
     return {WAIT_KEY: codec.encode(wait), **load_writes}
 
 
@@ -237,7 +231,7 @@ async def _read_wait(store: Store) -> tuple[_Wait | None, list[_AnswerTime]]:
 def _update_response_rate(member: Member, wait: _Wait, answers: list[_AnswerTime]) -> float:
     """Return `wait.response_rate` with the experts' response to the last release."""
     # A late team may have stopped at its daily total, at a time that depends on its picks.
-    if wait.is_late and wait.response_rate >= _MIN_RESPONSE_RATE:
+    if wait.received_at >= wait.deadline and wait.response_rate >= _MIN_RESPONSE_RATE:
         return wait.response_rate
     claims = [(own[0][0], expert) for expert, own in wait.intervals.items()]
     claims += [(item.claimed_at, item.expert) for item in answers]
@@ -248,19 +242,6 @@ def _update_response_rate(member: Member, wait: _Wait, answers: list[_AnswerTime
     return wait.response_rate + _RESPONSE_WEIGHT * (has_responded - wait.response_rate)
 
 
-def _count_backlog_answers(wait: _Wait, answers: list[_AnswerTime], time: int) -> dict[int, int]:
-    """Count a late site's answers of today, and of each UTC day that ended with queued frames."""
-    counts = Counter(dict(wait.backlog_counts))
-    counts.update(int(item.claimed_at // SECONDS_PER_DAY) for item in answers if wait.is_late)
-    idle_time = min((own[0][0] for own in wait.intervals.values()), default=time)
-    idle_day, today = idle_time // SECONDS_PER_DAY, time // SECONDS_PER_DAY
-    return {
-        day: count
-        for day, count in counts.items()
-        if day > today - _MAX_BACKLOG_DAYS and not idle_day <= day < today
-    }
-
-
 def _count_days(member: Member, wait: _Wait, time: float) -> float:
     return float(compute_working_days(member, wait.received_at, np.array([time])).item())
 
@@ -268,14 +249,17 @@ def _count_days(member: Member, wait: _Wait, time: float) -> float:
 async def _lacks_attendance(
     store: Store, member: Member, wait: _Wait, answers: list[_AnswerTime], time: int
 ) -> bool:
-    backlog_counts = _count_backlog_answers(wait, answers, time)
     if not member.hourly_label_capacity:
         wait_label_count = wait.max_count * wait.slot_seconds / compute_paced_slot_seconds(member)
-        return await is_understaffed(store, member, time, backlog_counts, wait_label_count)
+        return await is_understaffed(store, member, time, wait.received_at, wait_label_count)
     # Experts who do not respond to releases reach their capacity only in a whole working day.
     is_on_call = _update_response_rate(member, wait, answers) >= _MIN_RESPONSE_RATE
     is_too_early = not is_on_call and _count_days(member, wait, time) < _MIN_OFF_CALL_DAYS
-    return is_too_early or await is_understaffed(store, member, time, backlog_counts, 0)
+    # After the deadline, experts may stay away because the site has reached its daily total.
+    count_times = {wait.deadline, max(wait.deadline, wait.received_at)}
+    return is_too_early or any(
+        [await is_understaffed(store, member, time, item, 0) for item in count_times]
+    )
 
 
 async def read_progress(
