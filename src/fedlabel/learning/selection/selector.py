@@ -39,8 +39,8 @@ MAX_UNRESOLVED_SHARE = 0.4
 """The calibration is repeated while more picks have an imprecise threshold."""
 MIN_COUNT_SHARE = 0.6
 """While a class is being learned, a release shrinks this far if that raises the class limit."""
-MIN_LABEL_RATE = 12
-"""A young component that grows at this rate is being learned. The lowest class limit allows it."""
+LABEL_RATE_RANGE = (12, 30)
+"""A young component is being learned at half the rate that the low limit allows, within these."""
 MIN_FIRST_UNIT_COUNT = 60
 """Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
 _RAMP_START_SHARE = 0.3
@@ -218,7 +218,9 @@ class Selector:
         counts = limits.max_count * min(share, 1) * np.linspace(1, MIN_COUNT_SHARE, 21)
         class_limits = np.array([limits.compute_exclusive_limit(count) for count in counts])
         is_young = components.label_counts < parameters.sufficient_label_count
-        is_learning = np.any(is_young & (components.label_rates > MIN_LABEL_RATE))
+        allowed_rate = parameters.epoch_label_count * class_limits[0] / counts[0]
+        min_rate = np.clip(allowed_rate / 2, *LABEL_RATE_RANGE)
+        is_learning = np.any(is_young & (components.label_rates > min_rate))
         if context.age_days < self._settings.unit_lifetime_days:
             class_counts = np.bincount(components.classes, components.label_counts)[1:]
             is_learning |= class_counts.min() < parameters.sufficient_label_count
