@@ -6,6 +6,7 @@ import shutil
 import signal
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
@@ -22,6 +23,8 @@ from fedlabel.tools.faults.testbed import Testbed
 
 _OLD_DISK_AGE_SECONDS = 2.0
 _COPY_DIRECTORY_NAME = "old-data"
+
+_pause_counts, _pause_lock = Counter[int](), threading.Lock()
 
 
 class Target:
@@ -79,16 +82,19 @@ def kill_nodes(target: Target) -> AbstractContextManager[None]:
 
 @contextmanager
 def _pause_processes(pids: frozenset[int]) -> Iterator[None]:
-    def send_signal(signal_number: int) -> None:
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+    """A process continues only when every fault and disk copy that has paused it has ended."""
 
-    send_signal(signal.SIGSTOP)
+    def change_counts(change: int) -> None:
+        for pid in pids:
+            with _pause_lock, contextlib.suppress(ProcessLookupError):
+                _pause_counts[pid] += change
+                os.kill(pid, signal.SIGSTOP if _pause_counts[pid] else signal.SIGCONT)
+
+    change_counts(1)
     try:
         yield
     finally:
-        send_signal(signal.SIGCONT)
+        change_counts(-1)
 
 
 def pause_nodes(target: Target) -> AbstractContextManager[None]:
@@ -142,7 +148,7 @@ def add_latency(target: Target) -> AbstractContextManager[None]:
 
 def copy_disks(target: Target) -> None:
     """Take a snapshot of the nodes' data directories, all at one instant."""
-    with pause_nodes(target):
+    with target.testbed.change_nodes(), pause_nodes(target):  # No node may restart meanwhile.
         for name in target.nodes:
             directory = target.cluster.configs[name].data_directory
             copy_directory = directory.with_name(_COPY_DIRECTORY_NAME)
