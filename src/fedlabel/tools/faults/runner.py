@@ -151,7 +151,7 @@ class FaultRunner:
         """Run the procedures of `names` concurrently, and meanwhile its faults in turn."""
         testbed, procedure_names = self._testbed, [name for name in names if name in PROCEDURES]
         testbed.wait_for_activity()
-        with ThreadPoolExecutor(len(procedure_names)) as executor:
+        with ThreadPoolExecutor(len(procedure_names)) as executor, self._record_failure():
             for name in names:
                 if name in PROCEDURES:
                     executor.submit(self._run_procedure, name)
@@ -163,9 +163,15 @@ class FaultRunner:
                 time.sleep(self._random.uniform(0, _MAX_PROCEDURE_DELAY_SECONDS) / len(names))
 
     def _run_procedure(self, name: str) -> None:
-        try:
+        with self._record_failure():
             start_time, site = time.time(), PROCEDURES[name](self._operator)
             self._record(Fault(start_time, time.time(), name, site))
+
+    @contextlib.contextmanager
+    def _record_failure(self) -> Iterator[None]:
+        """An error ends the waits of all other threads too."""
+        try:
+            yield
         except Exception as error:
             self._testbed.has_failed = True
             if not isinstance(error, StallError):

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
-from fedlabel.errors import UnavailableError
+from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.clients import StallError
@@ -61,7 +61,10 @@ class Testbed:
         """Afterwards, put proxies in front of new nodes, and forget the removed ones."""
         with self._node_lock:
             yield
-            self.cluster.reload_files()
+            try:
+                self.cluster.reload_files()
+            except (InvalidInputError, OSError):  # `worker remove` has just deleted a node.
+                self.cluster.reload_files()
             move_listeners(self.cluster)
             self.network.update_listeners()
             self.clocks.advance_time()
