@@ -103,3 +103,49 @@ What went wrong:
 Rounds with five exchanges took 4.3 s at the start and 4.4 to 4.5 s some 45 rounds later, with congestion windows
 of 54 to 264 packets early in the run. So the rise from 2.8 to 3.7 s did not recur. Forty-five bursts over
 emulated links showed no steady rise either (`sum-traffic.md`). Its cause remains unknown.
+
+# The run with destroyed hosts
+
+`docs/performance.md` has the figures. The clients now record the fault checker's events, so the whole checker
+reads the 360M deployment itself. It gets each paying unit's upload from the workers, and one stand-in for all
+other units of an upload, instead of reading 100 GB of segments.
+
+## The 56 picks
+
+They were a fault of the check. Each host scanned the shards whose first replica it held, and the hosts that were
+cut off reported nothing. In the old logs, all 56 are at those three sites in rounds without that host's report,
+and no pick of the second scan was missing from a round. Now every host scans each replica that it has complete.
+
+The new run had no difference in rounds 1 to 139 and 158 to 170. Some picks of rounds 140 to 142 are unconfirmed,
+because the destroyed hosts took their last output with them. After the loss, 21 of 471 picks were unconfirmed,
+and again none was missing. That a survivor could not confirm them exposed the next fault.
+
+## Two faults in uploads
+
+Only 75% of the picks were confirmed by both replicas, even before the loss, so replicas often lacked a new
+segment. From the code: a hedged read marks a worker as suspected, the upload process has no heartbeat that would
+clear the mark, and a write to a suspected worker is cancelled almost at once. Writes now keep their own list of
+stragglers. That was not measured again on separate hosts.
+
+Two uploads took 37 and 62 s. The surviving replicas lacked a segment for a moment, so the probe went to the
+destroyed worker and waited for its timeout. A read now asks the others again every 0.5 s while one replica is
+silent. A test with a stopped worker reproduces the wait in release 0.2.0.
+
+## The slowdown
+
+It recurred: ordinary rounds went from 4.3 s to between 5 and 7 s within 50 rounds, with no overrun and an idle
+coordinator. `ss -ti` showed the cause. On three of ten links, BBR estimated 0.2 to 0.3 Mbit/s with a window of
+10 to 12 packets, against 2 to 18 Mbit/s on the others. Between rounds a link carries only heartbeats, the estimate
+decays, and each exchange waits for the slowest site to receive 240 KB. The first run's windows of 4 to 14 packets
+fit the same explanation. My emulation in `sum-traffic.md` had missed it, and had wrongly ruled out new connections.
+
+A site now opens a new connection at the first step of each round, and closes the old one once it is idle. The
+handshake fits in the barrier's hold. Ordinary rounds then took 4.6 to 4.9 s, of which about 0.3 s is slow start.
+Only 13 such rounds ran. Compressing the entry would save 19 of the 242 KB, since masked vectors are random.
+
+## Mistakes
+
+I restarted both remaining store members of the three damaged sites at once, to install that change. As the
+runbook says, they then wait for the third, so one round took 155 s until I used the override. The checker covers
+that period too. The hosts' processes were frozen about 1.4 s after a tick and destroyed a second later. The scan
+itself runs before the tick, so the loss hit the learner step instead.

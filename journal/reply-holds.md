@@ -46,3 +46,43 @@ the low priority of merge threads, which can keep a worker's GIL while they wait
 
 A review found that a coordinator could reset the factor, and empty the prefetch's cache, by skipping round
 indexes. Both are fixed. It can still provoke overruns, as `docs/privacy.md` says.
+
+## Closing the leak
+
+Before any result, "overloaded" was defined as twice as many busy loops as cores, each in its own session. I
+logged each step's time before and after its append. These are p50 and the maximum in seconds, for three sites on
+4 cores, with the backoff disabled:
+
+| Step, overloaded | Computation | Storing |
+|---|---|---|
+| Prepare | | 0.11, 0.27 |
+| Barrier | 0.10, 0.22 | 0.11, 0.22 |
+| Calibration without a prefetch | 0.10, 0.88 | 0.13, 0.79 |
+| Reservation | 0.07, 0.25 | 0.10, 0.22 |
+| Commit | 0.09, 0.31 | 0.07, 0.14 |
+
+A refit's sums took up to 6 s even without the busy loops, against a hold of 0.87 s. The audit admits uploads in
+every round, which voids their prefetch.
+
+| Option | Evidence | Verdict |
+|---|---|---|
+| A thread or process for the uplink, against late timers | My first suspect. The busy site's replies were -1.5 to 4 ms later in 96 trials, and under 0.3 ms in 1,590. | Not needed |
+| Normal priority for merge threads | Learner overruns at the busy and the idle site: 20 and 3, against 13 and 7 with low priority, in 88 trials each | No gain |
+| Pausing uploads during a round | They would wait nearly 5 s | Not built |
+| Holds by kind of query, with 4 s for an uncached refit | 6 learner steps stood out in 1,590 quiet trials | Chosen |
+| A factor from the load average | It read 9.3 on 4 cores that were 30% idle, probably from threads in fsync | Built and dropped |
+| A factor of 4 at 95% CPU utilization | Off on the quiet machines, and on from round 1 or 2 on the overloaded ones | Chosen |
+| A factor from each step's own duration | It would depend on the site's data | Rejected |
+
+The classifier also got a feature that marks overruns relative to a server's own prepare time. It scored 50.3%
+on quiet machines and 46.4% on overloaded ones; `docs/audits.md` has the intervals. The changes were not
+audited one at a time. On these machines the old holds, without a backoff, gave 67% to 70% in three runs of 30
+trials, and 46% to 54% in four sets of shorter runs, so the old figure was not reproduced reliably.
+
+The audit's logs led to two more changes, which were not audited again. Most quiet overruns were commits of 150
+picks, so holds now grow with the public size of the batch. Under overload, the `cells` sums took 20 to 80 s and
+overran on every machine. Both servers of each site were also running prefetches that the admission had voided,
+so those are now skipped. The standby coordinator adds to that load, because it repeats any request that is held
+for over 3 s. That is not fixed.
+
+The backoff now recovers after 96 rounds instead of 336, since two brief faults doubled round times for a week.

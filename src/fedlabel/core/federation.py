@@ -123,7 +123,7 @@ class TimingSettings(_Settings, frozen=True):
     step_reply_seconds: float = 0.025
     """The same for every other step. Zero disables a delay."""
     max_hold_factor: float = 8.0
-    """Limits how far a slow site server lengthens the holds of scheduled rounds."""
+    """Caps the factor of the holds of scheduled rounds. Below 1, it weakens their protection."""
 
     def __post_init__(self) -> None:
         _check_range("round_seconds", self.round_seconds, 1, SECONDS_PER_DAY)

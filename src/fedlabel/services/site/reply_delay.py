@@ -57,7 +57,7 @@ class HoldBackoff:
     """Lengthens all holds of a server whose host is overloaded, or that keeps overrunning them.
 
     An overrun shows that the site was busy in that round. `factor` shows only overruns that the
-    coordinator has seen, and a CPU saturation that has outlasted several rounds.
+    coordinator has seen, and a CPU saturation throughout the recent rounds of this server.
     """
 
     def __init__(self) -> None:
