@@ -50,10 +50,11 @@ async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
 
 async def record_failed_import(store: Store, records: Sequence[Assignment]) -> None:
     """A failed import cancels its picks. It counts so even if the experts had answered them all."""
-    first_index = (await open_site_log(store).refresh()).public.batch.first_round_index
+    public = (await open_site_log(store).refresh()).public
+    first = public.batch.first_round_index
     rounds = [item.round_index for item in records if item.round_index is not None]
-    if rounds := [index for index in rounds if index >= first_index]:
-        first, last = min(rounds), max(rounds)
+    if max(rounds, default=-1) >= first:
+        last = max(*rounds, public.round_index)  # The whole batch, so that no pick sets the range.
         # This key precedes an operator's, which covers the whole batch and so must prevail.
         key = f"{_CANCELLATION_PREFIX}-{first:012d}-{last:012d}"
         await store.commit({}, {key: codec.encode((first, last))})
