@@ -163,3 +163,11 @@ def test_init_can_be_repeated(tmp_path, effect_index):
     assert kill_command(effect_index, *line.split())
     invoke_command(line)
     assert (tmp_path / "ca.pem").read_text() in (tmp_path / "a.member.toml").read_text()
+
+
+def test_repeated_worker_add_puts_no_second_worker_on_its_port(tmp_path):
+    invoke_command(f"site init --directory {tmp_path} --name a --host localhost --experts 3")
+    worker_count = len(list(tmp_path.glob("nodes/*worker*")))
+    for _ in range(2):
+        invoke_command(f"worker add --directory {tmp_path} --port 12345")
+    assert len(list(tmp_path.glob("nodes/*worker*"))) == worker_count + 1

@@ -54,10 +54,16 @@ def add_worker(organization: Organization, host: str | None, port: int | None = 
             raise InvalidInputError("omit --host: a single-host site's workers bind to loopback")
         host = host or LOOPBACK_HOST
         _delete_unconfigured_workers(organization)
+        configs = {node.name: node for node in organization.read_configs()}
+        for peer in current.workers + current.removed_workers + server.servers:
+            if (peer.address.host, peer.address.port) == (host, port):
+                if peer in current.workers:  # The command is being repeated.
+                    return configs[peer.name]
+                raise InvalidInputError(f"{peer.name} already uses port {port} on {host}")
         listed_names = {peer.name for peer in current.workers + current.removed_workers}
         unlisted = [
             node
-            for node in organization.read_configs()
+            for node in configs.values()
             if node.role == Role.WORKER and node.name not in listed_names
             if node.host == host and port in (None, node.listen_address.port)
         ]
