@@ -69,6 +69,10 @@ A margin of 1.4 still left 6 of 160 batches above 1.55 times the limit. Picks no
 labels, which left none of 160, with a margin of 1.25. The first batches assume a higher purity, because ten
 labels of a common defect once made 168 of a candidate's 168 picks positive.
 
+The `margin` strategy still exceeds the limit for a defect that fills 4% of the pool, because its random frames
+alone hold more. Subtracting those from the class's own picks changed the barrier's outcome in 1 of 2 weeks
+instead of 2, and cut its picks after an import, so it was not kept.
+
 ## The low class limit locked itself in
 
 The first suite run after these changes still lost with uneven teams: `fashion` had 64, and 130 labels of its

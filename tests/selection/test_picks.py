@@ -52,7 +52,7 @@ def count_class_picks(run, labels, round_count, limits, **options):
 
 
 def test_class_with_few_labels_keeps_the_high_limit():
-    features, labels = draw_defects(20_000, feature_count=48, severity=3)
+    features, labels = draw_defects(20_000, feature_count=48, defect_rate=0.003, severity=3)
     limits = PickLimits(800, np.array([96.0, 60]), np.array([1 / 9, 0]))
     run = LearnerRun(features, labels)
     for _ in range(6):
