@@ -1,5 +1,7 @@
 """What `status`, `/health/ready` and `cluster up` say about a site that cannot do its work."""
 
+import asyncio
+
 import pytest
 import urllib3
 
@@ -37,19 +39,30 @@ def test_up_waits_until_every_shard_is_available(cluster):
     assert response.status == 503 and "shards" in response.json()["detail"]
 
 
+async def fill_store(store):
+    """Return the error once it persists. Maintenance clears the alarm while 20% is free."""
+    failure_count = 0
+    for index in range(1000):
+        try:
+            await store.commit({}, {f"filler/{index}": bytes(100_000)})
+            failure_count = 0
+        except UnavailableError as error:
+            if (failure_count := failure_count + 1) == 8:
+                return error
+            await asyncio.sleep(1)
+    raise AssertionError("the store accepted more than its quota")
+
+
 async def test_a_full_store_is_reported_as_full_and_not_as_down(cluster, monkeypatch):
     async with open_store(cluster.configs["site_0-server-0"]) as store:
-        # Larger values leave over 20% of the file free, and maintenance then clears the alarm.
-        with pytest.raises(UnavailableError) as error:
-            for index in range(1000):
-                await store.commit({}, {f"filler/{index}": bytes(100_000)})
+        error = await fill_store(store)
         status = run_command("status", "--directory", cluster.directory, "--site", "site_0").stdout
         assert ("DOWN" in status, status.count("FULL"), QUOTA_VARIABLE in status) == (
             False,
             3,
             True,
         )
-        assert "the store is full" in str(error.value)
+        assert "the store is full" in str(error)
         response = fetch_readiness(cluster, "site_0")
         assert response.status == 503 and QUOTA_VARIABLE in response.json()["detail"]
         assert fetch_readiness(cluster, "site_2").status == 200

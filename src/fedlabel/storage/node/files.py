@@ -40,8 +40,9 @@ def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
             os.fchmod(descriptor, mode)
             os.fsync(descriptor)
         Path(temporary_name).replace(path)
-    finally:
+    except BaseException:
         Path(temporary_name).unlink(missing_ok=True)
+        raise
     sync_directory(path.parent)
 
 
