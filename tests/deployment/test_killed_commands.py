@@ -139,8 +139,10 @@ def test_key_rotation_revokes_certificates_and_open_connections_and_keeps_the_da
 
     open_connections = create_connections(old_identity)
     wait_until(lambda: count_answers(open_connections) == len(urls))
-    assert kill_command(1, "keys", "rotate", site.option)
-    assert kill_command(6, "keys", "rotate", site.option)
+    key_file = Organization(site.directory).ca_key_file
+    old_key, effect_indexes = key_file.read_bytes(), itertools.count(1, 5)
+    while key_file.read_bytes() == old_key:
+        assert kill_command(next(effect_indexes), "keys", "rotate", site.option)
     with pytest.raises(FedlabelError, match="was interrupted, run it again"):
         site.run_command("certificates renew")
     site.run_command("keys rotate")
