@@ -120,3 +120,8 @@ def test_restored_site_calls_no_older_version_the_latest(stopped_cluster, tmp_pa
     wait_until(lambda: "diverged_log" in str(cluster.create_coordinator_client().get_status()))
     with pytest.raises(UnavailableError, match="not rejoined"):
         client.get_model()
+
+
+def test_lost_alliance_store_lets_no_leaving_site_shut_down(stopped_cluster):
+    stopped_cluster.start(name for name, node in stopped_cluster.configs.items() if not node.site)
+    assert stopped_cluster.create_coordinator_client().get_status()["is_federation_pending"]

@@ -161,7 +161,10 @@ class CoordinatorApi:
             warnings=warnings,
             schedule=schedule,
             budget=Budget(day, status.budget_upper_bound, federation.daily_label_budget),
-            is_federation_pending=status.is_federation_pending or bool(status.leaving_sites),
+            # An empty log may be a lost one, whose rounds still need a leaving site.
+            is_federation_pending=status.is_federation_pending
+            or bool(status.leaving_sites)
+            or not status.log_length,
             sites=sites,
             rounds=rounds.items,
             models=[summarize_model(lineage) for lineage in lineages],
