@@ -9,16 +9,15 @@ of its team sick, and in 17 of 20 where it declared on call and worked in sittin
 ## Without an absence: both guesses were wrong
 
 The guesses were that a defect's second slot was missing from the plan, and that the daily total bound. But
-at 68 picks of the class a day, 0 of 40 weeks differed. With 17 labels an expert, 2 of 20 did, and in both the
-holder had long emptied its queue, with 13 and 40 of its 221 labels used. It had counted 16 idle slots
-where the other world had over 60. The slot follows the median answer, and defects had doubled it. A
-rounding error in the benchmark made that more likely: it halved the ordinary picks whenever the class limit
-was 3.7499 instead of 3.75.
+with 68 picks of the class a day, 0 of 40 weeks differed. The 11 of 60 came from asking for 100: the limit
+then allows 68, and the benchmark halved the ordinary picks. In all 11, both queues were empty, with at most 158 of
+320 labels used. In 10, one world had counted 8 to 21 idle slots, and the other over 60. The slot
+follows the median answer, and the defects had decided whether it doubled.
 
 | Design | Result |
 |---|---|
 | The median of normal frames only | 1 of 10 weeks still differed, in a first batch with two normal frames. A site whose picks are mostly defects would also never notice a slow team. |
-| **A defect counts half, and missing answers of the first 31 count as fast** | 0 of 30 weeks. Chosen. |
+| **A defect counts half, and missing answers of the first 31 count as fast** | 0 of the same 60 weeks, with the ordinary picks halved. Chosen. |
 
 Two margins were added with it, and were not measured alone. A site on call now waits out the time of the
 picks that it would have as the holder, so the defect cannot decide a test that a late start has made
@@ -48,9 +47,23 @@ daily batches, two absent experts make the batch late for most of a week.
 With 13 experts of 17 labels, 20 of 30 half-sick weeks still differed. The simulated site stops at its daily
 total, and the experts whose turn comes later never open the page. With a backlog that happens after two rounds,
 and earlier at the holder, so attendance itself depended on the load. I first blamed the response rate below,
-and freezing it changed nothing. A late day that ends with queued frames now counts for its answers,
-which are then the team's capacity in both worlds. That gave 1 of 30. The last week had exceeded the daily
-total after a late batch, so the picks that join one now get 5% for the error of their plan.
+and freezing it changed nothing.
+
+| Design | Result |
+|---|---|
+| A late day that ends with queued frames counts for its answers | 1 of 30. But a review showed that the 280th answer then decides a test with certainty, which no pick has paid for. Removed. |
+| Repeat the attendance of the deadline's day, and forget the loads after a late batch | 0 of 14. But with 6 of 8 absent, 10 of 10 differed: the repeated attendance exempted the site, and its backlog took the closing day's total. |
+| **Pass both with that day repeated and with the real attendance** | 0 of 100, and 1 of 20 with 6 or 8 absent. Chosen. |
+
+The same review found two stalls that the simulated experts had hidden. A real page asks for a click only
+when it has seen a frame, so after the last release nobody counted, and 6 of 8 experts were unfinished after
+60 days. Those days now repeat the last release's day. And a small site with one shared account took 8
+working days for each batch, so one account is exempt. A third remains: a full team in sittings whose shift
+crosses 00:00 UTC gets 2 versions a week instead of 5. Attendance should be counted by shift.
+
+After a batch that was late for over five days, the site assumes that the closing day's total is spent.
+Over four weeks with one of absence, there are 4.2 versions a day instead of the 8.5 before these
+changes, probably because the next batch is then late too, which lengthens the following ones.
 
 ## Declared on call, working in sittings
 
@@ -59,6 +72,18 @@ total after a late batch, so the picks that join one now get 5% for the error of
 | The rule above, counting only experts who came after the release unless two responded in time | 4 of 10. An expert who is still busy with the holder's picks takes the next release too, and one who has reached 40 labels leaves no page open. |
 | Fail every release to which two experts did not respond in time | Not built. It punishes a real rota for one slow start, and the expert who is still busy counts as a response. |
 | **A moving average of the responses. Below one half, fail until a working day after the release** | 0 of 60. Chosen. |
+
+## The error of a plan
+
+The margin of 3.1 standard deviations covers Poisson picks. The model's plans are also off by 8%, and the real
+learner's by 6% to 8% in batches of 500 to 850, Poisson noise included. Sixteen releases a day average that out, but
+a daily batch does not, and the budget cuts it off only if the batch nearly fills the budget.
+
+| Change | Result |
+|---|---|
+| 4.5 hours after the shift instead of 2.5, with 60% planned | `rationed` differed in 6 of 100 weeks: the unused wait had been its margin. |
+| **The same with 50% planned** | 0 of 100. Chosen. |
+| 4.7 standard deviations | `bursts` fell from 6 to 0 of 30 for 8% fewer picks, and `sittings` had 0 of 30 for 4% fewer. Not applied, because the model's quality had been measured without it. It is the next step, for sites without a declared speed. |
 
 ## What remains
 

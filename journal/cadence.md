@@ -49,6 +49,9 @@ at 68 picks a day, and in 0 of 60 at 30. The likely cause is that the planner co
 while it takes two and has a long tail. So the target of 60 picks a day and that of 2% of weeks are not
 both met.
 
+That cause was a wrong guess. [attendance.md](attendance.md) has the real one, and the design that replaced
+the second row of the table below.
+
 Teams that spread their frames over the day need a wait of almost three hours. Counting all of the 150
 minutes after the shift towards it gave 8 differing weeks of 50. Counting 60% gave none, for 14% fewer picks.
 
