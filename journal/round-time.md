@@ -150,3 +150,13 @@ and the network, five exchanges take 4.2 to 4.6 s, of which 3.4 s are holds.
 
 Two series at 360M frames and against `cab022d` were lost: the machine's cores waited for their host up to 12 s in
 each second, and my timeouts ended the runs. The run on two cores timed out before its first round ended.
+
+## The second attempt
+
+`docs/performance.md` has the figures. An ordinary round takes 4.35 s at 18M, 180M and 360M frames alike, so the
+prefetch removes the pool's size from it. The slowest rounds are those that admit uploads. They repeat the
+calibration up to four times, and with 11 exchanges they took 11.1 s at 18M frames. At one round in 48, they decide
+p99, which is therefore near its limit of 10 s. Fewer repeats would fix that; shorter holds would not be safe.
+
+The 200 consecutive rounds at 360M frames did not run. They need 35 minutes and 86 GB for frames and codes, and the
+only machine of that size allowed runs of 15 minutes.
