@@ -68,7 +68,7 @@ def test_impossible_calendar_is_an_error(fields):
 @pytest.mark.parametrize(
     ("federation", "min_models_per_day", "min_budget_share"),
     [
-        (create_federation([0], 24), 1, 0.9),
+        (create_federation([0], 24), 1, 0.85),
         (create_federation([6], 8), 1, 0.9),
         (create_federation([6], 8, **ON_CALL), 16, 0.9),
         (create_federation([0], 24, **ON_CALL), 48, 0.9),

@@ -22,6 +22,8 @@ from fedlabel.learning.calendars import (
 
 _BATCH_MARGIN_STDS = 3.1
 """The site with the least slack is late in at most 0.1% of batches."""
+_DAILY_BATCH_MARGIN_STDS = 4.7
+"""One release for a whole day's total also needs room for the error of its plan."""
 _DAY_MARGIN_STDS = 3.0
 """It exceeds its daily total in about 1% of five-day weeks."""
 _MAX_START_SECONDS = 600
@@ -95,9 +97,10 @@ def compute_capacity(
     allowance, pick_allowance = get_overrun_allowance(member)
     wait_seconds = (wait_mean + allowance) * slot_frames * frame_seconds
     wait_seconds += UNCOUNTED_SLOT_COUNT * max(slot_seconds, paced_seconds)
+    is_daily = (days > 0.99) & (not member.hourly_label_capacity)
     capacity = _subtract_margin(
         (seconds - start_seconds / 2 - max(0, wait_seconds - grace_seconds)) / frame_seconds,
-        _BATCH_MARGIN_STDS,
+        np.where(is_daily, _DAILY_BATCH_MARGIN_STDS, _BATCH_MARGIN_STDS),
         (wait_std * slot_frames) ** 2 + (start_seconds / frame_seconds) ** 2 / 12 / expert_count,
         pick_cost=1 + pick_allowance * slot_frames,
     )
@@ -118,7 +121,7 @@ def add_day_margin(pick_count: float) -> int:
 
 
 def _subtract_margin(
-    totals: np.ndarray, std_count: float, variance: float = 0, pick_cost: float = 1
+    totals: np.ndarray, std_count: float | np.ndarray, variance: float = 0, pick_cost: float = 1
 ) -> np.ndarray:
     """Solve `pick_cost * picks + std_count * sqrt(picks + variance) = totals` for `picks >= 0`."""
     offset = std_count / pick_cost / 2
