@@ -136,11 +136,12 @@ def is_across_restore(history, earlier, later):
 
 
 def count_daily_assignments(history):
-    """Count listed assignments by day. Claims that a restore lost count on the last day."""
+    """Count listed assignments by day. Claims that a restore lost count on their own date."""
     items = history.index_items("final_assignments", "assignment_id")
-    claim_ids = {claim["reply"]["assignment_id"] for claim in history.select("claim", status=200)}
+    claims = reversed(history.select("claim", status=200))
+    dates = {claim["reply"]["assignment_id"]: claim["date"] for claim in claims}
     counts = Counter(item["budget_day"] for item in items.values() if item["budget_day"])
-    counts[max(counts)] += len(claim_ids - items.keys())
+    counts.update(date for assignment_id, date in dates.items() if assignment_id not in items)
     return counts
 
 
@@ -150,6 +151,20 @@ def check_budget(history):
     for day, count in count_daily_assignments(history).items():
         yield "P2 budget exceeded", count > budget, (count, budget)
         yield "P2 upper bound too low", count > bounds[day], (count, bounds[day])
+
+
+def check_batches(history):
+    """A version closes the batch, so no earlier pick may be handed out after its publication."""
+    publications = [
+        (read["reply"]["round_index"], read["end"])
+        for read in history.select("round", status=200)
+        if read["reply"]["state"] == "committed" and read["reply"]["model_version"]
+    ]
+    for claim in history.select("claim", status=200):
+        if item := history.assignments.get(claim["reply"]["frame_id"]):
+            close_times = (end for index, end in publications if index > item["round_index"])
+            is_closed = next(close_times, math.inf) < claim["last_start"]
+            yield "batch closed with an open pick", is_closed, (item, claim)
 
 
 def check_privacy(history):
@@ -237,7 +252,7 @@ def check_procedures(history):
     for command in history.select("command"):
         yield "command failed", command["exit_status"] != 0, command
     for wait in history.select("wait"):
-        yield "no progress within 120 s", not wait["is_satisfied"], wait
+        yield "no progress", not wait["is_satisfied"], wait
     for fault in history.select("fault", is_redundant=True):
         seconds = measure_outage_seconds(history, fault)
         yield "failover above 30 s", seconds > CLIENT_RETRY_SECONDS, (seconds, fault)
@@ -267,6 +282,7 @@ CHECKS = [
     check_files,
     check_assignments,
     check_budget,
+    check_batches,
     check_privacy,
     check_models,
     check_partition,
@@ -275,10 +291,10 @@ CHECKS = [
 ]
 
 
-def run_checks(history):
+def run_checks(history, checks=CHECKS):
     """Return the number of cases, and the evidence of each violation, by the check's name."""
     case_counts, violations = Counter(), defaultdict(list)
-    for check in CHECKS:
+    for check in checks:
         for name, is_violated, evidence in check(history):
             case_counts[name] += 1
             if is_violated:
@@ -303,6 +319,9 @@ def print_summary(history):
         "node failures": sum(len(fault["nodes"]) for fault in faults),
         "committed rounds": len(history.commits),
         "versions": sum(bool(item["model_version"]) for item in history.commits),
+        "scheduled versions": sum(
+            bool(item["model_version"]) for item in history.commits if item["is_scheduled"]
+        ),
         "assignments by day": dict(count_daily_assignments(history)),
         "budget": history.budget_settings["daily_label_budget"],
     }

@@ -9,9 +9,12 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 
 import psutil
 import urllib3
+
+from experiments.black_box.clock import Clock
 
 REQUEST_TIMEOUT_SECONDS = 5
 RETRY_SECONDS = 240
@@ -60,9 +63,11 @@ class Cluster:
         self.output_directory, self.directory = output_directory, output_directory / "cluster"
         self.federation_file = self.directory / "federation.toml"
         self.events, self.replica_indexes = [], {}
+        self.clock = Clock(output_directory / "clock.json")
 
     def create(self, *options):
         self.start_nodes(*options)
+        self.clock.link_nodes(self.description["nodes"])
         self.sites = {site["name"]: site for site in self.description["sites"]}
         self.http = urllib3.PoolManager(20, maxsize=64, ca_certs=self.description["ca_file"])
 
@@ -82,6 +87,17 @@ class Cluster:
         finally:
             event["end"] = time.monotonic()
             self.events.append(event)
+            if event.get("exit_status") or event.get("is_satisfied") is False:
+                print(time.strftime("%X"), "FAILED", event, flush=True)
+
+    @contextlib.contextmanager
+    def record_exception(self):
+        """Record an exception as a violation and continue, so that the final state is read."""
+        try:
+            yield
+        except Exception:
+            with self.record_event("command", exit_status=1, output=traceback.format_exc()):
+                time.sleep(1)
 
     def run_command(self, *arguments, site=None):
         arguments += ("--directory", self.directory, "--site", site) if site else ()

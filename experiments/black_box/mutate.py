@@ -3,9 +3,11 @@
 Usage: python -m experiments.black_box.mutate OUTPUT_DIRECTORY
 """
 
+import gc
+import multiprocessing
 import sys
 
-from experiments.black_box.check import read_history, run_checks
+from experiments.black_box.check import CHECKS, read_history, run_checks
 from experiments.black_box.history import History, is_within
 
 SITE = "site_0"
@@ -118,6 +120,7 @@ MUTATIONS = {
     "P2 open assignment replaced": replace_open_assignment,
     "P2 budget exceeded": lambda history: history.budget_settings.update(daily_label_budget=100),
     "P2 upper bound too low": lambda history: history.commits[-1].update(budget_upper_bound=100),
+    "batch closed with an open pick": repeat_claim,
     "P3 cap exceeded": edit_reply("privacy", epsilon_spent=8.001),
     "P3 spend fell": edit_reply("privacy", epsilon_spent=1),
     "P3 commit without a site": commit_without_site,
@@ -140,22 +143,36 @@ MUTATIONS = {
         "alliance_status", reply={"sites": [{"name": SITE, "waiting_reason": "failed"}]}
     ),
     "command failed": edit_event("command", exit_status=1),
-    "no progress within 120 s": edit_event("wait", is_satisfied=False),
+    "no progress": edit_event("wait", is_satisfied=False),
     "failover above 30 s": delay_failover,
     "unexpected status": edit_event("invalid_import", status=200),
     "error without a problem document": edit_event("invalid_import", media_type="text/plain"),
 }
 
 
+def run_mutation(history, name, check, baseline_count):
+    """Exit with status 0 if the mutation adds a violation. Runs in a fork, which owns `history`."""
+    MUTATIONS[name](history)
+    _, violations = run_checks(History(history.events), [check])
+    sys.exit(len(violations[name]) <= baseline_count)
+
+
 def main():
-    case_counts, baseline = run_checks(read_history(sys.argv[1]))
-    undetected_names = case_counts.keys() ^ MUTATIONS.keys()
-    for name, mutate_history in MUTATIONS.items():
-        history = read_history(sys.argv[1])
-        mutate_history(history)
-        _, violations = run_checks(History(history.events))
-        if len(violations[name]) <= len(baseline[name]):
-            undetected_names.add(name)
+    gc.disable()  # A collection in a fork would copy the whole history.
+    history, undetected_names = read_history(sys.argv[1]), set(MUTATIONS)
+    for check in CHECKS:
+        case_counts, baseline = run_checks(history, [check])
+        for name in case_counts:
+            arguments = history, name, check, len(baseline[name])
+            process = multiprocessing.get_context("fork").Process(
+                None, run_mutation, args=arguments
+            )
+            process.start()
+            process.join()
+            if process.exitcode:
+                undetected_names.add(name)
+            else:
+                undetected_names.remove(name)
     print(f"{len(MUTATIONS)} mutations. Checks with no case or no detection: {undetected_names}")
     sys.exit(bool(undetected_names))
 

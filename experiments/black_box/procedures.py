@@ -2,19 +2,21 @@
 
 import contextlib
 import random
-import re
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import psutil
+import tomli_w
 
 from experiments.black_box import frames
+from experiments.black_box.clock import ROUND_SECONDS, SHIFT_HOURS, SHIFT_START_HOUR
 from experiments.black_box.cluster import erase_disks, kill_nodes, list_processes, wait_until
-from experiments.black_box.workload import UPLOAD_GROUP_COUNTS
+from experiments.black_box.workload import EXPERT_COUNTS, SECONDS_PER_LABEL, UPLOAD_GROUP_COUNTS
 
 OUTAGE_SECONDS = 10
-MANUAL_ROUND_SECONDS = 300
+MANUAL_ROUND_SECONDS = 21_600
 
 
 class Procedures:
@@ -50,30 +52,59 @@ class Procedures:
         if kind != "pause":
             self.cluster.start_nodes()
 
+    def declare_calendars(self):
+        """Declare one common shift, in which half of each team is on call."""
+        with self.edit_federation() as federation:
+            for member in federation["members"]:
+                expert_count = EXPERT_COUNTS[member["name"]]
+                hourly_capacity = expert_count // 2 * 3600 // SECONDS_PER_LABEL
+                shift = {"start_hour": SHIFT_START_HOUR, "duration_hours": SHIFT_HOURS}
+                member.update(
+                    expert_count=expert_count,
+                    shifts=[shift | {"expert_count": expert_count}],
+                    hourly_label_capacity=hourly_capacity,
+                    daily_label_capacity=SHIFT_HOURS * hourly_capacity,
+                    monthly_frame_count=3000 * UPLOAD_GROUP_COUNTS[member["name"]],
+                )
+
+    def wait_for_round(self, round_index, **fields):
+        def has_fields():
+            items = self.workload.list_newest_round()
+            return any(
+                item["round_index"] >= round_index and fields.items() <= item.items()
+                for item in items
+            )
+
+        self.wait_for_condition(f"round {round_index} with {fields}", has_fields)
+
     def upload_after_empty_round(self):
-        """Let the scheduler commit a round without frames, then upload and start a round."""
-        self.wait_for_condition(
-            "a scheduled commit without frames",
-            lambda: any(item["state"] == "committed" for item in self.workload.list_newest_round()),
-        )
+        """Upload after rounds without frames, and request a round during a scheduled one."""
+        cluster, clock = self.cluster, self.cluster.clock
+        round_index = len(cluster.read_pages("rounds", None, "/v1/rounds")) - 1
+        self.declare_calendars()
+        clock.advance_time(clock.get_next_shift_start())
+        self.wait_for_round(round_index + 1, state="committed")
+        round_index = self.workload.list_newest_round()[0]["round_index"]
         for site, group_count in UPLOAD_GROUP_COUNTS.items():
-            self.workload.upload_frames(site, frames.create_frame_ids(15 * group_count))
+            self.workload.upload_frames(site, frames.create_frame_ids(50 * group_count))
+        with self.inject_fault("pause", "site_3-server"):
+            clock.advance_time(clock.get_period_end(ROUND_SECONDS))
+            self.wait_for_round(round_index + 1, state="running", is_scheduled=True)
+            cluster.send_request("start_round", None, "POST /v1/rounds")
+        self.wait_for_round(round_index + 2, state="committed")
+        self.wait_for_condition(
+            "a pick after the requested round",
+            lambda: cluster.send_request("queue", "site_0", "GET /v1/queue")["reply"][
+                "queued_count"
+            ],
+        )
 
-        def start_round():
-            """Return False if the request only joined a scheduled round, which admits nothing."""
-            request = self.cluster.send_request("start_round", None, "POST /v1/rounds")
-            return not request["reply"]["is_scheduled"]
-
-        self.cluster.run_command("rounds", "pause", "--directory", self.cluster.directory)
-        self.wait_for_condition("an operator's round", start_round)
-        self.cluster.run_command("rounds", "resume", "--directory", self.cluster.directory)
-
-    def fail_scheduled_rounds(self, *arguments):
-        """Run `fail_replicas` under the scheduler, and then switch to manual rounds."""
-        self.fail_replicas(*arguments)
-        self.wait_for_condition("a scheduled pick", lambda: self.list_claims(*self.sites), 10)
-        self.edit_federation(manual_rounds="true", round_seconds=MANUAL_ROUND_SECONDS)
-        self.workload.is_scheduled = False
+    def delay_batch(self, site):
+        """Remove the experts of `site` for two rounds, during a failover of all servers."""
+        self.workload.unstaffed_sites.add(site)
+        self.workload.wait_for_commit()
+        self.fail_replicas("kill", "server-0")
+        self.workload.unstaffed_sites.remove(site)
 
     def fail_replicas(self, kind, *name_parts):
         """Fail one replica of each named role in every organization. Rounds must continue."""
@@ -106,11 +137,18 @@ class Procedures:
         with self.inject_fault("kill", ""):
             time.sleep(1)
 
+    def pause_before_release(self):
+        """Pause the experts during a running round. They stay paused if it releases picks."""
+        workload = self.workload
+        if workload.is_round_running:
+            workload.is_labeling_paused = True
+            wait_until(lambda: not workload.is_round_running)
+            workload.is_labeling_paused = workload.finished_rounds[-1]["releases_picks"]
+        return workload.is_labeling_paused
+
     def partition_sites(self):
         """Pause both coordinators while frames are queued, which cuts off every site."""
-        self.workload.is_labeling_paused = True
-        time.sleep(2)
-        self.workload.wait_for_commit("releases_picks")
+        self.wait_for_condition("queued picks", self.pause_before_release)
         with self.inject_fault("pause", "alliance-server", is_partition=True):
             self.import_queued_picks("site_0")
             time.sleep(OUTAGE_SECONDS)
@@ -275,7 +313,9 @@ class Procedures:
                 event["absent_from"] = time.monotonic()
                 names = (f"{site}-{role}" for role in ("server-1", "store", "worker"))
                 kill_nodes(self.cluster.find_nodes(*names))
+                self.workload.unstaffed_sites.add(site)
                 self.workload.wait_for_commit("model_version")
+            self.workload.unstaffed_sites.remove(site)
             self.wait_for_membership(site, False)
             yield event
 
@@ -297,19 +337,21 @@ class Procedures:
         with self.exclude_site("remove-site", site) as event:
             event["is_permanent"] = True
 
-    def edit_federation(self, **settings):
-        text = self.cluster.federation_file.read_text()
-        for name, value in settings.items():
-            text = re.sub(rf"(?m)^{name} = .*$", f"{name} = {value}", text)
-        with self.cluster.record_event("settings", **settings):
+    @contextlib.contextmanager
+    def edit_federation(self):
+        federation = tomllib.loads(self.cluster.federation_file.read_text())
+        yield federation
+        budget = federation["daily_label_budget"]
+        with self.cluster.record_event("settings", daily_label_budget=budget):
             temporary_file = self.cluster.output_directory / "federation.toml"
-            temporary_file.write_text(text)
+            temporary_file.write_text(tomli_w.dumps(federation))
             temporary_file.replace(self.cluster.federation_file)
 
     def exhaust_budget(self):
-        """Lower the budget to just above the day's bound, and use it up during a failover."""
-        bound = self.workload.list_commits(0)[-1]["budget_upper_bound"]
-        self.edit_federation(daily_label_budget=bound + 600, round_seconds=3600)
+        """Switch to large manual rounds, and use up the day's budget during a failover."""
+        with self.edit_federation() as federation:
+            federation["timing"].update(manual_rounds=True, round_seconds=MANUAL_ROUND_SECONDS)
+        self.workload.is_scheduled = False
         start = time.monotonic()
 
         def is_budget_spent():

@@ -17,12 +17,10 @@ from experiments.black_box.frames import CLASSES, FEATURE_COUNT
 from experiments.black_box.procedures import Procedures
 from experiments.black_box.workload import UPLOAD_GROUP_COUNTS, Workload
 
-# A manual round aims at 100 picks, so the budget lasts until the last step lowers it.
-DAILY_LABEL_BUDGET = 28_800
-SCHEDULED_ROUND_SECONDS = 10
+DAILY_LABEL_BUDGET = 2400
 
 STEPS = [
-    (Procedures.fail_scheduled_rounds, "kill", "server-0", "store-0", "worker-0"),
+    (Procedures.fail_replicas, "kill", "server-0", "store-0", "worker-0"),
     (Procedures.partition_sites,),
     (Procedures.restore_during_suspension, "site_2", "site_3", "site_1"),
     (Procedures.fail_site, "kill", "site_3", "site_0"),
@@ -36,6 +34,7 @@ STEPS = [
     (Procedures.restore_site, "site_2"),
     (Procedures.fail_site, "pause", "site_1"),
     (Procedures.fail_replicas, "kill", "server-1", "store-2", "worker-1"),
+    (Procedures.delay_batch, "site_1"),
     (Procedures.remove_site, "site_2"),
     (Procedures.exhaust_budget,),
 ]
@@ -48,9 +47,6 @@ def record_history(cluster, deadline):
     )
     workload = Workload(cluster)
     procedures = Procedures(cluster, workload)
-    procedures.edit_federation(
-        daily_label_budget=DAILY_LABEL_BUDGET, round_seconds=SCHEDULED_ROUND_SECONDS
-    )
     procedures.upload_after_empty_round()
     with workload.run_clients():
         for procedure, *arguments in STEPS:
@@ -59,7 +55,8 @@ def record_history(cluster, deadline):
             with cluster.record_event("step", name=name, is_skipped=is_skipped):
                 if not is_skipped:
                     print(time.strftime("%X"), name, flush=True)
-                    procedure(procedures, *arguments)
+                    with cluster.record_exception():
+                        procedure(procedures, *arguments)
                     workload.wait_for_commit("model_version")
     workload.list_newest_round()
     cluster.run_command("rounds", "start", "--directory", cluster.directory)

@@ -4,15 +4,19 @@ import contextlib
 import random
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from experiments.black_box import frames
+from experiments.black_box.clock import ROUND_SECONDS
 from experiments.black_box.cluster import wait_until
 
 UPLOAD_GROUP_COUNTS = {"site_0": 200, "site_1": 100, "site_2": 50, "site_3": 30}
 EXPERT_COUNTS = {"site_0": 12, "site_1": 8, "site_2": 4, "site_3": 6}
+SECONDS_PER_LABEL = 30
+VERSION_TIMEOUT_SECONDS = 240
+"""A late batch is tested again only when its working time has doubled."""
 
 
 def choose_other_label(label):
@@ -26,16 +30,20 @@ class Workload:
         # By site: the frame ids of each file that was sent, and the answers not yet corrected.
         self.uploads, self.imports, self.answers = (defaultdict(list) for _ in range(3))
         self.round_start, self.finished_rounds, self.revoked_tokens = 0, [], []
-        self.is_scheduled = True
+        self.is_scheduled, self.is_round_running, self.round_index = True, False, -1
+        self.claim_counts, self.unstaffed_sites = Counter(), set()
         self.erasable = {}  # By site, one answer that is never corrected.
 
     def label_frame(self, site, expert):
         token = self.cluster.sites[site]["expert_tokens"][expert]
-        if self.is_labeling_paused:
+        if self.is_labeling_paused or site in self.unstaffed_sites:
             time.sleep(0.2)
             return
         claim = self.send_request("claim", site, "POST /v1/claims", token=token, expert=expert)
-        time.sleep(random.uniform(0.1, 1.5) if claim["status"] == 200 else 2)
+        claim["date"] = self.cluster.clock.get_date()
+        self.claim_counts[site] += 1
+        idle_seconds = 1 if self.is_round_running else 0.05 * EXPERT_COUNTS[site]
+        time.sleep(random.uniform(0.02, 0.15) if claim["status"] == 200 else idle_seconds)
         if claim["status"] != 200 or random.random() < 0.05:
             return
         request_line = f"PUT /v1/labels/{claim['reply']['assignment_id']}"
@@ -132,44 +140,76 @@ class Workload:
     def list_newest_round(self):
         return self.send_request("newest_round", None, "GET /v1/rounds?limit=1")["reply"]["items"]
 
-    def run_round(self):
-        """Start a round, or poll for the scheduler's next one, and wait until it has ended."""
+    def follow_round(self):
+        """Poll for the next round, and wait until it has ended. Start it if rounds are manual."""
         start = time.monotonic()
-        known_indexes = [item["round_index"] for item in self.list_newest_round()]
-        if self.is_scheduled:
-            time.sleep(2)
-            (summary,) = self.list_newest_round()
-            if summary["round_index"] in known_indexes:
+        while (newest_index := self.list_newest_round()[0]["round_index"]) <= self.round_index:
+            start = time.monotonic()
+            if not self.is_scheduled:
+                self.send_request("start_round", None, "POST /v1/rounds")
+            if self.is_stopping.wait(0.2):
                 return
-        else:
-            summary = self.send_request("start_round", None, "POST /v1/rounds")["reply"]
-        self.round_start = start
+        self.is_round_running, self.round_start, self.round_index = True, start, newest_index
+        summary = {"state": "running"}
         while summary["state"] == "running" and not self.is_stopping.is_set():
-            request_line = f"GET /v1/rounds/{summary['round_index']}?wait_seconds=1"
+            request_line = f"GET /v1/rounds/{self.round_index}?wait_seconds=1"
             summary = self.send_request("round", None, request_line)["reply"]
-        self.finished_rounds.append(summary | {"start": self.round_start})
+        self.finished_rounds.append(summary | {"start": start})
+        self.is_round_running = False
+        names = "round_index", "state", "model_version", "releases_picks", "budget_upper_bound"
+        calendar_time = time.strftime("%a %R", time.gmtime(self.cluster.clock.get_time()))
+        print(time.strftime("%X"), " ", calendar_time, *map(summary.get, names), flush=True)
         if not self.is_scheduled and random.random() < 0.85:
             wait_until(lambda: all(map(self.is_queue_finished, self.cluster.sites)), 15)
+
+    def wait_for_claims(self):
+        """Wait until each staffed site has answered 3 more claims."""
+        counts = self.claim_counts.copy()
+        while not self.is_stopping.wait(0.02) and any(
+            self.claim_counts[site] < counts[site] + 3
+            for site in self.cluster.sites.keys() - self.unstaffed_sites
+        ):
+            pass
+
+    def advance_calendar(self):
+        """Advance to the next scheduled round at the experts' pace, and skip the night."""
+        clock = self.cluster.clock
+        if self.is_stopping.wait(0.1) or self.is_round_running or not self.is_scheduled:
+            return
+        round_index, period_end = self.round_index, clock.get_period_end(ROUND_SECONDS)
+        if clock.is_after_shift():
+            clock.advance_time(clock.get_next_shift_start())
+        while clock.get_time() < period_end and not self.is_stopping.is_set():
+            self.wait_for_claims()
+            if self.is_scheduled and not self.is_round_running:
+                round_index = self.round_index
+                clock.advance_time(min(period_end, clock.get_time() + 2 * SECONDS_PER_LABEL))
+        with self.cluster.record_event("wait", condition="a scheduled round") as event:
+            event["is_satisfied"] = wait_until(
+                lambda: self.round_index > round_index or self.is_stopping.is_set()
+            )
 
     def list_commits(self, start):
         rounds = self.finished_rounds
         return [item for item in rounds if item["start"] > start and item["state"] == "committed"]
 
-    def wait_for_commit(self, field="state", timeout_seconds=120):
+    def wait_for_commit(self, field="state"):
         """Wait until a round that starts after this call has committed with `field` set."""
         with self.cluster.record_event("wait", condition=f"commit with {field}") as event:
             event["is_satisfied"] = wait_until(
                 lambda: any(item[field] for item in self.list_commits(event["start"])),
-                timeout_seconds,
+                VERSION_TIMEOUT_SECONDS if field == "model_version" else 120,
             )
 
     def repeat_call(self, function, *arguments):
         while not self.is_stopping.is_set():
-            function(*arguments)
+            with self.cluster.record_exception():
+                function(*arguments)
 
     @contextlib.contextmanager
     def run_clients(self):
-        calls = [(self.run_round,), (self.send_revoked_tokens,), (self.read_alliance_status,)]
+        calls = [(self.follow_round,), (self.advance_calendar,)]
+        calls += [(self.send_revoked_tokens,), (self.read_alliance_status,)]
         calls += 3 * [(self.read_model,)]
         for name in self.cluster.sites:
             calls += [(self.run_camera, name), (self.run_operator, name)]
