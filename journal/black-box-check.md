@@ -87,3 +87,35 @@ waiting reasons from the runbook, which omits two:
 
 All 34 checks examined at least one case, and each has a mutation. But `mutate` hit a timeout of 110 s on
 this history, so it has not yet shown that the changed checker detects them.
+
+## Scheduled batches
+
+The previous run closed no batch under the scheduler, so it tested neither the barrier nor a change of day.
+
+| Option | Result |
+|---|---|
+| The real clock, rounds of 10 or 30 s, and 3,000 labels an hour for each expert | `federation show` gives a model only every 20 minutes. Experts on call get 10 minutes to respond, whatever their speed. |
+| A calendar that advances with the experts' claims, and 60 labels an hour for each expert | 4 models in a shift of six hours. With reply holds at 8 times their length, a training round took a minute. |
+| The same, with 200 labels an hour for each expert and `max_hold_factor = 1` | A model in every round, about every 15 s. This was chosen. |
+
+The calendar needs the `clock_file` of `node.toml`. The source was read for that file's format, and searched
+for `admission_days`. Versions now get a timeout of 240 s instead of 120 s, because late batches are tested
+at doubling intervals. That was set before the run, and the longest wait was 113 s.
+
+The run used 126290b, at load averages of 20 to 57. It began with the second option. After about six minutes,
+the federation file was edited by hand to the third, which the clients now set from the start.
+
+It had 102,669 requests, 19 faults, 5 restores, 3 erasures, 882 imports and 1,073 corrections in 1,540 s, over
+six calendar days. Of its 53 versions, 43 came from scheduled rounds. None of the 35 checks found a violation,
+and none was changed after the run. The fullest day had 2,318 assignments with a budget of 2,400. The longest
+claim or save during the failure of a replica took 12.2 s. The removal of a site missed the time limit by 8 s,
+and was skipped.
+
+The run also showed these, which break no promise:
+
+- Four rounds were aborted, each just after a restore, with no `note`. The next round came 30 minutes later.
+- The three days with restores assigned 1,421, 1,579 and 1,776 frames, and the others 2,215 to 2,318.
+- With `max_hold_factor = 1`, servers still logged that "holds are now 8 times as long".
+- The round that closed the late batch took 40 s, while a usual round and its labeling took 15 s. The cause is unknown.
+
+`mutate` now parses the history once, and runs only the affected check in a fork for each mutation.

@@ -13,7 +13,7 @@ import tomli_w
 from experiments.black_box import frames
 from experiments.black_box.clock import ROUND_SECONDS, SHIFT_HOURS, SHIFT_START_HOUR
 from experiments.black_box.cluster import erase_disks, kill_nodes, list_processes, wait_until
-from experiments.black_box.workload import EXPERT_COUNTS, SECONDS_PER_LABEL, UPLOAD_GROUP_COUNTS
+from experiments.black_box.workload import EXPERT_COUNTS, UPLOAD_GROUP_COUNTS
 
 OUTAGE_SECONDS = 10
 MANUAL_ROUND_SECONDS = 21_600
@@ -53,17 +53,18 @@ class Procedures:
             self.cluster.start_nodes()
 
     def declare_calendars(self):
-        """Declare one common shift, in which half of each team is on call."""
+        """Declare one common shift, with the capacities for a model in every round."""
         with self.edit_federation() as federation:
+            # Faults cause overruns, after which a training round would take a minute.
+            federation["timing"]["max_hold_factor"] = 1.0
             for member in federation["members"]:
                 expert_count = EXPERT_COUNTS[member["name"]]
-                hourly_capacity = expert_count // 2 * 3600 // SECONDS_PER_LABEL
                 shift = {"start_hour": SHIFT_START_HOUR, "duration_hours": SHIFT_HOURS}
                 member.update(
                     expert_count=expert_count,
                     shifts=[shift | {"expert_count": expert_count}],
-                    hourly_label_capacity=hourly_capacity,
-                    daily_label_capacity=SHIFT_HOURS * hourly_capacity,
+                    hourly_label_capacity=200 * expert_count,
+                    daily_label_capacity=360 * expert_count,
                     monthly_frame_count=3000 * UPLOAD_GROUP_COUNTS[member["name"]],
                 )
 

@@ -14,7 +14,7 @@ from experiments.black_box.cluster import wait_until
 
 UPLOAD_GROUP_COUNTS = {"site_0": 200, "site_1": 100, "site_2": 50, "site_3": 30}
 EXPERT_COUNTS = {"site_0": 12, "site_1": 8, "site_2": 4, "site_3": 6}
-SECONDS_PER_LABEL = 30
+CALENDAR_STEP_SECONDS = 60
 VERSION_TIMEOUT_SECONDS = 240
 """A late batch is tested again only when its working time has doubled."""
 
@@ -183,7 +183,7 @@ class Workload:
             self.wait_for_claims()
             if self.is_scheduled and not self.is_round_running:
                 round_index = self.round_index
-                clock.advance_time(min(period_end, clock.get_time() + 2 * SECONDS_PER_LABEL))
+                clock.advance_time(min(period_end, clock.get_time() + CALENDAR_STEP_SECONDS))
         with self.cluster.record_event("wait", condition="a scheduled round") as event:
             event["is_satisfied"] = wait_until(
                 lambda: self.round_index > round_index or self.is_stopping.is_set()
