@@ -83,7 +83,7 @@ a daily batch does not, and the budget cuts it off only if the batch nearly fill
 |---|---|
 | 4.5 hours after the shift instead of 2.5, with 60% planned | `rationed` differed in 6 of 100 weeks: the unused wait had been its margin. |
 | **The same with 50% planned** | 0 of 100. Chosen. |
-| 4.7 standard deviations | `bursts` fell from 6 to 0 of 30 for 8% fewer picks, and `sittings` had 0 of 30 for 4% fewer. Not applied, because the model's quality had been measured without it. It is the next step, for sites without a declared speed. |
+| **4.7 standard deviations for daily batches without a declared speed** | `bursts` fell from 6 to 0 of 30, `slow` from 2 to 0 of 30, and `sittings` from 2 to 0 of 100. The budget used fell from 90.5% to 88.7% in sittings, and from 32.5% to 27.5% when rationed. Chosen. `rationed` now has this margin and the last one, and probably needs only one. |
 
 ## What remains
 
