@@ -43,6 +43,7 @@ Neither loses or misreports anything. The first is a real cost of the holds: a s
 | Six experts claim after each step of the calendar | A step took 150 ms, because they conflict on the one key of the wait. The gap between rounds was 11 to 18 s. |
 | Two experts claim in turns, half a slot apart | Kept. About 200 empty claims a round, and a gap of 6 to 8 s with the labeling. |
 | Compute the wait from the calendar, as the site does | Dropped before it ran for long: the barrier's formula changed meanwhile. The harness now reads the site's own upper bound from its store. |
+| A daily budget of 240 instead of 600 | Kept. Faults lengthen batches to a day, and those took 400 to 900 labels and 15 to 35 s. A round's share is now 60 picks, against 50 in release 0.2.0. |
 | `GOMAXPROCS=1` for etcd | No visible gain: 0.99 cores against 1.00. |
 | No reply holds at all | Not chosen. The hold separates a record from its reply, and faults should fall between the two. |
 | `max_hold_factor = 0`, which leaves the holds of 0.5 s and 25 ms that the previous campaign had | Kept. A training round takes 3 to 5 s, against 9 to 19 s. |
@@ -51,12 +52,32 @@ Neither loses or misreports anything. The first is a real cost of the holds: a s
 
 - Frames stay open in 3% of one expert's claims again. A fifth of the rounds start while the experts label, as in release 0.2.0.
   That had been lost. Neither is drawn again while a batch is late, so that the workload itself cannot use up the 120 s.
-- The declared capacity is 780 instead of 2,400. Release 0.2.0 declared none, which meant 40 for each expert, and 300 under
+- The declared capacity is 600 again instead of 2,400. Release 0.2.0 declared none, which meant 40 for each expert, and 300 under
   `shifts`. The latter is back, and half of those sites are now on call.
 - Uploads and imports come every 3 s instead of every second. In exchange, all clients send just before each fault. An import
   of 130 ms was in flight during about 12% of the faults, and is now during about half, by these durations.
 - A command near a fault is still repeated, because release 0.2.0 had no faults during commands at all. A traceback no longer is.
 - The training replay still leaves out a label that a restored store lacks and that paid nothing. That hides no loss: a separate
   check reports every acknowledged label that is missing and that preceded the backup.
+- Five faults instead of three hit each pair of procedures, because a restore's later commands had met none.
 - `lost-replies` lasted 3 to 5 s, and with short rounds it often lost no vector. It now lasts until one has been sent twice.
 
+## The campaign
+
+[The manual](../docs/faults.md#results) counts every run. The machine gave about 20 faults and 6 procedures a minute on 18 cores, so the
+hour that was left could not reach the target. Two false starts cost ten minutes of it. Eight runs on a sparse disk image, chosen
+because each etcd member preallocates 128 MB, queued behind the one loop device. Seven runs in memory were then bound by the labels of
+day-long batches. More runs do not help, because each idle cluster takes a core.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 3002, 3003, 3005, 902 | An operator imported a label for an open frame, and the expert answered meanwhile. The import failed half way, which counts as a cancellation. Up to 145 acknowledged labels of a batch then had no budget. | The import now replaces that answer. A cancellation covers the whole open batch, and only that. Before, one that began after the batch's first round gave its labels nothing instead of a share. |
+| 3003 | A correction in a cancelled batch was reported as trainable, and had no budget. | The API says so. |
+| 3009 | `worker add --port` was killed after its commit. The repeat put a second worker on the same port, and `worker remove` never ended. | The repeat returns the existing worker. |
+| 4005 | A coordinator on a lost store said that no federation was pending. The operator shut the suspended site down, and the rebuilt round waited for it. | An empty log counts as pending. |
+| 3006 | After a rollback and a restore, one server saw the store as it was at the rollback, and the other saw the current one. An overlapping pause had ended during the copy of the disks, so the copy was probably torn. The disks were not kept. | Pauses are now counted. The watermarks stopped the affected server. Detecting such a member with etcd's corruption check has not been tried. |
+| 3007 | A killed site was never restarted. The harness probably read a worker's file while `worker remove` deleted it. | It reads again, and any such error now ends the run with its traceback. |
+| 4001, 4004 | A frame was answered "cannot label" and corrected after a backup, and the correction survived the restore. The checker took the due version from the first answer. | With the correction's own time, both recorded runs pass. |
+
+An import that a crash interrupts still counts as a cancellation, and its batch's labels then have almost no weight. The checker accepts
+that, because their vectors are not zero. Avoiding it needs a rollback that returns a pick to its expert.

@@ -79,6 +79,7 @@ with a probability of 0.5% instead of 3%, because that expert now takes far more
 After that, one run was clean and one timed out after 22 faults. In it, two rounds of 20 s left a batch open, although no
 expert was absent. The largest site labeled 109 frames in the 51 s before the first of them. It may have exceeded the 30 s
 after which the calendar moves on without a site, or earlier lateness may have lengthened the batch. I did not isolate it.
+[fault-campaign.md](fault-campaign.md) continues from here.
 
 ## Size
 
