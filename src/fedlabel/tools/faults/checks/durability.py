@@ -41,6 +41,8 @@ def check_durability(evidence: Evidence, history: Sequence[Event]) -> Iterator[s
             yield f"{name} changed from {durable[-1].label} to {assignment.label}"
         elif assignment.label is not None:
             save = next((item for item in durable if item.label == assignment.label), durable[-1])
+            if save.label is None:  # Its correction has survived a restore.
+                save = [item for item in saves if item.label == assignment.label][-1]
             texts = versions.check_label(save, assignment, saves) if save.is_trainable else ()
             yield from (f"{name} {text}" for text in texts)
     yield from _check_uploads(select_events(history, Upload))
