@@ -9,7 +9,15 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.entries import Commit, Entry, Opening
 from fedlabel.core.federation import TimingSettings
-from fedlabel.core.messages import Pong, Proposal, Reply, StepRequest, SyncRequest, Versions
+from fedlabel.core.messages import (
+    PROTOCOL_VERSION,
+    Pong,
+    Proposal,
+    Reply,
+    StepRequest,
+    SyncRequest,
+    Versions,
+)
 from fedlabel.errors import UnavailableError
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.site.uplink import Uplink
@@ -88,7 +96,8 @@ async def test_requests_stay_with_one_server_until_it_fails(site):
 
 async def test_each_round_replaces_the_socket_without_a_failed_call(site, caplog):
     entry = Entry(0, b"", 0, Commit(), opening=Opening(0, is_scheduled=True))
-    first_step = StepRequest(REQUEST.versions, Proposal(codec.encode(entry)))
+    versions = replace(REQUEST.versions, protocol=PROTOCOL_VERSION)
+    first_step = StepRequest(versions, Proposal(codec.encode(entry)))
     for _ in range(3):
         previous = site.link._rank_connections("site_0")[0]
         await site.link.call("site_0", first_step)
@@ -98,6 +107,11 @@ async def test_each_round_replaces_the_socket_without_a_failed_call(site, caplog
                 site.uplinks[0].check_links()
         assert len(site.link._rank_connections("site_0")) == 2
     assert "disconnected" not in caplog.text
+
+
+async def test_a_step_of_another_protocol_version_is_answered(site):
+    step = StepRequest(REQUEST.versions, Proposal(codec.encode({"format_version": 2})))
+    assert (await site.link.call("site_0", step)).time == 0
 
 
 async def test_an_internal_error_is_reported_only_if_no_server_succeeds(site):

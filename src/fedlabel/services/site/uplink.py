@@ -18,6 +18,7 @@ from fedlabel.core import codec
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import (
     FIRST_VERSIONS,
+    PROTOCOL_VERSION,
     Answer,
     Call,
     CoordinatorMessage,
@@ -135,6 +136,8 @@ class Uplink:
                 await asyncio.sleep(_URL_RELOAD_SECONDS)
 
     def _opens_scheduled_round(self, request: Request) -> bool:
+        if request.versions.protocol != PROTOCOL_VERSION:  # Its entry cannot be decoded.
+            return False
         is_first_step = isinstance(request, StepRequest) and request.opening is not None
         return is_first_step and not self._get_federation().timing.manual_rounds
 
