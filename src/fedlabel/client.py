@@ -10,6 +10,7 @@ import msgspec
 
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.services.web.transport import Body, ReplicaTransport, create_file_body
+from fedlabel.storage.node.config import generate_token
 
 JsonObject = dict[str, Any]
 Source = str | Path | bytes
@@ -99,7 +100,9 @@ class Client:
         query = urlencode({"replace": int(replace), "confirm": int(confirm)})
         path, body = f"/v1/labels?{query}", create_file_body(source, None)
         wait_seconds = body.processing_seconds + _IMPORT_SECONDS
-        return _parse_object(self._upload_transport.send("POST", path, body, wait_seconds))
+        return _parse_object(
+            self._upload_transport.send("POST", path, body, wait_seconds, may_overwrite=replace)
+        )
 
     def claim_assignment(self, *, unattended: bool = False) -> JsonObject | None:
         """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
@@ -227,6 +230,7 @@ class Client:
         self, name: str, role: str = "expert", *, replace: bool = False, token: str | None = None
     ) -> str:
         """Create an account and return its token. `replace` revokes an earlier token of `name`."""
+        token = token or generate_token()  # All attempts must name the same token.
         document = {"name": name, "role": role, "replace": replace, "token": token}
         return str(self._call("POST", "/v1/accounts", document)["token"])
 
@@ -304,7 +308,9 @@ class Client:
 
     def _upload(self, path: str, body: Body) -> JsonObject:
         return _parse_object(
-            self._upload_transport.send("POST", path, body, body.processing_seconds)
+            self._upload_transport.send(
+                "POST", path, body, body.processing_seconds, may_overwrite=False
+            )
         )
 
 

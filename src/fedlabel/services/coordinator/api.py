@@ -42,6 +42,7 @@ from fedlabel.services.web.endpoints import (
     PageSize,
     endpoint,
 )
+from fedlabel.services.web.fencing import get_request_fence
 from fedlabel.services.web.metrics import METRICS_TYPE, render_metrics
 from fedlabel.services.web.model_list import summarize_model
 from fedlabel.services.web.node_health import (
@@ -86,6 +87,8 @@ class CoordinatorApi:
 
         With `scheduled`, start the round of the schedule's current period, at most once.
         """
+        if get_request_fence().is_repeat and (stored := await self.rounds.get_current()):
+            return self._describe_round(stored.current.summary)
         return self._describe_round(await self.scheduler.start_round(body.scheduled))
 
     @endpoint("GET", "/v1/rounds", OBSERVER)
@@ -111,6 +114,8 @@ class CoordinatorApi:
     @endpoint("PUT", "/v1/schedule", OPERATOR)
     async def update_schedule(self, body: ScheduleRequest) -> Schedule:
         """Pause or resume scheduled rounds. Running and manually started rounds are unaffected."""
+        if get_request_fence().is_repeat:
+            return self._describe_schedule(await self.rounds.is_paused())
         await self.rounds.set_paused(body.is_paused)
         return self._describe_schedule(body.is_paused)
 

@@ -18,6 +18,7 @@ from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.fencing import FencedStore
 from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import Address, NodeConfig
@@ -31,9 +32,12 @@ _TIMER_RESOLUTION_SECONDS = 0.002
 
 
 class _Coordinator:
-    def __init__(self, config: NodeConfig, store: EtcdStore, transcript: TextIO | None) -> None:
+    def __init__(
+        self, config: NodeConfig, etcd_store: EtcdStore, transcript: TextIO | None
+    ) -> None:
         self._config = config
-        self._store = store
+        self._store = etcd_store
+        store = FencedStore(etcd_store)
         self._get_federation = get_federation = watch_federation(config)
         rounds, models = RoundRegistry(store), ModelRegistry(store)
         self._clock = clock = create_clock(config.clock_file)

@@ -12,7 +12,7 @@ from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.storage.store.blobs import Blob, read_blob, write_blob
-from fedlabel.storage.store.interface import Store, format_descending_key
+from fedlabel.storage.store.interface import ABSENT, Store, format_descending_key
 
 _LINEAGE_PREFIX = "models/lineage/"
 _CLASSIFIER_PREFIX = "models/classifiers/"
@@ -20,6 +20,8 @@ _ARRAY_PREFIX = "models/arrays/"
 _APPROVED_ARRAY_PREFIX = "models/approved_arrays/"
 """Copies of the arrays of every version that was ever approved. They are never deleted."""
 _APPROVAL_KEY = "models/approval"
+VERSION_APPROVAL_PREFIX = "models/version_approvals/"
+"""The last approval of each version."""
 _MAX_INLINE_ARRAY_BYTES = 64
 GENERATION_BYTES = 32 * 2**20
 RETAINED_GENERATION_COUNT = 16
@@ -105,12 +107,29 @@ class ModelRegistry:
         item = await self._store.get(_APPROVAL_KEY)
         return codec.decode(item.value, Approval) if item else None
 
+    async def get_version_approval(self, version: int) -> Approval | None:
+        """Return the last approval of `version`, also if another version is in production now."""
+        keys = [_APPROVAL_KEY, format_descending_key(VERSION_APPROVAL_PREFIX, version)]
+        items = filter(None, await self._store.get_many(keys))
+        approvals = (codec.decode(item.value, Approval) for item in items)
+        return next((approval for approval in approvals if approval.version == version), None)
+
     async def save_approval(self, approval: Approval) -> None:
         """Exempt the weights of `approval.version` from deletion, and then store `approval`."""
         _, arrays = await self._read_classifier(approval.version)
         for name, data in arrays.items():
             await self._save_array(_APPROVED_ARRAY_PREFIX + name, data)
-        await self._store.commit({}, {_APPROVAL_KEY: codec.encode(approval)})
+        while True:
+            item = await self._store.get(_APPROVAL_KEY)
+            # An approval from store format 3 or earlier has no key of its version yet.
+            approvals = [codec.decode(item.value, Approval), approval] if item else [approval]
+            writes = {
+                format_descending_key(VERSION_APPROVAL_PREFIX, entry.version): codec.encode(entry)
+                for entry in approvals
+            }
+            writes[_APPROVAL_KEY] = codec.encode(approval)
+            if await self._store.commit({_APPROVAL_KEY: item.revision if item else ABSENT}, writes):
+                return
 
     async def save_version(self, lineage: Lineage, classifier: Classifier) -> None:
         """Store a version idempotently, and delete the arrays of a generation that has expired."""

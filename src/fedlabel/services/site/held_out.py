@@ -10,7 +10,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
-from fedlabel.storage.store.interface import ABSENT, Item, Store
+from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 
 HELD_OUT_KEY = "quality/held_out"
 _CHUNK_PREFIX = "quality/held_out_chunks/"
@@ -54,7 +54,15 @@ async def write_held_out(store: Store, held_out: HeldOutSet) -> None:
     blob = await _replace_value(store, item, held_out.select_rows(is_kept))
     old_prefix = codec.decode(item.value, Blob).chunk_prefix if item else ""
     if old_prefix not in ("", blob.chunk_prefix):
-        await delete_chunks(store, old_prefix)
+        await _delete_unused_chunks(store, old_prefix)
+
+
+async def _delete_unused_chunks(store: Store, chunk_prefix: str) -> None:
+    """A later request may store the same content again, and so reuse `chunk_prefix`."""
+    keys = [chunk.key async for chunk in iterate_items(store, chunk_prefix, page_size=4)]
+    item = await store.get(HELD_OUT_KEY)
+    if item and codec.decode(item.value, Blob).chunk_prefix != chunk_prefix:
+        await store.commit({HELD_OUT_KEY: item.revision}, dict.fromkeys(keys))
 
 
 async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:

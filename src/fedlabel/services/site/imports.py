@@ -19,6 +19,7 @@ from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
     CLAIM_PREFIX,
+    IMPORT_COMMIT_PREFIX,
     QUEUE_PREFIX,
     UNANSWERED_STATES,
     WRITE_GUARDS,
@@ -35,10 +36,12 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.cancellation import record_failed_import
 from fedlabel.services.site.corrections import Correction, apply_correction
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
 _LOCK_KEY = "labeling/open_import/lock"
+IMPORT_WRITE_POLICY = WritePolicy(f"{IMPORT_COMMIT_PREFIX}*", _LOCK_KEY)
 _UNITS_KEY = "labeling/open_import/units"
 """The units that a rollback has to visit."""
 _HEARTBEAT_KEY = "labeling/open_import/heartbeat"

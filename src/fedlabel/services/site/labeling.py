@@ -62,7 +62,7 @@ class LabelingQueue:
         is_known_idle = expert in self._idle_experts
         self._idle_experts.discard(expert)
         while True:
-            if not is_known_idle and (assignment := await self._resume_claim(expert)):
+            if not is_known_idle and (assignment := await self.resume_claim(expert)):
                 return assignment
             if item := await self._take_queued_item():
                 if assignment := await self._commit_claim(item, expert, now):
@@ -73,7 +73,8 @@ class LabelingQueue:
                 return None
             is_known_idle = False
 
-    async def _resume_claim(self, expert: str) -> Assignment | None:
+    async def resume_claim(self, expert: str) -> Assignment | None:
+        """Return the expert's open assignment, if there is one."""
         while True:
             claim, *guards = await self._store.get_many([CLAIM_PREFIX + expert, *WRITE_GUARDS])
             check_guards(*guards)
@@ -86,6 +87,19 @@ class LabelingQueue:
             if await self._confirm_item(item):
                 self._claimed_items[expert] = item
                 return assignment
+
+    async def confirm_assignment(self, assignment_id: str) -> Assignment:
+        """Return the current record, to acknowledge an answer that an earlier attempt has saved."""
+        while True:
+            item, *guards = await self._store.get_many(
+                [ASSIGNMENT_PREFIX + assignment_id, *WRITE_GUARDS]
+            )
+            check_guards(*guards)
+            if await self._confirm_item(_require_item(item)):
+                break
+        assignment = await self.get_assignment(assignment_id)
+        _check_not_erased(assignment)
+        return assignment
 
     async def _confirm_item(self, item: Item) -> bool:
         """Commit a comparison, because rollback detection covers only this replica's commits."""
@@ -154,8 +168,7 @@ class LabelingQueue:
             if old.state == "cancelled" or (old.import_id and not old.history):
                 cause = "a site restore" if old.import_id is None else "an import of its label"
                 raise ConflictError(f"assignment {assignment_id} was cancelled by {cause}")
-            if old.state == "erased":
-                raise ConflictError(f"the frame of assignment {assignment_id} was erased")
+            _check_not_erased(old)
             if old.state != "claimed":
                 first = old.history[0] if old.history and not replace else old
                 if answer == (first.state, first.label, first.note):
@@ -245,6 +258,11 @@ def _require_item(item: Item | None) -> Item:
     if item is None:
         raise NotFoundError(MISSING_MESSAGE)
     return item
+
+
+def _check_not_erased(assignment: Assignment) -> None:
+    if assignment.state == "erased":
+        raise ConflictError(f"the frame of assignment {assignment.assignment_id} was erased")
 
 
 def _check_replacement(old: Assignment, replace: bool, is_before_cutoff: bool) -> None:

@@ -50,8 +50,8 @@ async def estimate_version_threshold(store: Store, version: int) -> float:
 
 async def get_version_threshold(store: Store, version: int) -> float:
     """Return the threshold that was approved with `version`, or else an estimate."""
-    approval = await ModelRegistry(store).get_approval()
-    if approval and approval.version == version and approval.threshold is not None:
+    approval = await ModelRegistry(store).get_version_approval(version)
+    if approval and approval.threshold is not None:
         return approval.threshold
     return await estimate_version_threshold(store, version)
 

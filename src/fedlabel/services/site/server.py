@@ -35,6 +35,7 @@ from fedlabel.services.site.upload_process import UploadProcess
 from fedlabel.services.web.application import create_application, serve_application
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.concurrency import run_periodically
+from fedlabel.services.web.fencing import FencedStore
 from fedlabel.services.web.model_list import ModelListApi
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.storage.node.clock import create_clock
@@ -72,7 +73,7 @@ async def run_site_server(config: NodeConfig) -> None:
     async with (
         UploadProcess(config, get_federation().feature_count) as uploads,
         open_store(config) as etcd_store,
-        guard_store(config, etcd_store) as store,
+        guard_store(config, FencedStore(etcd_store)) as store,
         open_worker_pool(config, store, get_federation().feature_count) as pool,
     ):
         retain_freed_memory()

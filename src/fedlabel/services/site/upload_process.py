@@ -20,8 +20,10 @@ import pyarrow as pa
 import uvloop
 
 from fedlabel.errors import UnavailableError
+from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.problems import Problem, create_error, describe_error
 from fedlabel.services.worker.client.pool_client import WorkerPool, open_worker_pool
+from fedlabel.storage.node.accounts import ACCOUNTS_KEY
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer, trim_heap
 from fedlabel.storage.node.logs import configure_logging
@@ -38,6 +40,7 @@ _logger = logging.getLogger(__name__)
 
 class _Request(msgspec.Struct, frozen=True):
     request_id: int
+    account: Account
     path: bytes
     feature_names: tuple[str, ...]
     partial_sizes: tuple[int, int] | None
@@ -47,11 +50,13 @@ class _Request(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
     @classmethod
-    def from_source(cls, request_id: int, source: TableSource, names: tuple[str, ...]) -> Self:
+    def from_source(
+        cls, request_id: int, account: Account, source: TableSource, names: tuple[str, ...]
+    ) -> Self:
         if isinstance(source, bytes):
-            return cls(request_id, b"", names, None, source)
+            return cls(request_id, account, b"", names, None, source)
         path, sizes = (source, None) if isinstance(source, Path) else (source.path, source[1:])
-        return cls(request_id, os.fsencode(path), names, sizes, None)
+        return cls(request_id, account, os.fsencode(path), names, sizes, None)
 
     def get_source(self) -> TableSource:
         if self.content is not None:
@@ -66,6 +71,16 @@ class _Reply(msgspec.Struct, frozen=True):
     problem: Problem | None = None
 
 
+class _AccountPrecondition(msgspec.Struct, frozen=True):
+    """Lets a commit succeed only while `account` is valid."""
+
+    accounts: AccountRegistry
+    account: Account
+
+    async def __call__(self) -> dict[str, int]:
+        return {ACCOUNTS_KEY: await self.accounts.confirm_account(self.account)}
+
+
 def _release_memory() -> None:
     pa.default_memory_pool().release_unused()
     trim_heap()
@@ -75,13 +90,14 @@ async def _serve_requests(config: NodeConfig, feature_count: int, channel: socke
     reader, writer = await asyncio.open_unix_connection(sock=channel, limit=_MAX_LINE_BYTES)
     trimmer = IdleTrimmer(_release_memory)
 
-    async def answer_request(pool: WorkerPool, request: _Request) -> None:
-        source = request.get_source()
+    async def answer_request(
+        pool: WorkerPool, accounts: AccountRegistry, request: _Request
+    ) -> None:
+        source, precondition = request.get_source(), _AccountPrecondition(accounts, request.account)
         order = FeatureOrder(request.feature_names, config.feature_order_file)
         try:
-            reply = _Reply(
-                request.request_id, await pool.ingest(order.read_batches(source, feature_count))
-            )
+            batches = order.read_batches(source, feature_count)
+            reply = _Reply(request.request_id, await pool.ingest(batches, precondition))
         except Exception as error:
             reply = _Reply(request.request_id, problem=describe_error(error, "an upload"))
         writer.write(msgspec.json.encode(reply) + b"\n")
@@ -92,9 +108,11 @@ async def _serve_requests(config: NodeConfig, feature_count: int, channel: socke
         open_worker_pool(config, store, feature_count) as pool,
         asyncio.TaskGroup() as tasks,
     ):
+        accounts = AccountRegistry(store, config.initial_tokens, key_id=config.key_id)
         with contextlib.suppress(ConnectionError):
             async for line in reader:
-                tasks.create_task(answer_request(pool, msgspec.json.decode(line, type=_Request)))
+                request = msgspec.json.decode(line, type=_Request)
+                tasks.create_task(answer_request(pool, accounts, request))
         os._exit(0)  # Without the server, no running upload can be acknowledged.
 
 
@@ -126,9 +144,9 @@ class _Child:
         self.task = asyncio.create_task(self._read_replies(reader))
 
     async def ingest_file(
-        self, source: TableSource, feature_names: tuple[str, ...]
+        self, source: TableSource, feature_names: tuple[str, ...], account: Account
     ) -> IngestResult:
-        request = _Request.from_source(next(self._request_ids), source, feature_names)
+        request = _Request.from_source(next(self._request_ids), account, source, feature_names)
         reply = self._replies[request.request_id] = asyncio.Future[_Reply]()
         if not self._writer.is_closing():
             self._writer.write(msgspec.json.encode(request) + b"\n")
@@ -173,13 +191,13 @@ class UploadProcess:
         await asyncio.wait([self._child.task])
 
     async def ingest_file(
-        self, source: TableSource, feature_names: tuple[str, ...]
+        self, source: TableSource, feature_names: tuple[str, ...], account: Account
     ) -> IngestResult:
         """Return once every new frame of the file is durable on two nodes."""
         async with self._start_lock:
             if self._child.task.done():
                 self._child = await self._start_child(SpawnProcess)
-        return await self._child.ingest_file(source, feature_names)
+        return await self._child.ingest_file(source, feature_names, account)
 
     async def _start_child(self, process_class: type[BaseProcess]) -> _Child:
         channel, child_channel = socket.socketpair()

@@ -40,10 +40,12 @@ class AccountRegistry:
     ) -> None:
         self._copies = copies
         self._known_table = AccountTable(key_id=key_id)
+        self._known_revision = ABSENT
         self._first_exchange: asyncio.Task[None] | None = None
         self._store = store
         self._initial_accounts = tuple(initial_accounts)
         self._accounts_by_hash: dict[str, Account] = {}
+        self._cache_revision = ABSENT
         self._cache_expiry_time = 0.0
         self._refresh = CoalescedRead(self._refresh_cache)
         self._request_buckets: dict[str, TokenBucket] = {}
@@ -61,13 +63,23 @@ class AccountRegistry:
         elif remaining_seconds < CACHE_SECONDS / 2:
             # Under steady traffic the cache never expires, so no request waits for the store.
             self._refresh.start_read()
-        account = self._accounts_by_hash.get(token_hash)
-        if account is None:
-            raise UnauthorizedError("the token is unknown here or has been revoked")
+        account = self._get_cached_account(token_hash)
         if account.name not in self._request_buckets:
             self._request_buckets[account.name] = TokenBucket(REQUESTS_PER_SECOND, "requests")
         self._request_buckets[account.name].take_token()
         return account
+
+    async def confirm_account(self, account: Account, allows_cache: bool = False) -> int:
+        """Return a revision of `ACCOUNTS_KEY` at which `account` is valid. A write compares it."""
+        if not allows_cache:
+            await self._refresh.read()
+        self._get_cached_account(account.token_hash)
+        return self._cache_revision
+
+    def _get_cached_account(self, token_hash: str) -> Account:
+        if token_hash not in self._accounts_by_hash:
+            raise UnauthorizedError("the token is unknown here or has been revoked")
+        return self._accounts_by_hash[token_hash]
 
     async def list_accounts(self) -> list[Account]:
         table, _ = await self._read_table()
@@ -80,9 +92,13 @@ class AccountRegistry:
         token = token or generate_token()
         new_account = Account(name, role, hash_token(token))
 
+        is_repeat = False
+
         def add(accounts: list[Account]) -> list[Account]:
+            nonlocal is_repeat
+            is_repeat = new_account in accounts
             others = [account for account in accounts if account.name != name]
-            if len(others) < len(accounts) and not replace and new_account not in accounts:
+            if len(others) < len(accounts) and not replace and not is_repeat:
                 raise ConflictError(f"account {name!r} exists; use replace to issue a new token")
             if any(account.token_hash == new_account.token_hash for account in others):
                 raise ConflictError("token belongs to another account")
@@ -90,32 +106,42 @@ class AccountRegistry:
                 raise ConflictError(f"the limit of {MAX_ACCOUNT_COUNT} accounts has been reached")
             return [*others, new_account]
 
-        await self._update_accounts(add)
+        has_revoked = await self._update_accounts(add)
+        # An earlier attempt with the caller's token may have revoked the old one just now.
+        await self.propagate_changes(has_revoked or (replace and is_repeat))
         return token
 
     async def remove_account(self, name: str) -> None:
-        if all(account.name != name for account in await self.list_accounts()):
+        """No replica accepts a token of `name` afterwards, also if `NotFoundError` is raised."""
+        is_listed = any(account.name == name for account in await self.list_accounts())
+        if is_listed:
+            await self._update_accounts(
+                lambda accounts: [account for account in accounts if account.name != name]
+            )
+        await self.propagate_changes(has_revoked=True)
+        if not is_listed:
             raise NotFoundError(f"account {name!r} does not exist")
-        await self._update_accounts(
-            lambda accounts: [account for account in accounts if account.name != name]
-        )
+
+    async def propagate_changes(self, has_revoked: bool = False) -> None:
+        """Send the stored table to the copies. With `has_revoked`, wait until all caches expire."""
+        await self._read_table()
+        await self._exchange_copies()
+        if has_revoked:
+            await asyncio.sleep(CACHE_SECONDS)
 
     async def synchronize_copies(self) -> None:
         """Deliver the changes that a copy has missed, until cancelled."""
-
-        async def update_copies() -> None:
-            await self._read_table()
-            await self._exchange_copies()
-
-        await run_periodically("copying the accounts", update_copies, _SYNCHRONIZATION_SECONDS)
+        await run_periodically(
+            "copying the accounts", self.propagate_changes, _SYNCHRONIZATION_SECONDS
+        )
 
     async def _exchange_copies(self) -> None:
         for exchange_table in self._copies:
             copy = await exchange_table(self._known_table)
             self._known_table = self._known_table.merge_table(copy)
 
-    async def _update_accounts(self, update: Callable[[list[Account]], list[Account]]) -> None:
-        """Store the result of `update`, and wait until no replica's cache holds a revoked token."""
+    async def _update_accounts(self, update: Callable[[list[Account]], list[Account]]) -> bool:
+        """Store the result of `update`, and return whether it has revoked a token."""
         has_revoked = False
         while True:
             table, revision = await self._read_table()
@@ -131,13 +157,12 @@ class AccountRegistry:
             if await self._store.commit({ACCOUNTS_KEY: revision}, writes):
                 break
         self._known_table = table.merge_table(self._known_table)
-        await self._exchange_copies()
-        if has_revoked:
-            await asyncio.sleep(CACHE_SECONDS)
+        return has_revoked
 
     async def _refresh_cache(self) -> None:
         start_time = time.monotonic()
         accounts = await self.list_accounts()
+        self._cache_revision = self._known_revision
         self._accounts_by_hash = {account.token_hash: account for account in accounts}
         self._cache_expiry_time = start_time + CACHE_SECONDS
 
@@ -147,7 +172,8 @@ class AccountRegistry:
         item = await self._store.get(ACCOUNTS_KEY)
         stored = codec.decode(item.value, AccountTable) if item else AccountTable()
         self._known_table = self._known_table.merge_table(stored)
-        return self._known_table, item.revision if item else ABSENT
+        self._known_revision = item.revision if item else ABSENT
+        return self._known_table, self._known_revision
 
 
 def _record_changes(

@@ -15,7 +15,7 @@ from fedlabel.services.web.dispatch import create_error_response, create_handler
 from fedlabel.services.web.endpoints import collect_endpoints
 from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
-from fedlabel.services.web.problems import JSON_TYPE
+from fedlabel.services.web.problems import JSON_TYPE, REQUEST_ID_HEADER, REVISION_HEADER
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.http_server import serve_https
 
@@ -31,7 +31,9 @@ _READ_BUFFER_BYTES = 1 << 18
 _SHUTDOWN_SECONDS = 0.5
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST, PUT",
-    "Access-Control-Allow-Headers": "Authorization, Content-Type",
+    "Access-Control-Allow-Headers": (
+        f"Authorization, Content-Type, {REVISION_HEADER}, {REQUEST_ID_HEADER}"
+    ),
     "Access-Control-Max-Age": "7200",
 }
 
@@ -64,6 +66,7 @@ def _create_middleware(origins: Sequence[str]) -> Middleware:
         response.headers.update(security_headers)
         if origin in origins:
             response.headers["Access-Control-Allow-Origin"] = origin
+            response.headers["Access-Control-Expose-Headers"] = REVISION_HEADER
         if (resource := request.match_info.route.resource) is not None:
             histogram = REQUEST_SECONDS.labels(request.method, resource.canonical, response.status)
             histogram.observe(time.perf_counter() - start_time)
@@ -105,7 +108,7 @@ def create_application(
     endpoints = collect_endpoints(*apis, common_api)
     spool = UploadSpool(config.data_directory / "uploads")
     for endpoint in endpoints:
-        handler = create_handler(endpoint, common_api.accounts, spool)
+        handler = create_handler(endpoint, common_api.accounts, common_api.store, spool)
         application.router.add_route(endpoint.route.method, endpoint.route.path, handler)
     document = msgspec.json.encode(create_openapi_document(title, endpoints))
     _add_constant(application, "/openapi.json", document, JSON_TYPE)

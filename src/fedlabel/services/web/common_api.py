@@ -9,6 +9,7 @@ from fedlabel.core.federation import ExtractorSettings, Federation
 from fedlabel.services.web.accounts import Account, AccountRegistry, TableExchange
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, PUBLIC, Page, endpoint
+from fedlabel.services.web.fencing import get_request_fence
 from fedlabel.services.web.node_health import NodeHealth, list_node_warnings, probe_nodes
 from fedlabel.storage.node.accounts import AccountFile
 from fedlabel.storage.node.config import NodeConfig, TokenRole
@@ -71,14 +72,14 @@ class CommonApi:
         self.accounts = AccountRegistry(store, config.initial_tokens, copies, config.key_id)
         self._config = config
         self._get_federation = get_federation
-        self._store = store
+        self.store = store
         self._check_dependencies = check_dependencies
         self._nodes = CoalescedRead(lambda: probe_nodes(config))
 
     @endpoint("GET", "/health", PUBLIC)
     async def check_health(self) -> Health:
         """Succeed if this replica reaches its store, and so can serve clients."""
-        await self._store.get("health")
+        await self.store.get("health")
         return Health(self._config.name)
 
     @endpoint("GET", "/health/ready", PUBLIC)
@@ -131,4 +132,7 @@ class CommonApi:
     @endpoint("DELETE", "/v1/accounts/{name}", OPERATOR)
     async def remove_account(self, name: AccountName) -> None:
         """Revoke an account's token at every replica. Its labels are kept."""
-        await self.accounts.remove_account(name)
+        if get_request_fence().is_repeat:
+            await self.accounts.propagate_changes(has_revoked=True)
+        else:
+            await self.accounts.remove_account(name)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextvars import Context
 from typing import Generic, NoReturn, TypeVar
 
 from fedlabel.errors import FedlabelError
@@ -53,7 +54,8 @@ class CoalescedRead(Generic[T]):
 
     def start_read(self) -> asyncio.Task[T]:
         if self._next_task is None:
-            self._next_task = asyncio.create_task(self._run_next_read())
+            # The task is shared, so it must not inherit the request fence of its first caller.
+            self._next_task = asyncio.create_task(self._run_next_read(), context=Context())
             self._next_task.add_done_callback(discard_result)
         return self._next_task
 

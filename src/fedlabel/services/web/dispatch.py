@@ -1,6 +1,7 @@
 """The path of one request: authentication, validation, the handler and the response."""
 
 import contextlib
+import select
 from typing import Any
 
 import msgspec
@@ -10,14 +11,25 @@ from aiohttp.typedefs import Handler
 from fedlabel.errors import ForbiddenError, InvalidInputError
 from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.bodies import MAX_JSON_BYTES, UploadSpool, read_body
-from fedlabel.services.web.endpoints import EXPERT, Download, Endpoint, Route
+from fedlabel.services.web.endpoints import (
+    EXPERT,
+    WRITE_HEADER_TYPES,
+    Download,
+    Endpoint,
+    Route,
+    WritePolicy,
+)
+from fedlabel.services.web.fencing import WriteRequest, fence_request
 from fedlabel.services.web.problems import (
     JSON_TYPE,
     PROBLEM_TYPE,
+    REVISION_HEADER,
+    StaleRevisionError,
     UnauthorizedError,
     create_problem,
     describe_error,
 )
+from fedlabel.storage.store.interface import Store
 
 _ERROR_HEADERS = {
     401: {"WWW-Authenticate": "Bearer"},
@@ -41,15 +53,19 @@ async def _authorize_request(
     return account
 
 
+def _convert_text(name: str, text: str, value_type: Any) -> Any:
+    try:
+        return msgspec.convert(text, value_type, strict=False)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise InvalidInputError(f"{name} {text!r} is invalid: {error}") from error
+
+
 def _parse_url_parameters(request: web.Request, endpoint: Endpoint) -> dict[str, Any]:
     arguments = {}
     for name, parameter in endpoint.url_parameters.items():
         text = request.match_info.get(name, request.query.get(name))
         if text is not None:
-            try:
-                arguments[name] = msgspec.convert(text, parameter.value_type, strict=False)
-            except (msgspec.ValidationError, UnicodeError) as error:
-                raise InvalidInputError(f"{name} {text!r} is invalid: {error}") from error
+            arguments[name] = _convert_text(name, text, parameter.value_type)
     return arguments
 
 
@@ -68,11 +84,38 @@ def _create_response(result: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(result), content_type=JSON_TYPE)
 
 
-def create_handler(endpoint: Endpoint, accounts: AccountRegistry, spool: UploadSpool) -> Handler:
+def _is_connected(request: web.Request) -> bool:
+    """Ask the kernel, because the event loop of a resumed process has not seen the FIN yet."""
+    transport = request.transport
+    connection = transport.get_extra_info("socket") if transport else None
+    if not transport or transport.is_closing() or not connection or connection.fileno() < 0:
+        return False
+    poller = select.poll()
+    poller.register(connection.fileno(), select.POLLRDHUP)
+    return not poller.poll(0)
+
+
+def _describe_write(
+    request: web.Request, route: Route, policy: WritePolicy, account: Account
+) -> WriteRequest:
+    """An expert's requests share one scope. So do the operators' requests under `/v1/NAME`."""
+    scope = f"experts/{account.name}" if account.role in EXPERT else route.path.split("/")[2]
+    revision, request_id = (
+        _convert_text(name, request.headers[name], value_type) if name in request.headers else None
+        for name, value_type in WRITE_HEADER_TYPES.items()
+    )
+    return WriteRequest(
+        account, scope, policy, lambda: _is_connected(request), revision, request_id
+    )
+
+
+def create_handler(
+    endpoint: Endpoint, accounts: AccountRegistry, store: Store, spool: UploadSpool
+) -> Handler:
     """Return the aiohttp handler of `endpoint`. No body is read before authorization."""
+    route = endpoint.route
 
     async def handle_request(request: web.Request) -> web.Response:
-        route = endpoint.route
         account = await _authorize_request(request, route, accounts) if route.roles else None
         arguments = _parse_url_parameters(request, endpoint)
         if endpoint.has_account:
@@ -81,6 +124,17 @@ def create_handler(endpoint: Endpoint, accounts: AccountRegistry, spool: UploadS
             data = await read_body(request, MAX_JSON_BYTES)
             if data or endpoint.body.is_required:
                 arguments["body"] = _parse_body(data, endpoint.body.value_type)
+        if account is None or route.write_policy is None:
+            return await call_endpoint(request, account, arguments)
+        write = _describe_write(request, route, route.write_policy, account)
+        async with fence_request(store, accounts, write) as fence:
+            response = await call_endpoint(request, account, arguments)
+        response.headers[REVISION_HEADER] = str(fence.revision)
+        return response
+
+    async def call_endpoint(
+        request: web.Request, account: Account | None, arguments: dict[str, Any]
+    ) -> web.Response:
         if endpoint.max_upload_bytes is not None:
             async with spool.receive_file(
                 request, endpoint.max_upload_bytes, admits_small=route.admits_small_uploads
@@ -101,6 +155,8 @@ def create_error_response(request: web.Request, error: Exception) -> web.Respons
         headers = {name: value for name, value in error.headers.items() if name == "Allow"}
     else:
         problem = describe_error(error, f"{request.method} {request.path!r}")
+    if isinstance(error, StaleRevisionError):
+        headers[REVISION_HEADER] = str(error.revision)
     return web.Response(
         status=problem.status,
         body=msgspec.json.encode(problem),

@@ -6,13 +6,15 @@ any other one a path or query parameter. A `Download` result is sent as is, `Non
 other result as JSON.
 """
 
+import fnmatch
 import inspect
 import typing
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Annotated, Any, Generic, NamedTuple, TypeVar
 
 import msgspec
 
+from fedlabel.services.web.problems import REQUEST_ID_HEADER, REVISION_HEADER
 from fedlabel.storage.node.config import TokenRole
 
 PUBLIC: tuple[TokenRole, ...] = ()
@@ -27,6 +29,10 @@ Index = Annotated[int, msgspec.Meta(ge=0, le=2**31 - 1)]
 AssignmentId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 Cursor = Annotated[str, msgspec.Meta(max_length=256, description="`next_cursor` of a page.")]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
+WRITE_HEADER_TYPES = {
+    REVISION_HEADER: int,
+    REQUEST_ID_HEADER: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{16,64}$")],
+}
 
 T = TypeVar("T")
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[object]])
@@ -44,12 +50,28 @@ class Download(NamedTuple):
     content_type: str
 
 
+class WritePolicy(NamedTuple):
+    """Identifies the transaction in which a request takes effect. The default is its first one."""
+
+    commit_pattern: str = ""
+    """That transaction writes a key that matches this `fnmatch` pattern."""
+    lock_key: str = ""
+    """A lock that orders long requests. The client's revision is compared when it is acquired."""
+
+    def is_commit_point(self, keys: Iterable[str]) -> bool:
+        return not self.commit_pattern or bool(fnmatch.filter(keys, self.commit_pattern))
+
+
+_DEFAULT_WRITE_POLICY = WritePolicy()
+
+
 class Route(NamedTuple):
     method: str
     path: str
     roles: tuple[TokenRole, ...]
     download_type: str | None
     admits_small_uploads: bool
+    write_policy: WritePolicy | None
 
 
 class Parameter(NamedTuple):
@@ -80,11 +102,17 @@ def endpoint(
     download_type: str | None = None,
     *,
     admits_small_uploads: bool = False,
+    write_policy: WritePolicy | None = _DEFAULT_WRITE_POLICY,
 ) -> Callable[[Handler], Handler]:
-    """Declare a method as an endpoint. `download_type` is the media type of a `Download` result."""
+    """Declare a method as an endpoint. `download_type` is the media type of a `Download` result.
+
+    Every method but GET is fenced, unless `write_policy` is `None`.
+    """
+    policy = None if method == "GET" else write_policy
+    route = Route(method, path, roles, download_type, admits_small_uploads, policy)
 
     def attach_route(handler: Handler) -> Handler:
-        handler.__dict__["route"] = Route(method, path, roles, download_type, admits_small_uploads)
+        handler.__dict__["route"] = route
         return handler
 
     return attach_route

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from fedlabel.services.web.endpoints import Endpoint
+from fedlabel.services.web.endpoints import WRITE_HEADER_TYPES, Endpoint
 from fedlabel.services.web.problems import CSV_TYPE, JSON_TYPE, PARQUET_TYPE, PROBLEM_TYPE, Problem
 
 JsonObject = dict[str, Any]
@@ -57,6 +57,11 @@ def _describe_operation(endpoint: Endpoint, get_schema: _GetSchema) -> JsonObjec
         ],
         "responses": _describe_responses(endpoint, get_schema),
     }
+    if endpoint.route.write_policy is not None:
+        operation["parameters"] += [
+            {"name": name, "in": "header", "required": False, "schema": get_schema(value_type)}
+            for name, value_type in WRITE_HEADER_TYPES.items()
+        ]
     if endpoint.body is not None:
         content = {JSON_TYPE: {"schema": get_schema(endpoint.body.value_type)}}
         operation["requestBody"] = {"required": endpoint.body.is_required, "content": content}

@@ -19,6 +19,8 @@ JSON_TYPE = "application/json"
 PROBLEM_TYPE = "application/problem+json"
 PARQUET_TYPE = "application/vnd.apache.parquet"
 CSV_TYPE = "text/csv"
+REVISION_HEADER = "Fedlabel-Revision"
+REQUEST_ID_HEADER = "Fedlabel-Request-Id"
 
 
 class UnauthorizedError(ForbiddenError):
@@ -33,6 +35,14 @@ class RateLimitError(UnavailableError):
     """The caller exceeded a rate or concurrency limit (HTTP 429)."""
 
 
+class StaleRevisionError(UnavailableError):
+    """The request's scope has `revision`, and not the one that the client sent (HTTP 412)."""
+
+    def __init__(self, revision: int) -> None:
+        super().__init__(f"another write came first; retry with {REVISION_HEADER}: {revision}")
+        self.revision = revision
+
+
 _ERROR_CLASSES: dict[int, type[FedlabelError]] = {
     400: InvalidInputError,
     401: UnauthorizedError,
@@ -45,6 +55,7 @@ _ERROR_CLASSES: dict[int, type[FedlabelError]] = {
     503: UnavailableError,
 }
 _STATUS_CODES: dict[type, int] = {value: key for key, value in _ERROR_CLASSES.items()}
+_STATUS_CODES[StaleRevisionError] = 412
 _GATEWAY_STATUS_CODES = (502, 504)
 
 logger = logging.getLogger(__name__)

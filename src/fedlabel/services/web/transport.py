@@ -1,14 +1,17 @@
 """Synchronous HTTPS requests with failover over the replicas of one service."""
 
 import contextlib
+import functools
 import io
 import math
 import re
+import secrets
 import ssl
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent import futures
+from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -16,7 +19,15 @@ import msgspec
 import urllib3
 
 from fedlabel.errors import InvalidInputError, UnavailableError
-from fedlabel.services.web.problems import CSV_TYPE, JSON_TYPE, PARQUET_TYPE, parse_error
+from fedlabel.services.web.problems import (
+    CSV_TYPE,
+    JSON_TYPE,
+    PARQUET_TYPE,
+    REQUEST_ID_HEADER,
+    REVISION_HEADER,
+    StaleRevisionError,
+    parse_error,
+)
 
 _CHUNK_BYTES = 1 << 20
 _PARQUET_MAGIC = b"PAR1"
@@ -107,6 +118,17 @@ def _describe_failure(error: BaseException) -> str:
     return getattr(error, "strerror", None) or str(error)
 
 
+class _Request(NamedTuple):
+    method: str
+    path: str
+    body: Body | None = None
+    request_id: str | None = None
+    revision: int | None = None
+
+
+_Sender = Callable[[str, _Request, float], bytes]
+
+
 class _CertificateError(UnavailableError):
     """A replica's certificate failed verification. Another replica's may still be valid."""
 
@@ -134,6 +156,7 @@ class ReplicaTransport:
         self._request_timeout_seconds = request_timeout_seconds
         self._first_timeout_seconds = first_timeout_seconds if len(urls) > 1 else math.inf
         self._preferred_index = 0
+        self._revision = 0
         self._pools = urllib3.PoolManager(
             maxsize=_MAX_IDLE_CONNECTIONS, retries=False, ssl_context=_create_tls_context(ca_file)
         )
@@ -142,21 +165,37 @@ class ReplicaTransport:
         self._pools.clear()
 
     def send(
-        self, method: str, path: str, body: Body | None = None, wait_seconds: float = 0.0
+        self,
+        method: str,
+        path: str,
+        body: Body | None = None,
+        wait_seconds: float = 0.0,
+        *,
+        may_overwrite: bool = True,
     ) -> bytes:
-        """Return the body of a successful response. `wait_seconds` extends the request timeout."""
+        """Return the body of a successful response. `wait_seconds` extends the request timeout.
+
+        A write that `may_overwrite` another names a revision, so that it cannot apply late.
+        """
+        request = _Request(
+            method, path, body, None if method == "GET" else secrets.token_urlsafe(12)
+        )
         full_timeout_seconds = self._request_timeout_seconds + wait_seconds
         timeout_seconds = min(full_timeout_seconds, self._first_timeout_seconds)
         deadline = time.monotonic() + self._retry_seconds
         backoff_seconds = _MIN_BACKOFF_SECONDS
-        send_once = self._send_monitored if wait_seconds and self._urls[1:] else self._send_once
+        send_once: _Sender = (
+            self._send_monitored if wait_seconds and self._urls[1:] else self._send_once
+        )
+        if method != "GET" and may_overwrite:
+            send_once = functools.partial(self._send_conditionally, send_once)
         while True:
             failures: dict[str, UnavailableError] = {}
             first_index = self._preferred_index
             for url in self._urls[first_index:] + self._urls[:first_index]:
                 self._preferred_index = self._urls.index(url)
                 try:
-                    return send_once(method, url, path, body, timeout_seconds)
+                    return send_once(url, request, timeout_seconds)
                 except UnavailableError as error:
                     failures[url] = error
             is_untrusted = all(isinstance(error, _CertificateError) for error in failures.values())
@@ -168,15 +207,34 @@ class ReplicaTransport:
             timeout_seconds = full_timeout_seconds
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
-    def _send_monitored(
-        self, method: str, url: str, path: str, body: Body | None, timeout_seconds: float
+    def _send_conditionally(
+        self, send_once: _Sender, url: str, request: _Request, timeout_seconds: float
     ) -> bytes:
+        """Send the last known revision, and after each 412 the revision of that response."""
+        deadline, revision = time.monotonic() + timeout_seconds, self._revision
+        if request.body and request.body.content_type != JSON_TYPE:
+            # No scope has revision -1, so this fetches the current one without sending the file.
+            try:
+                send_once(url, request._replace(body=None, revision=-1), timeout_seconds)
+            except StaleRevisionError as error:
+                revision = error.revision
+            except InvalidInputError:
+                pass  # A server that is not upgraded yet has no revisions, and found no file.
+        while True:
+            try:
+                return send_once(url, request._replace(revision=revision), timeout_seconds)
+            except StaleRevisionError as error:
+                if time.monotonic() >= deadline:
+                    raise
+                revision = error.revision
+
+    def _send_monitored(self, url: str, request: _Request, timeout_seconds: float) -> bytes:
         """Abandon a long request if its replica fails a health check that another one passes."""
         response: futures.Future[bytes] = futures.Future()
 
         def send_request() -> None:
             try:
-                response.set_result(self._send_once(method, url, path, body, timeout_seconds))
+                response.set_result(self._send_once(url, request, timeout_seconds))
             except Exception as error:
                 response.set_exception(error)
 
@@ -190,13 +248,16 @@ class ReplicaTransport:
 
     def _is_healthy(self, url: str) -> bool:
         with contextlib.suppress(UnavailableError):
-            return bool(self._send_once("GET", url, "/health", None, _PROBE_TIMEOUT_SECONDS))
+            return bool(self._send_once(url, _Request("GET", "/health"), _PROBE_TIMEOUT_SECONDS))
         return False
 
-    def _send_once(
-        self, method: str, url: str, path: str, body: Body | None, timeout_seconds: float
-    ) -> bytes:
+    def _send_once(self, url: str, request: _Request, timeout_seconds: float) -> bytes:
+        method, path, body, request_id, revision = request
         headers = {"Authorization": self._authorization}
+        if request_id is not None:
+            headers[REQUEST_ID_HEADER] = request_id
+        if revision is not None:
+            headers[REVISION_HEADER] = str(revision)
         if body is not None:
             headers |= {"Content-Type": body.content_type, "Content-Length": str(body.byte_count)}
         try:
@@ -215,6 +276,10 @@ class ReplicaTransport:
                 reason = error.args[0].verify_message
                 raise _CertificateError(f"{reason}; check ca_file and the host name") from error
             raise UnavailableError(_describe_failure(error)) from error
+        if REVISION_HEADER in response.headers:
+            self._revision = current_revision = int(response.headers[REVISION_HEADER])
+            if response.status == HTTPStatus.PRECONDITION_FAILED:
+                raise StaleRevisionError(current_revision)
         if response.status >= 300:
             raise parse_error(response.status, response.data)
         return response.data

@@ -7,7 +7,7 @@ it, so every upload, merge and move takes effect with one compare-and-swap.
 import asyncio
 import secrets
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from datetime import datetime
 
 import msgspec
@@ -19,6 +19,9 @@ from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_BYTES, Store
+
+Precondition = Callable[[], Awaitable[Mapping[str, int]]]
+"""Raises to refuse a change, or returns further revisions that its commit must compare."""
 
 KEY_PREFIX = "pool/"
 MANIFEST_KEY = f"{KEY_PREFIX}manifest"
@@ -229,7 +232,9 @@ class ManifestStore:
         )
         return units
 
-    async def update(self, change: Callable[[Manifest], Manifest]) -> Manifest:
+    async def update(
+        self, change: Callable[[Manifest], Manifest], precondition: Precondition | None = None
+    ) -> Manifest:
         """Store `change(current)` and return it.
 
         `change` runs again after a conflict, possibly on its own result, so it must be idempotent.
@@ -239,7 +244,8 @@ class ManifestStore:
             while True:
                 current, revision = await self._read_with_revision()
                 changed = change(current)
-                if changed == current or await self._commit(changed, revision):
+                expected = await precondition() if precondition else {}
+                if changed == current or await self._commit(changed, revision, expected):
                     return changed
 
     async def _read_with_revision(self) -> tuple[Manifest, int]:
@@ -249,11 +255,13 @@ class ManifestStore:
             if marker is not None and marker.revision == cached[1]:
                 return cached
         while (item := await self._store.get(MANIFEST_KEY)) is None:
-            await self._commit(create_manifest(self._get_worker_hosts()), ABSENT)
+            await self._commit(create_manifest(self._get_worker_hosts()), ABSENT, {})
         self._cached = codec.decode(item.value, Manifest), item.revision
         return self._cached
 
-    async def _commit(self, manifest: Manifest, expected_revision: int) -> bool:
+    async def _commit(
+        self, manifest: Manifest, expected_revision: int, expected: Mapping[str, int]
+    ) -> bool:
         value = codec.encode(manifest)
         if len(value) > MAX_MANIFEST_BYTES:
             raise UnavailableError(
@@ -261,7 +269,8 @@ class ManifestStore:
                 "retry after compaction, and upload fewer, larger files"
             )
         revision = await self._store.commit(
-            {MANIFEST_KEY: expected_revision}, {MANIFEST_KEY: value, REVISION_KEY: value[:1]}
+            {**expected, MANIFEST_KEY: expected_revision},
+            {MANIFEST_KEY: value, REVISION_KEY: value[:1]},
         )
         if revision is not None:
             self._cached = manifest, revision

@@ -40,13 +40,19 @@ class OpenClaim(msgspec.Struct, frozen=True):
 
 class ClaimApi(SiteApi):
     @endpoint("POST", "/v1/claims", EXPERT)
-    async def claim_assignment(self, account: Account, unattended: bool = False) -> Claim | None:
+    async def claim_assignment(
+        self, account: Account, unattended: bool = False, resume_only: bool = False
+    ) -> Claim | None:
         """Return the expert's open assignment, or else a new one, or 204 if there is none.
 
-        With `unattended`, a 204 does not count the expert as present on this day.
+        With `unattended`, a 204 does not count the expert as present on this day. With
+        `resume_only`, no new assignment is claimed, and a 204 means that the expert may leave.
         """
         services = self._services
-        assignment = await services.queue.claim(account.name, services.clock(), unattended)
+        if resume_only:
+            assignment = await services.queue.resume_claim(account.name)
+        else:
+            assignment = await services.queue.claim(account.name, services.clock(), unattended)
         if assignment is None:
             return None
         # The watermark stores must record the claim before the expert sees it.

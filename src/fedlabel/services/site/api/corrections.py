@@ -25,6 +25,7 @@ from fedlabel.services.web.endpoints import (
     PageSize,
     endpoint,
 )
+from fedlabel.services.web.fencing import get_request_fence
 
 _TRAINING_MESSAGES: dict[Training, str] = {
     "full": "The next training round uses the corrected label.",
@@ -92,7 +93,10 @@ class CorrectionApi(SiteApi):
         services = self._services
         label = services.get_federation().get_class_index(body.label)
         correction = Correction(assignment_id, label, account.name, services.clock())
-        corrected = await correct_label(services.store, correction)
+        if get_request_fence().is_repeat:
+            corrected = await services.queue.confirm_assignment(assignment_id)
+        else:
+            corrected = await correct_label(services.store, correction)
         state = await services.participant.log.refresh()
         (training,) = await classify_training(services.store, [corrected], state.ledger.labels)
         message = _TRAINING_MESSAGES[training]

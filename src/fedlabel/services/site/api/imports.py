@@ -18,10 +18,11 @@ from fedlabel.services.site.corrections import Correction, classify_training, fi
 from fedlabel.services.site.import_guard import check_against_model
 from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.site.import_rows import select_unit_labels
-from fedlabel.services.site.imports import is_contradicted
+from fedlabel.services.site.imports import IMPORT_WRITE_POLICY, is_contradicted
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
+from fedlabel.services.web.fencing import get_request_fence
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
@@ -45,7 +46,7 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ImportApi(SiteApi):
-    @endpoint("POST", "/v1/labels", OPERATOR)
+    @endpoint("POST", "/v1/labels", OPERATOR, write_policy=IMPORT_WRITE_POLICY)
     async def import_labels(
         self,
         account: Account,
@@ -71,6 +72,8 @@ class ImportApi(SiteApi):
             for item in stored
             if is_contradicted(item, *rows_by_id[item.assignment_id])
         ]
+        if get_request_fence().is_repeat:
+            changed = []  # These answers are newer than the attempt that imported the file.
         if changed and not replace:
             raise ConflictError(_describe_conflicts(changed, classes))
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}

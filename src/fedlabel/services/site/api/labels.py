@@ -21,6 +21,7 @@ from fedlabel.services.web.endpoints import (
     PageSize,
     endpoint,
 )
+from fedlabel.services.web.fencing import get_request_fence
 
 
 class LabelRequest(msgspec.Struct, frozen=True):
@@ -68,7 +69,12 @@ class LabelApi:
         used the saved one.
         """
         federation, expert, now = self._get_federation(), account.name, self._clock()
-        if body.other_defect:
+        fence = get_request_fence()
+        if body.replace:
+            fence.include_scope("labels")  # An operator's abandoned correction must not undo it.
+        if fence.is_repeat:
+            saved = await self._queue.confirm_assignment(assignment_id)
+        elif body.other_defect:
             if body.label is not None:
                 raise InvalidInputError(f"other_defect needs a null label, not {body.label!r}")
             note = body.note or None

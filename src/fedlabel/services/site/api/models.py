@@ -9,13 +9,14 @@ import msgspec
 
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.services.protocol.models import Approval
+from fedlabel.services.protocol.models import VERSION_APPROVAL_PREFIX, Approval
 from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.latest_version import confirm_latest_version
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import ModelVersion, convert_time, describe_model
-from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, endpoint
+from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, WritePolicy, endpoint
+from fedlabel.services.web.fencing import get_request_fence
 
 _ONNX_TYPE = "application/octet-stream"
 _DELIVERY_POLL_COUNT = 40
@@ -108,9 +109,16 @@ class ModelApi:
             raise NotFoundError("this site has approved no version; run `fedlabel model approve`")
         return await self._describe_approval(approval)
 
-    @endpoint("PUT", "/v1/models/approved", OPERATOR)
+    @endpoint(
+        "PUT",
+        "/v1/models/approved",
+        OPERATOR,
+        write_policy=WritePolicy(f"{VERSION_APPROVAL_PREFIX}*"),
+    )
     async def approve_model(self, account: Account, body: ApprovalRequest) -> ApprovedVersion:
         """Choose this site's production version and threshold. Its weights are never deleted."""
+        if get_request_fence().is_repeat:
+            return await self.get_approved_model()
         threshold = body.threshold
         if threshold is None:
             threshold = await local_fits.estimate_version_threshold(self._store, body.version)

@@ -7,10 +7,10 @@ import numpy as np
 from fedlabel.errors import TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.held_out import HeldOutSet, write_held_out
+from fedlabel.services.site.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
 from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
-from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, endpoint
+from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units
 from fedlabel.storage.pool.text import TextColumn
 
@@ -23,7 +23,7 @@ class QualityApi(SiteApi):
         """Return the quality of each model version at this site, and the drift of its features."""
         return await self._services.monitor.refresh_report()
 
-    @endpoint("PUT", "/v1/quality/test-file", OPERATOR)
+    @endpoint("PUT", "/v1/quality/test-file", OPERATOR, write_policy=WritePolicy(HELD_OUT_KEY))
     async def set_test_file(
         self, upload: Annotated[SpooledBody, MAX_LABEL_FILE_BYTES]
     ) -> QualityReport:

@@ -6,6 +6,7 @@ from typing import Annotated
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.upload_totals import UploadCounter
+from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.storage.tables.frames import IngestResult
@@ -19,9 +20,11 @@ class UploadApi:
         self._services = services
         self._counter = UploadCounter(services.store, services.clock)
 
-    @endpoint("POST", "/v1/frames", OPERATOR, admits_small_uploads=True)
+    # An upload overwrites nothing, and the upload process confirms the account in each commit.
+    @endpoint("POST", "/v1/frames", OPERATOR, admits_small_uploads=True, write_policy=None)
     async def upload_frames(
         self,
+        account: Account,
         upload: Annotated[SpooledBody, MAX_FRAME_FILE_BYTES],
         footer_bytes: Index = 0,
         extractor: str = "",
@@ -44,7 +47,7 @@ class UploadApi:
         )
         feature_names = self._services.get_federation().feature_names
         await self._services.store.verify_watermarks()
-        result = await self._services.uploads.ingest_file(source, feature_names)
+        result = await self._services.uploads.ingest_file(source, feature_names, account)
         await asyncio.gather(
             self._counter.record_upload(result), self._services.store.verify_watermarks()
         )

@@ -5,6 +5,7 @@ import { REPLICA_ORIGINS } from "./settings.js";
 const TIMEOUT_MS = 1500;
 const MAX_TIMEOUT_MS = 12000;
 const RETRY_INTERVAL_MS = 250;
+const REVISION_HEADER = "Fedlabel-Revision";
 
 /** A definite refusal. Repeating the request would not help. */
 export class ApiError extends Error {
@@ -21,13 +22,16 @@ export const storage = {
 };
 
 let preferredOrigin = location.origin;
+/** A write names the last revision that the page has seen, so that it cannot apply late. */
+let revision = "0";
 
 const listOrigins = () => [...new Set([preferredOrigin, location.origin, ...REPLICA_ORIGINS])];
 
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
 /** `timeoutMs` limits each gap in the response, so a large body completes on a slow network. */
-async function sendRequest(url, { method, body, signal, timeoutMs, reportsOutage }) {
+async function sendRequest(url, options) {
+  const { method, body, signal, timeoutMs, reportsOutage, requestId } = options;
   const controller = new AbortController();
   let timer;
   const restartTimer = () => {
@@ -40,10 +44,16 @@ async function sendRequest(url, { method, body, signal, timeoutMs, reportsOutage
     headers: {
       Authorization: `Bearer ${storage.get("token")}`,
       ...(body && { "Content-Type": "application/json" }),
+      ...(requestId && { "Fedlabel-Request-Id": requestId, [REVISION_HEADER]: revision }),
     },
     body: body && JSON.stringify(body),
     signal: AbortSignal.any([controller.signal, signal].filter(Boolean)),
   });
+  revision = response.headers.get(REVISION_HEADER) ?? revision;
+  if (response.status === 412) {
+    await response.text(); // An unread body would close the connection.
+    return sendRequest(url, options);
+  }
   const isTemporary = response.status >= 500 || response.status === 429;
   if (isTemporary && !reportsOutage) throw new Error(response.statusText);
   if (response.status === 204) return null;
@@ -66,6 +76,7 @@ function reportConnection(isConnected) {
  * `reportsOutage`, a replica's temporary error is an answer too.
  */
 export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, ...options } = {}) {
+  if (method !== "GET") options.requestId ??= crypto.randomUUID();
   for (;;) {
     for (const origin of listOrigins()) {
       try {

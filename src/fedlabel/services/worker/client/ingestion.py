@@ -6,6 +6,7 @@ prepared on the assumption that they commit, and is prepared again if one does n
 """
 
 import asyncio
+import functools
 import itertools
 import secrets
 import time
@@ -21,7 +22,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.services.web.concurrency import GroupCommit, discard_result, run_inline
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
-from fedlabel.services.worker.manifest import Manifest, ManifestStore
+from fedlabel.services.worker.manifest import Manifest, ManifestStore, Precondition
 from fedlabel.services.worker.messages import ProbeQuery
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
@@ -134,25 +135,32 @@ class Ingestor:
         self._attempts: list[_Attempt] = []
         self._serial_until = 0.0
         self._reader_slots = asyncio.Semaphore(MAX_READER_COUNT)
-        self._small_uploads = GroupCommit(self._commit_batches)
+        self._small_uploads: dict[Precondition | None, GroupCommit[FrameBatch, IngestResult]] = {}
 
-    async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
+    async def ingest(
+        self, batches: Iterable[FrameBatch], precondition: Precondition | None = None
+    ) -> IngestResult:
         """Commit each batch atomically. After an error, the earlier batches stay committed."""
         async with self._reader_slots:
             remaining = iter(batches)
             first = await asyncio.to_thread(_read_first_batches, remaining)
             if not _is_small(first):
-                return await self._run_pipeline(itertools.chain(first, remaining))
-        return await self._small_uploads.submit_item(first[0])
+                return await self._run_pipeline(itertools.chain(first, remaining), precondition)
+        if precondition not in self._small_uploads:
+            commit = functools.partial(self._commit_batches, precondition=precondition)
+            self._small_uploads[precondition] = GroupCommit(commit)
+        return await self._small_uploads[precondition].submit_item(first[0])
 
-    async def _run_pipeline(self, batches: Iterable[FrameBatch]) -> IngestResult:
+    async def _run_pipeline(
+        self, batches: Iterable[FrameBatch], precondition: Precondition | None
+    ) -> IngestResult:
         result = IngestResult()
         parsed = prefetch_items(batches)
         commits: list[asyncio.Task[list[IngestResult]]] = []
         try:
             while (batch := await asyncio.to_thread(next, parsed, None)) is not None:
                 await self._batch_slots.acquire()
-                commits.append(asyncio.create_task(self._commit_batches([batch])))
+                commits.append(asyncio.create_task(self._commit_batches([batch], precondition)))
                 commits[-1].add_done_callback(lambda _: self._batch_slots.release())
                 if len(commits) >= MAX_PENDING_BATCH_COUNT:
                     result = sum(await commits.pop(0), result)
@@ -182,7 +190,9 @@ class Ingestor:
                 return concatenate_results(results)
         raise UnavailableError(f"the write conflicted with {MAX_ATTEMPT_COUNT} uploads; retry it")
 
-    async def _commit_batches(self, batches: list[FrameBatch]) -> list[IngestResult]:
+    async def _commit_batches(
+        self, batches: list[FrameBatch], precondition: Precondition | None
+    ) -> list[IngestResult]:
         """Commit `batches` as one sequence."""
         for _ in range(MAX_ATTEMPT_COUNT):
             earlier, attempt = list(self._attempts), _Attempt()
@@ -191,7 +201,8 @@ class Ingestor:
                 if time.monotonic() < self._serial_until:
                     while earlier:
                         await earlier.pop().is_finished.wait()
-                if (result := await self._run_attempt(batches, attempt, earlier)) is not None:
+                result = await self._run_attempt(batches, attempt, earlier, precondition)
+                if result is not None:
                     attempt.is_committed = True
                     return result
             finally:
@@ -214,7 +225,11 @@ class Ingestor:
             await asyncio.sleep(PRIORITY_POLL_SECONDS)
 
     async def _run_attempt(
-        self, batches: list[FrameBatch], attempt: _Attempt, earlier: Sequence[_Attempt]
+        self,
+        batches: list[FrameBatch],
+        attempt: _Attempt,
+        earlier: Sequence[_Attempt],
+        precondition: Precondition | None,
     ) -> list[IngestResult] | None:
         """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
@@ -240,7 +255,9 @@ class Ingestor:
             await predecessor.is_finished.wait()
             if not predecessor.is_committed:
                 return None
-        if written and not await self._commit_segments(manifest, accepted.sequence, written):
+        if written and not await self._commit_segments(
+            manifest, accepted.sequence, written, precondition
+        ):
             return None
         return _split_result(batches, accepted.indices)
 
@@ -273,7 +290,11 @@ class Ingestor:
             _cancel_tasks(writes)
 
     async def _commit_segments(
-        self, base: Manifest, sequence: int, written: Sequence[WrittenSegment]
+        self,
+        base: Manifest,
+        sequence: int,
+        written: Sequence[WrittenSegment],
+        precondition: Precondition | None = None,
     ) -> bool:
         upload_id = secrets.randbits(63)
         entries = defaultdict(list)
@@ -295,4 +316,5 @@ class Ingestor:
                 current = replace(current, waiting_server=None)
             return current.add_upload(entries, upload_id)
 
-        return upload_id in (await self._manifests.update(add_upload)).recent_upload_ids
+        manifest = await self._manifests.update(add_upload, precondition)
+        return upload_id in manifest.recent_upload_ids

@@ -20,7 +20,7 @@ from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.remote_scan import RemoteScan
 from fedlabel.services.worker.client.status import PoolStatus, describe_pool
 from fedlabel.services.worker.client.writes import SegmentWriter
-from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.services.worker.manifest import ManifestStore, Precondition
 from fedlabel.services.worker.messages import CountQuery, DefectQuery, FindQuery, Query, SampleQuery
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.transport import BulkSender, create_session
@@ -56,9 +56,11 @@ class WorkerPool:
         self._maintenance = Maintenance(config.name, links, self._manifests, writer)
         self._last_coverage: float | None = None
 
-    async def ingest(self, batches: Iterable[FrameBatch]) -> IngestResult:
+    async def ingest(
+        self, batches: Iterable[FrameBatch], precondition: Precondition | None = None
+    ) -> IngestResult:
         """Return once every new frame is durable on two nodes. `batches` may block."""
-        return await self._ingestor.ingest(batches)
+        return await self._ingestor.ingest(batches, precondition)
 
     async def register_units(self, units: np.ndarray) -> np.ndarray:
         """Store the sorted, distinct `units` as hashes. Return their sequences, or 0 if new."""

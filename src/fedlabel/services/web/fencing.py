@@ -1,0 +1,151 @@
+"""Keeps an abandoned request, or one of a revoked account, from changing the store.
+
+Requests that can undo each other share a scope, which is one store key. The transaction in which a
+request takes effect compares and rewrites that key, and compares the account table. Between reading
+the key and committing, the server checks that the client still waits. So a later request either
+fails that comparison, or had committed before the check. See docs/api.md, "Order of writes".
+"""
+
+import contextlib
+import contextvars
+import time
+from collections.abc import AsyncIterator, Callable, Mapping
+from typing import NamedTuple
+
+from fedlabel.core import codec
+from fedlabel.errors import UnavailableError
+from fedlabel.services.web.accounts import Account, AccountRegistry
+from fedlabel.services.web.endpoints import WritePolicy
+from fedlabel.services.web.problems import StaleRevisionError
+from fedlabel.storage.node.accounts import ACCOUNTS_KEY
+from fedlabel.storage.store.interface import ABSENT, Store
+
+_SCOPE_PREFIX = "requests/scopes/"
+_APPLIED_PREFIX = "requests/applied/"
+"""For each scope, the ids of the last requests that took effect."""
+_MAX_APPLIED_COUNT = 64
+_MAX_OVERTAKEN_SECONDS = 1.0
+"""A proxy may hide that a client has timed out, so an older request yields to a later one."""
+
+Writes = Mapping[str, bytes | None]
+
+
+class WriteRequest(NamedTuple):
+    account: Account
+    scope: str
+    policy: WritePolicy
+    is_connected: Callable[[], bool]
+    revision: int | None = None
+    """The revision of `scope` that the client knew when it sent the request."""
+    request_id: str | None = None
+    """The same for all attempts of one call."""
+
+
+class RequestFence:
+    """The conditions under which one request may take effect."""
+
+    def __init__(self, store: Store, accounts: AccountRegistry, request: WriteRequest) -> None:
+        self.revision = ABSENT
+        self.is_repeat = False
+        """An earlier attempt with the same `request_id` has taken effect."""
+        self.is_commit_sent = False
+        self._is_committed = False
+        self._store = store
+        self._accounts = accounts
+        self._request = request
+        self._scope_key = _SCOPE_PREFIX + request.scope
+        self._applied_key = _APPLIED_PREFIX + request.scope
+        self._scope_writes = {self._scope_key: b""}
+        self._required_revision = request.revision
+        self._applied_ids: list[str] = []
+        self._start_time = time.monotonic()
+
+    def include_scope(self, scope: str) -> None:
+        """Make this request's commit also refuse the earlier requests of `scope`."""
+        self._scope_writes[_SCOPE_PREFIX + scope] = b""
+
+    async def read_scope(self) -> None:
+        """Raise `StaleRevisionError` if the scope does not have the client's revision."""
+        scope, applied = await self._store.get_many([self._scope_key, self._applied_key])
+        self.revision = scope.revision if scope else ABSENT
+        if self._required_revision not in (None, self.revision):
+            raise StaleRevisionError(self.revision)
+        self._applied_ids = codec.decode(applied.value, list[str]) if applied else []
+        self.is_repeat = self._request.request_id in self._applied_ids
+
+    async def commit(self, store: Store, expected: Mapping[str, int], writes: Writes) -> int | None:
+        """Like `store.commit`. Writes that prepare or follow the commit point are not fenced."""
+        policy, request_id = self._request.policy, self._request.request_id
+        is_commit_point = policy.is_commit_point(writes)
+        acquires_lock = expected.get(policy.lock_key) == ABSENT
+        if self._is_committed or not (is_commit_point or acquires_lock):
+            return await store.commit(expected, writes)
+        accounts_revision = await self._accounts.confirm_account(
+            self._request.account, allows_cache=ACCOUNTS_KEY not in expected
+        )
+        while True:
+            if expected.get(ACCOUNTS_KEY, accounts_revision) != accounts_revision:
+                return None
+            if not self._request.is_connected():
+                raise UnavailableError("the client closed the connection before the commit")
+            comparisons = {self._scope_key: self.revision, ACCOUNTS_KEY: accounts_revision}
+            fenced_writes = {**writes, **self._scope_writes}
+            if is_commit_point and request_id and not self.is_repeat:
+                applied_ids = [*self._applied_ids, request_id][-_MAX_APPLIED_COUNT:]
+                fenced_writes[self._applied_key] = codec.encode(applied_ids)
+            self.is_commit_sent = is_commit_point
+            if revision := await store.commit({**expected, **comparisons}, fenced_writes):
+                self.revision, self._is_committed = revision, is_commit_point
+                self._required_revision = None
+                return revision
+            self.is_commit_sent = False
+            accounts_revision = await self._accounts.confirm_account(self._request.account)
+            await self.read_scope()
+            if self.revision != comparisons[self._scope_key]:
+                self._check_overtaken_request()
+            elif accounts_revision == comparisons[ACCOUNTS_KEY]:
+                return None
+
+    def _check_overtaken_request(self) -> None:
+        is_old = time.monotonic() - self._start_time > _MAX_OVERTAKEN_SECONDS
+        if self.is_repeat or (is_old and not self._request.policy.lock_key):
+            raise UnavailableError("a later request was committed while this one waited; retry")
+
+
+_current_fence = contextvars.ContextVar[RequestFence]("current_fence")
+
+
+def get_request_fence() -> RequestFence:
+    """Return the fence of the state-changing request that the current task serves."""
+    return _current_fence.get()
+
+
+@contextlib.asynccontextmanager
+async def fence_request(
+    store: Store, accounts: AccountRegistry, request: WriteRequest
+) -> AsyncIterator[RequestFence]:
+    """Fence the commits of the block. `store` must be, or write through, a `FencedStore`."""
+    fence = RequestFence(store, accounts, request)
+    await fence.read_scope()
+    reset_token = _current_fence.set(fence)
+    try:
+        yield fence
+    finally:
+        _current_fence.reset(reset_token)
+    if not fence.is_commit_sent:
+        # An acknowledgement supersedes earlier requests even if it needed no change.
+        fence.revision = await store.commit({}, {_SCOPE_PREFIX + request.scope: b""}) or ABSENT
+
+
+class FencedStore:
+    """A `Store` whose commits inside `fence_request` pass through that request's fence."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.get, self.get_many, self.list_items = store.get, store.get_many, store.list_items
+        self.count_keys, self.delete_range = store.count_keys, store.delete_range
+
+    async def commit(self, expected: Mapping[str, int], writes: Writes) -> int | None:
+        if fence := _current_fence.get(None):
+            return await fence.commit(self._store, expected, writes)
+        return await self._store.commit(expected, writes)
