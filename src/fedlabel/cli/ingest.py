@@ -29,9 +29,9 @@ class _WatchState(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
-def _read_versions(paths: Sequence[Path], suffixes: tuple[str, ...]) -> FileVersions:
+def _read_versions(paths: Sequence[Path], uploader: Uploader) -> FileVersions:
     versions = {}
-    for path in find_files(paths, suffixes):
+    for path in find_files(paths, uploader.suffixes, uploader.record_failure):
         with contextlib.suppress(FileNotFoundError):
             versions[str(path.absolute())] = get_file_version(path)
     return versions
@@ -53,7 +53,8 @@ def _watch_paths(
     uploaded = _read_state(state_file)
     current: FileVersions = {}
     while True:
-        previous, current = current, _read_versions(paths, uploader.suffixes)
+        previous, current = current, _read_versions(paths, uploader)
+        uploader.expected_versions = current
         uploaded = dict(uploaded.items() & current.items())
         pending = sorted((current.items() & previous.items()) - uploaded.items())
         files = [Path(name) for name, _ in pending]
@@ -110,7 +111,8 @@ def ingest(
         with contextlib.suppress(KeyboardInterrupt):
             _watch_paths(uploader, paths, interval_seconds, state_file)
     else:
-        for _ in uploader.upload_files(require_files(paths, uploader.suffixes)):
+        files = require_files(paths, uploader.suffixes, uploader.record_failure)
+        for _ in uploader.upload_files(files):
             pass
         if uploader.total.accepted_count:
             _print_admission_time(client)

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
@@ -12,6 +11,7 @@ from fedlabel.cli.output import print_progress
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import format_names
 from fedlabel.storage.tables.frames import IngestResult
+from fedlabel.storage.tables.texts import escape_formulas
 
 _PRINTED_REJECTION_COUNT = 10
 _WRITERS = {".csv": pyarrow.csv.CSVWriter, ".parquet": pyarrow.parquet.ParquetWriter}
@@ -31,14 +31,6 @@ def print_rejections(result: IngestResult) -> None:
         print_progress(f"  and {result.rejected_count - len(rejections):,} more rejected rows")
 
 
-def _escape_formulas(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate. Integers are harmless."""
-    if not pa.types.is_string(column.type):
-        return column
-    escaped = pc.replace_substring_regex(column, r"^(\s*[=+\-@]|[\t\r\n])", r"'\1")
-    return pc.if_else(pc.match_substring_regex(column, r"^-\d+$"), column, escaped)
-
-
 def write_rows(path: Path, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
     """Stream `tables` in the format of the suffix of `path`, which is replaced only on success."""
     suffix = path.suffix.lower()
@@ -49,9 +41,7 @@ def write_rows(path: Path, schema: pa.Schema, tables: Iterable[pa.Table]) -> Non
     try:
         with _WRITERS[suffix](temporary_path, schema) as writer:
             for table in tables:
-                columns = (
-                    map(_escape_formulas, table.columns) if suffix == ".csv" else table.columns
-                )
+                columns = map(escape_formulas, table.columns) if suffix == ".csv" else table.columns
                 writer.write_table(pa.table(list(columns), schema=schema))
         temporary_path.replace(path)
     finally:

@@ -14,8 +14,10 @@ from fedlabel.cli.output import print_progress
 from fedlabel.cli.rows import print_rejections
 from fedlabel.client import Client
 from fedlabel.errors import InvalidInputError
+from fedlabel.storage.node.files import get_file_version
 from fedlabel.storage.tables.chunk import normalize_name
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
+from fedlabel.storage.tables.source import check_group_partition
 
 
 def format_counts(result: IngestResult) -> str:
@@ -25,6 +27,10 @@ def format_counts(result: IngestResult) -> str:
     )
 
 
+class _FileChangedError(Exception):
+    """Interrupts a request before its body is complete."""
+
+
 class Uploader(ABC):
     suffixes: tuple[str, ...]
 
@@ -32,14 +38,24 @@ class Uploader(ABC):
         self._client = client
         self.total = IngestResult()
         self.failed_files: dict[Path, str] = {}
+        self.expected_versions: dict[str, tuple[int, int, int]] = {}
+        """By path. A listed file is uploaded only if it still has this version once it is read."""
 
     @abstractmethod
     def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
         """Yield the paths of each finished request. An invalid file does not stop the others."""
 
-    def _record_failure(self, path: Path, reason: str) -> None:
+    def record_failure(self, path: Path, reason: str) -> None:
+        if self.failed_files.get(path) != reason:
+            print_progress(f"{click.format_filename(path)}: {reason}")
         self.failed_files[path] = reason
-        print_progress(f"{click.format_filename(path)}: {reason}")
+
+    def _has_changed(self, path: Path) -> bool:
+        expected = self.expected_versions.get(str(path))
+        try:
+            return expected is not None and get_file_version(path) != expected
+        except FileNotFoundError:
+            return True
 
     def _record_reply(self, name: str, reply: object) -> IngestResult:
         result = msgspec.convert(reply, IngestResult)
@@ -58,17 +74,22 @@ class TableUploader(Uploader):
                 result = self._record_reply(str(path), self._send_file(path))
                 if result.rejected_count and not result.accepted_count + result.duplicate_count:
                     self.failed_files[path] = "every row was rejected"
+            except _FileChangedError:
+                continue
             except (InvalidInputError, OSError) as error:
-                self._record_failure(path, str(error))
+                self.record_failure(path, str(error))
             yield [path]
 
     def _send_file(self, path: Path) -> object:
+        check_group_partition(path)
         size = path.stat().st_size
         with tqdm(
             desc=path.name, total=size, unit="B", unit_scale=True, leave=False, disable=None
         ) as bar:
 
             def show_progress(sent_byte_count: int) -> None:
+                if self._has_changed(path):
+                    raise _FileChangedError
                 bar.update(sent_byte_count - bar.n)
 
             return self._client.upload_frames(path, show_progress)
@@ -109,8 +130,10 @@ class ImageUploader(Uploader):
             yield refused_paths
         paths, done_count = [path for path in paths if path not in self.failed_files], 0
         for batch_paths, batch, failures in self._reader.read_batches(paths):
+            if any(map(self._has_changed, batch_paths)):
+                continue
             for path, reason in failures.items():
-                self._record_failure(path, reason)
+                self.record_failure(path, reason)
             done_count += len(batch_paths)
             if len(batch):
                 settings = self._reader.extractor.settings

@@ -67,7 +67,10 @@ def _read_tiff(path: Path) -> tuple[np.ndarray, int]:
         page = pages[index := areas.index(max(areas))]
         has_alpha = any(page.extrasamples)
         band_count = page.imagedepth + len(page.extrasamples) - has_alpha
-        _check_size(path, page.imagewidth, page.imagelength, areas.count(max(areas)) * band_count)
+        # One image file directory can precede all frames of an ImageJ or MetaMorph stack.
+        stack_sizes = [series.size // page.size for series in file.series if series.is_truncated]
+        frame_count = max([areas.count(max(areas)) * band_count, *stack_sizes])
+        _check_size(path, page.imagewidth, page.imagelength, frame_count)
         if page.bitspersample <= 8 and page.sampleformat != tifffile.SAMPLEFORMAT.INT:
             with Image.open(path) as image:
                 image.seek(index)

@@ -1,6 +1,5 @@
 """Inference of a CSV file's header line, delimiter and numeric columns from its first lines."""
 
-import contextlib
 import csv
 import io
 import itertools
@@ -11,8 +10,6 @@ from typing import NamedTuple
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import normalize_name, select_columns
 from fedlabel.storage.tables.numbers import NumberFormat, detect_number_format, is_number
-
-ZERO_FRACTION = r"[.,]0+$"
 
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINE_COUNT = 50
@@ -28,23 +25,14 @@ class CsvLayout(NamedTuple):
     column_indices: dict[str, int]
     numeric_columns: frozenset[str]
     list_columns: frozenset[str]
-    integer_columns: frozenset[str]
-    """Text columns such as `7.0`, which is how pandas writes integers if one is missing."""
     sample_rows: dict[int, list[str]]
     """By line number."""
 
     def detect_number_format(self, names: Collection[str]) -> NumberFormat:
-        """Use the columns `names`, and the other numeric ones only to resolve an ambiguity."""
-
-        def list_cells(columns: Collection[str]) -> list[tuple[int, str]]:
-            indices = sorted(self.column_indices[name] for name in columns)
-            return [
-                (line, row[index]) for line, row in self.sample_rows.items() for index in indices
-            ]
-
-        with contextlib.suppress(InvalidInputError):
-            return detect_number_format(list_cells(names), self.delimiter)
-        return detect_number_format(list_cells({*names, *self.numeric_columns}), self.delimiter)
+        """Use only the columns `names`: an ignored column may hold dates or addresses."""
+        indices = sorted(self.column_indices[name] for name in names)
+        cells = ((line, row[index]) for line, row in self.sample_rows.items() for index in indices)
+        return detect_number_format(cells, self.delimiter)
 
 
 def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
@@ -53,12 +41,16 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
     header_index, delimiter = _find_header(lines[:_MAX_TITLE_LINE_COUNT], text_columns)
     header = _split_line(lines[header_index], delimiter)
     column_indices = select_columns(header)
-    reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter)
-    rows = {
-        line: row
-        for line, row in enumerate(itertools.islice(reader, _SAMPLE_ROW_COUNT), header_index + 2)
-        if len(row) == len(header)
-    }
+    reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
+    rows, line = {}, header_index + 1
+    try:
+        for line, row in enumerate(itertools.islice(reader, _SAMPLE_ROW_COUNT), header_index + 2):
+            if len(row) == len(header):
+                rows[line] = row
+    except csv.Error as error:
+        raise InvalidInputError(
+            f"line {line + 1}: {error}; look for a quote that is not closed"
+        ) from error
     numeric_indices = {
         name: index
         for name, index in column_indices.items()
@@ -69,11 +61,6 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         for name, index in column_indices.items()
         if 2 * sum(bool(_NUMBER_LIST.match(row[index])) for row in rows.values()) > len(rows)
     ]
-    integer_columns = [
-        name
-        for name, index in column_indices.items()
-        if name in text_columns and _has_only_zero_fractions([row[index] for row in rows.values()])
-    ]
     return CsvLayout(
         delimiter,
         header_index + 1,
@@ -81,7 +68,6 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         column_indices,
         frozenset(numeric_indices),
         frozenset(list_columns),
-        frozenset(integer_columns),
         rows,
     )
 
@@ -108,10 +94,6 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
     if header is None or not lines[header[0]].strip():
         raise InvalidInputError("the file is empty; expected Parquet, or CSV with a header line")
     return header
-
-
-def _has_only_zero_fractions(cells: list[str]) -> bool:
-    return any(cells) and all(re.match(r"-?\d+" + ZERO_FRACTION, cell) for cell in cells if cell)
 
 
 def _is_numeric(cells: list[str]) -> bool:

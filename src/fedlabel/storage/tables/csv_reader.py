@@ -5,13 +5,14 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.csv
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import MalformedRow, TableChunk, join_short_columns
-from fedlabel.storage.tables.csv_layout import ZERO_FRACTION, CsvLayout, detect_layout
+from fedlabel.storage.tables.csv_layout import CsvLayout, detect_layout
+from fedlabel.storage.tables.csv_quotes import QuoteChecker
 from fedlabel.storage.tables.numbers import parse_numbers
+from fedlabel.storage.tables.texts import TextColumnParser
 
 _SAMPLE_BYTES = 1 << 20
 _BLOCK_BYTES = 4 << 20
@@ -71,6 +72,8 @@ class CsvTable:
         layout, counter = self._layout, _RowCounter(self._layout)
         number_format = layout.detect_number_format(numeric_names)
         schema = pa.schema([(str(layout.column_indices[name]), pa.string()) for name in names])
+        parsers = {name: TextColumnParser() for name in names}
+        quotes = QuoteChecker(layout, _BLOCK_BYTES)
 
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
             texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
@@ -78,27 +81,28 @@ class CsvTable:
             for joined, count in join_short_columns([texts.pop(name) for name in numeric_names]):
                 values = parse_numbers(joined, number_format)
                 numbers += [values.slice(index * row_count, row_count) for index in range(count)]
-            columns = {name: _trim_texts(column) for name, column in texts.items()}
-            for name in layout.integer_columns.intersection(columns):
-                columns[name] = pc.replace_substring_regex(columns[name], ZERO_FRACTION, "")
+            columns = {name: parsers[name].parse_texts(column) for name, column in texts.items()}
             columns.update(zip(numeric_names, numbers, strict=True))
             return _create_chunk(columns, row_count, counter)
 
         has_chunk = False
         with self._open_stream() as stream, self._open_stream() as lookahead:
-            _check_next_block(lookahead, layout.field_count)
+            for _ in range(2):  # Arrow completes a block's last row from the next block.
+                _check_next_block(lookahead, layout.field_count, quotes)
             for index, batch in enumerate(_open_reader(stream, layout, schema, counter)):
                 for start in range(1 if index == 0 else 0, len(batch), max_row_count):
                     yield convert_batch(batch.slice(start, max_row_count))
                     has_chunk = True
-                _check_next_block(lookahead, layout.field_count)
+                _check_next_block(lookahead, layout.field_count, quotes)
         if counter.malformed_rows or not has_chunk:
             yield convert_batch(pa.RecordBatch.from_pylist([], schema))
 
 
-def _check_next_block(stream: pa.NativeFile, field_count: int) -> None:
+def _check_next_block(stream: pa.NativeFile, field_count: int, quotes: QuoteChecker) -> None:
     """Arrow expands each empty line of a block to `field_count` cells."""
-    block = np.frombuffer(stream.read_buffer(_BLOCK_BYTES), np.uint8)
+    data = stream.read(_BLOCK_BYTES)
+    quotes.check_block(data, is_last=len(data) < _BLOCK_BYTES)
+    block = np.frombuffer(data, np.uint8)
     line_count = max(int(np.count_nonzero(block == ending)) for ending in b"\r\n")
     if line_count * field_count > _MAX_BLOCK_CELL_COUNT:
         raise InvalidInputError(
@@ -137,8 +141,3 @@ def _create_chunk(columns: dict[str, pa.Array], row_count: int, counter: _RowCou
         columns = {name: column.filter(has_value) for name, column in columns.items()}
     line_numbers = counter.take_line_numbers(row_count)[has_value]
     return TableChunk(columns, line_numbers, counter.take_malformed_rows())
-
-
-def _trim_texts(texts: pa.Array) -> pa.Array:
-    texts = pc.utf8_trim_whitespace(pc.utf8_rtrim(texts, "\0"))
-    return pc.if_else(pc.equal(texts, ""), None, texts)

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedlabel.errors import InvalidInputError
+from fedlabel.storage.tables.texts import trim_texts
 
 _CANONICAL_NUMBER = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|nan|inf(inity)?)$"
 _GROUP_SEPARATORS = "'\u2019 \u00a0\u202f"
@@ -16,6 +17,16 @@ _ANY_NUMBER = re.compile(
 )
 _AMBIGUOUS_NUMBER = re.compile(r"[+\-\u2212]?[1-9]\d{0,2}([.,])\d{3}")
 _OTHER_MARK = {".": ",", ",": "."}
+_NUMBERS_BY_MARK = {
+    mark: re.compile(
+        rf"[+\-\u2212]?([1-9]\d{{0,2}}([{other_mark}{_GROUP_SEPARATORS}]\d{{3}})+|\d*)"
+        rf"([{mark}]\d*)?([eE][+-]?\d+)?"
+    )
+    for mark, other_mark in _OTHER_MARK.items()
+}
+_MIN_EVIDENCE_COUNT = 2
+_MIN_EVIDENCE_SHARE = 0.02
+"""Of the ambiguous cells. Fewer unambiguous cells may be corrupt, and decide nothing."""
 
 
 class NumberFormat(NamedTuple):
@@ -32,21 +43,28 @@ def is_number(text: str) -> bool:
 def detect_number_format(cells: Iterable[tuple[int, str]], delimiter: str) -> NumberFormat:
     """Infer the decimal mark from `(line number, text)` pairs by a majority of unambiguous ones."""
     votes = {".": 0, ",": 0}
-    ambiguous_cell = None
-    for line, text in cells:
-        marks = re.findall("[.,]", text)
-        if not marks or not is_number(text):
+    ambiguous_cells, has_grouping = [], False
+    for line, cell in cells:
+        text = cell.strip()
+        if not re.search("[.,]", text) or not is_number(text):
             continue
-        if not _AMBIGUOUS_NUMBER.fullmatch(text.strip()):
-            is_repeated = marks.count(marks[-1]) > 1
-            votes[_OTHER_MARK[marks[-1]] if is_repeated else marks[-1]] += 1
-        elif delimiter != "," or marks == [","]:
-            ambiguous_cell = ambiguous_cell or (line, text)
-    if any(votes.values()):
-        return NumberFormat(max(votes, key=votes.__getitem__), allows_grouping=True)
-    if ambiguous_cell:
+        if _AMBIGUOUS_NUMBER.fullmatch(text):
+            ambiguous_cells.append((line, text))
+            continue
+        for mark, pattern in _NUMBERS_BY_MARK.items():
+            if pattern.fullmatch(text):
+                votes[mark] += 1
+                has_grouping |= _OTHER_MARK[mark] in text
+    margin, ambiguous_count = abs(votes["."] - votes[","]), len(ambiguous_cells)
+    min_margin = max(_MIN_EVIDENCE_COUNT, _MIN_EVIDENCE_SHARE * ambiguous_count)
+    if margin >= min(ambiguous_count, min_margin):
+        allows_grouping = has_grouping or ambiguous_count > 0 or margin >= min_margin
+        return NumberFormat(max(votes, key=votes.__getitem__), allows_grouping)
+    for line, text in ambiguous_cells:
+        if delimiter == "," and "." in text:
+            continue
         raise InvalidInputError(
-            f"line {ambiguous_cell[0]}: {ambiguous_cell[1]!r} is ambiguous, because its separator "
+            f"line {line}: {text!r} is ambiguous, because its separator "
             "may mark decimals or thousands; save the file with commas between fields, decimal "
             "points and no thousands separators"
         )
@@ -60,7 +78,7 @@ def parse_numbers(texts: pa.Array, number_format: NumberFormat) -> pa.Array:
             return texts.cast(pa.float64())
         except pa.ArrowInvalid:
             pass
-    texts = pc.replace_substring(pc.utf8_trim_whitespace(texts), "\u2212", "-")
+    texts = pc.replace_substring(trim_texts(texts), "\u2212", "-")
     other_mark = _OTHER_MARK[number_format.decimal_mark]
     separator = f"[{_GROUP_SEPARATORS}{other_mark if number_format.allows_grouping else ''}]"
     grouped = rf"^[+-]?[1-9]\d{{0,2}}({separator}\d{{3}})+([{number_format.decimal_mark}]\d*)?$"

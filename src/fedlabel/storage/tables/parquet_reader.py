@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import TableChunk, normalize_name, select_columns
 
 _READ_BUFFER_BYTES = 16 << 20
@@ -31,7 +32,9 @@ class ParquetTable:
             name: schema.field(index) for name, index in select_columns(schema.names).items()
         }
         self._leaf_owners = [path[0] for path in file.reader.column_paths]
-        self._id_range = None if "frame_id" in self._fields else _find_id_range(schema)
+        self._id_range = (
+            None if "frame_id" in self._fields else _find_id_range(schema, file.metadata.num_rows)
+        )
         self.column_types = {"frame_id": pa.int64()} if self._id_range else {}
         for name, field in self._fields.items():
             self.column_types[name] = getattr(field.type, "storage_type", field.type)
@@ -105,13 +108,19 @@ def _unwrap_extension(column: pa.Array) -> pa.Array:
     return column.storage
 
 
-def _find_id_range(schema: pa.Schema) -> tuple[int, int] | None:
+def _find_id_range(schema: pa.Schema, row_count: int) -> tuple[int, int] | None:
     """pandas stores an index of evenly spaced frame ids as a start and step, without a column."""
     metadata = (schema.metadata or {}).get(b"pandas", b"{}")
     for index in msgspec.json.decode(metadata, type=_PandasMetadata).index_columns:
         match index:
-            case {"name": str(name), "start": int(start), "step": int(step)} if (
+            case {"name": str(name), "start": int(start), "stop": int(stop), "step": int(step)} if (
                 normalize_name(name) == "frame_id"
             ):
+                if not step or len(range(start, stop, step)) != row_count:
+                    raise InvalidInputError(
+                        f"frame_id is stored only as a pandas index from {start} to {stop}, which "
+                        f"does not match the file's {row_count:,} rows, as after splitting or "
+                        "filtering it; call reset_index() before you write the original table"
+                    )
                 return start, step
     return None

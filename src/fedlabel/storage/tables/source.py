@@ -7,12 +7,13 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
+from urllib.parse import unquote
 
 import msgspec
 import pyarrow as pa
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import TableChunk
+from fedlabel.storage.tables.chunk import TableChunk, normalize_name
 from fedlabel.storage.tables.csv_reader import CsvTable
 from fedlabel.storage.tables.parquet_reader import ParquetTable
 from fedlabel.storage.tables.partial_file import (
@@ -67,10 +68,16 @@ def open_table(source: TableSource, text_columns: Collection[str]) -> Iterator[T
             if isinstance(source, PartialFile):
                 check_parquet_start(signature, source.footer_bytes)
             if signature.startswith(PARQUET_SIGNATURE):
-                yield ParquetTable(stream)
+                table: Table = ParquetTable(stream)
             else:
                 compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
-                yield CsvTable(functools.partial(_open_stream, source, compression), text_columns)
+                table = CsvTable(functools.partial(_open_stream, source, compression), text_columns)
+            if "group_id" not in table.column_types and (name := _find_group_partition(source)):
+                raise InvalidInputError(
+                    f"group_id is only in the directory name {name!r}, so the frames would lose "
+                    "their group; write the data set without partitioning it by group_id"
+                )
+            yield table
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise InvalidInputError(
@@ -78,6 +85,21 @@ def open_table(source: TableSource, text_columns: Collection[str]) -> Iterator[T
         ) from error
     except (pa.ArrowException, OSError, OverflowError, csv.Error, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read the file: {error}") from error
+
+
+def _find_group_partition(source: TableSource) -> str | None:
+    """Return a directory name such as `group_id=17`, to which a writer moves that column."""
+    for name in source.absolute().parent.parts if isinstance(source, Path) else ():
+        if "=" in name and normalize_name(unquote(name.partition("=")[0])) == "group_id":
+            return name
+    return None
+
+
+def check_group_partition(path: Path) -> None:
+    """Raise if only `path` names the group of its rows. A site receives the file without it."""
+    if _find_group_partition(path):
+        with open_table(path, ("frame_id", "group_id")):
+            pass
 
 
 def read_chunks(source: TableSource, names: Sequence[str]) -> Iterator[TableChunk]:

@@ -1,5 +1,6 @@
 """Conversion of id, label and URI columns to strings."""
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -8,6 +9,64 @@ from fedlabel.storage.tables.validation import RowErrors
 
 MAX_ID_BYTES = 256
 MAX_URI_BYTES = 2048
+
+_MISSING_MARKERS = ("NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "NaT", "None", "NULL", "null", r"\N")
+"""What R, spreadsheets, pandas and databases write for a missing value."""
+_FORMULA_START = r"'*(?:\s*[=+\-@]|[\t\r\n])"
+_DECIMAL_NUMBER = r"^-?\d+[.,]\d+$"
+_EXACT_FLOAT_INTEGER = r"^(-?[1-8]?\d{1,15})[.,]0+$"  # Below 9e15, so below 2**53.
+_ROUNDED_NUMBER = r"^-?(\d([.,]\d+)?[eE]\+\d+|(9|\d{2,})\d{15}[.,]0+)$"
+_MAX_FRACTION_SHARE = 0.1
+
+
+class TextColumnParser:
+    """Converts the chunks of one CSV column to the texts that the file's writer had."""
+
+    def __init__(self) -> None:
+        self._holds_integers: bool | None = None
+        """Whether `7.0` means 7, as pandas writes it, or is an id beside `7.1` and `7.2`."""
+
+    def parse_texts(self, cells: pa.Array) -> pa.Array:
+        """Return null for an empty cell."""
+        texts = _unescape_formulas(trim_texts(pc.utf8_rtrim(cells, "\0")))
+        if self._holds_integers is None:
+            numbers = texts.filter(pc.match_substring_regex(texts, _DECIMAL_NUMBER))
+            if len(numbers):
+                fraction_count = pc.match_substring_regex(numbers, r"[.,]0+$").false_count
+                self._holds_integers = fraction_count <= _MAX_FRACTION_SHARE * len(numbers)
+        if self._holds_integers:
+            texts = pc.replace_substring_regex(texts, _EXACT_FLOAT_INTEGER, r"\1")
+        return pc.if_else(pc.equal(texts, ""), None, texts)
+
+
+def trim_texts(cells: pa.Array) -> pa.Array:
+    """Remove surrounding whitespace, and the quotes that Arrow keeps if a space precedes them."""
+    texts = pc.utf8_trim_whitespace(cells)
+    if pc.starts_with(texts, '"').true_count:
+        unquoted = pc.replace_substring(pc.utf8_slice_codeunits(texts, 1, -1), '""', '"')
+        is_quoted = pc.match_substring_regex(cells, r'^\s+".*"\s*$')
+        return pc.if_else(is_quoted, pc.utf8_trim_whitespace(unquoted), texts)
+    return texts
+
+
+def escape_formulas(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate. Integers are harmless."""
+    if not pa.types.is_string(column.type):
+        return column
+    escaped = pc.replace_substring_regex(column, f"^({_FORMULA_START})", r"'\1")
+    return pc.if_else(pc.match_substring_regex(column, r"^-\d+$"), column, escaped)
+
+
+def _unescape_formulas(texts: pa.Array) -> pa.Array:
+    if not pc.starts_with(texts, "'").true_count:
+        return texts
+    return pc.replace_substring_regex(texts, f"^'({_FORMULA_START})", r"\1")
+
+
+def clear_missing_markers(texts: pa.StringArray) -> pa.StringArray:
+    """Replace texts such as `NA` by null."""
+    is_missing = pc.is_in(texts, pa.array(_MISSING_MARKERS))
+    return pc.if_else(is_missing, None, texts) if is_missing.true_count else texts
 
 
 def convert_to_texts(column: pa.Array, name: str) -> pa.StringArray:
@@ -26,7 +85,7 @@ def convert_to_texts(column: pa.Array, name: str) -> pa.StringArray:
 
 
 def extract_texts(column: pa.Array, name: str, max_bytes: int, errors: RowErrors) -> pa.StringArray:
-    texts = convert_to_texts(column, name)
+    texts = clear_missing_markers(convert_to_texts(column, name))
     is_too_long = pc.greater(pc.binary_length(texts), max_bytes)
     errors.reject_rows(is_too_long, f"{name} is longer than {max_bytes} bytes")
     return texts
@@ -35,12 +94,20 @@ def extract_texts(column: pa.Array, name: str, max_bytes: int, errors: RowErrors
 def extract_ids(column: pa.Array, name: str, errors: RowErrors) -> pa.StringArray:
     """Also reject ids such as 1.23E+15: distinct frames would be dropped as their duplicates."""
     ids = extract_texts(column, name, MAX_ID_BYTES, errors)
-    if pc.match_substring(ids, "+").true_count:
+    errors.reject_rows(
+        pc.match_substring_regex(ids, _ROUNDED_NUMBER),
+        lambda row: (
+            f"{name} {ids[row].as_py()!r} is a number that a spreadsheet has rounded; "
+            "format the column as text"
+        ),
+    )
+    if pa.types.is_floating(column.type):
+        values = np.asarray(column)
         errors.reject_rows(
-            pc.match_substring_regex(ids, r"^\d([.,]\d+)?[eE]\+\d+$"),
+            np.abs(values) >= 2 ** (np.finfo(values.dtype).nmant + 1),
             lambda row: (
-                f"{name} {ids[row].as_py()!r} is a number that a spreadsheet has rounded; "
-                "format the column as text"
+                f"{name} {ids[row].as_py()} may be rounded, because the column's type is "
+                f"{values.dtype}; write the column as strings or integers"
             ),
         )
     return ids

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import re
 from datetime import UTC, datetime
 
 import dateutil.parser
@@ -12,10 +13,13 @@ import pyarrow.compute as pc
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import is_numeric_type
 from fedlabel.storage.tables.numbers import NumberFormat, parse_numbers
-from fedlabel.storage.tables.texts import convert_to_texts
+from fedlabel.storage.tables.texts import clear_missing_markers, convert_to_texts
 from fedlabel.storage.tables.validation import RowErrors
 
-_YEAR_LAST_DATE = r"^(?P<first>\d{1,2})(?P<separator>[./-])(?P<second>\d{1,2})[./-]\d{2,4}"
+_YEAR_LAST_DATE = (
+    r"(?:^|[^\d:./+-])(?P<first>\d{1,2}) ?(?P<separator>[ ./-]) ?(?P<second>\d{1,2})"
+    r" ?[ ./-] ?(?:\d{4}|\d{2})(?:$|[^\d:])"
+)
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MAX_UNIX_SECONDS = 1e11
 _UNIX_SECONDS_RANGE = (631_152_000, 4_102_444_800)  # The years 1990 to 2099.
@@ -43,7 +47,7 @@ class TimeParser:
             numbers = np.asarray(column.cast(pa.float64(), safe=False))
             times, is_present = _convert_numbers(numbers), ~np.isnan(numbers)
         else:
-            column = convert_to_texts(column, "captured_at")
+            column = clear_missing_markers(convert_to_texts(column, "captured_at"))
             for time_zone in ("UTC", None):
                 with contextlib.suppress(pa.ArrowInvalid):
                     return _convert_timestamps(column, time_zone)
@@ -71,6 +75,10 @@ class TimeParser:
 
     def _parse_text(self, text: str, year_last_date: dict[str, str] | None) -> float:
         is_day_first = bool(year_last_date and self._is_day_first)
+        # dateutil reads UTC+1 as POSIX does, one hour behind UTC.
+        text = re.sub(r"(?:UTC|GMT) ?(?=[+-]\d)", " ", text)
+        if re.search(r"\d:\d\d(?: ?[AP]M)? ?(?![AP]M)[A-Z]{1,5}[+-]\d", text):
+            return math.nan
         try:
             time = dateutil.parser.parse(
                 text, default=_EPOCH, dayfirst=is_day_first, tzinfos=_get_utc_offset

@@ -1,0 +1,51 @@
+"""`ingest` reads every file below its paths or names it, and none that is being written."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from fedlabel.cli import ingest
+from fedlabel.cli.input_files import TABLE_SUFFIXES, find_files
+from fedlabel.cli.uploaders import TableUploader
+from fedlabel.errors import InvalidInputError
+from fedlabel.services.web.transport import create_file_body
+
+
+def test_linked_directory_is_read_once(tmp_path):
+    for name in ("input", "volume"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "volume/a.csv").touch()
+    (tmp_path / "input/link").symlink_to(tmp_path / "volume")
+    (tmp_path / "volume/cycle").symlink_to(tmp_path / "input")
+    assert find_files([tmp_path / "input"], TABLE_SUFFIXES) == [tmp_path / "input/link/a.csv"]
+
+
+def test_dangling_link_is_an_error(tmp_path):
+    (tmp_path / "share").symlink_to(tmp_path / "unmounted")
+    with pytest.raises(InvalidInputError, match="share: cannot be read"):
+        find_files([tmp_path], TABLE_SUFFIXES)
+
+
+def test_watch_sends_no_file_that_changed_during_an_earlier_upload(tmp_path, monkeypatch):
+    for name in "ab":
+        (tmp_path / f"{name}.csv").write_text(name)
+    bodies, intervals = [], []
+
+    def upload_frames(path, on_progress):
+        bodies.append(b"".join(create_file_body(path, on_progress).iterate_chunks()))
+        if Path(path).name == "a.csv":
+            (tmp_path / "b.csv").write_text("b,8")
+
+    def finish_writing(seconds):
+        intervals.append(seconds)
+        if len(intervals) == 2:
+            (tmp_path / "b.csv").write_text("b,87.25")
+        if len(intervals) == 5:
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(ingest, "time", SimpleNamespace(sleep=finish_writing))
+    uploader = TableUploader(SimpleNamespace(upload_frames=upload_frames))
+    with pytest.raises(KeyboardInterrupt):
+        ingest._watch_paths(uploader, [tmp_path], 5, None)
+    assert bodies == [b"a", b"b,87.25"]

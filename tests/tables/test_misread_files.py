@@ -1,0 +1,164 @@
+"""A file is read as its writer meant it, or refused with the cause. No row vanishes."""
+
+import csv
+import io
+from datetime import datetime
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import tifffile
+
+from fedlabel.cli.rows import write_rows
+from fedlabel.errors import InvalidInputError
+from fedlabel.storage.images.decoding import read_pixels
+from fedlabel.storage.tables import csv_reader
+from fedlabel.storage.tables.frames import concatenate_batches, read_frame_batches
+from fedlabel.storage.tables.labeled import read_table
+
+
+def read_frames(source):
+    return concatenate_batches(list(read_frame_batches(source, 2)))
+
+
+def format_csv(rows, delimiter=",", extra_column="note"):
+    rows = [["frame_id", "f0", "f1", extra_column], *rows]
+    return "".join(delimiter.join(map(str, row)) + "\n" for row in rows).encode()
+
+
+def encode_parquet(table):
+    pq.write_table(table, output := io.BytesIO())
+    return output.getvalue()
+
+
+def read_groups(cells):
+    rows = [[index, 1, 2, cell] for index, cell in enumerate(cells)]
+    return read_frames(format_csv(rows, extra_column="group_id")).group_ids.to_pylist()
+
+
+@pytest.mark.parametrize("note", ["10.0.0.5", "14.03.2027", "192.168.100.200", "1,5"])
+def test_ignored_column_does_not_decide_the_decimal_mark(note):
+    rows = [[index, "35.198", "23.456", note] for index in range(100)]
+    with pytest.raises(InvalidInputError, match=r"'35\.198' is ambiguous"):
+        read_frames(format_csv(rows, ";"))
+
+
+@pytest.mark.parametrize("cell", ["23.45623.457", "1.234.567", '"1,5"'])
+def test_corrupt_cell_does_not_decide_the_decimal_mark(cell):
+    rows = [[index, "35.198", cell if index == 5 else "23.456", ""] for index in range(10)]
+    batch = read_frames(format_csv(rows))
+    assert [rejection.row for rejection in batch.rejections] == [7]
+    np.testing.assert_array_equal(batch.features, np.float32([[35.198, 23.456]] * 9))
+    with pytest.raises(InvalidInputError, match="is ambiguous"):
+        read_frames(format_csv(rows, ";"))
+
+
+@pytest.mark.parametrize("block_bytes", [1024, 4 << 20])
+@pytest.mark.parametrize(
+    "notes",
+    [{9: '"dent'}, {290: '"dent'}, {9: '"dent', 20: '"crack'}, {250: '"dent', 251: 'width 5"'}],
+)
+def test_stray_quote_refuses_the_file(monkeypatch, block_bytes, notes):
+    monkeypatch.setattr(csv_reader, "_BLOCK_BYTES", block_bytes)
+    data = format_csv([[index, 1, 2, notes.get(index, "ok")] for index in range(300)], "\t")
+    with pytest.raises(InvalidInputError, match=f"line {min(notes) + 2}: .* quote"):
+        read_frames(data)
+
+
+@pytest.mark.parametrize("block_bytes", range(200, 216))
+def test_quoted_line_endings_are_read_across_blocks(monkeypatch, block_bytes):
+    monkeypatch.setattr(csv_reader, "_BLOCK_BYTES", block_bytes)
+    notes = ["a\nb", '5" wide,\r\n"deep"', "", '"', "\n"]
+    writer = csv.writer(output := io.StringIO())
+    writer.writerow(["frame_id", "note", "remark", "f0", "f1"])
+    writer.writerows([index, notes[index % 5], notes[index % 3], 1, 2] for index in range(100))
+    batch = read_frames(output.getvalue().encode())
+    assert (len(batch), batch.rejected_count) == (100, 0)
+
+
+def test_quotes_after_a_space_are_removed():
+    rows = [['"a"', '"0.5"', 2, '"pack ""17"""'], ['"b"', 1, 2, '""']]
+    batch = read_frames(format_csv(rows, ", ", "group_id"))
+    assert batch.group_ids.to_pylist() == ['pack "17"', None]
+    assert batch.features.tolist() == [[0.5, 2], [1, 2]]
+
+
+@pytest.mark.parametrize("marker", ["NA", "nan", "None", "<NA>", "NULL", "#N/A"])
+def test_missing_value_marker_is_no_group(marker):
+    assert read_groups(["NA-1", marker, marker]) == ["NA-1", None, None]
+    table = pa.table({"frame_id": [1], "f0": [1], "f1": [2], "group_id": [marker]})
+    assert read_frames(encode_parquet(table)).group_ids.to_pylist() == [None]
+
+
+@pytest.mark.parametrize("earlier_cell", ["", "17", "NA", "pack-3"])
+def test_float_id_is_an_integer_after_any_rows(earlier_cell):
+    assert read_groups([earlier_cell] * 250 + ["17.0"])[-1] == "17"
+    assert read_groups([earlier_cell, "17.0", "17.1", "17.10"])[1:] == ["17.0", "17.1", "17.10"]
+
+
+@pytest.mark.parametrize(("data_type", "limit"), [(np.float32, 2**24), (np.float64, 2**53)])
+def test_rounded_float_id_is_rejected(data_type, limit):
+    groups = np.array([limit - 1, limit + 1, np.nan], data_type)
+    table = pa.table({"frame_id": range(3), "f0": range(3), "f1": range(3), "group_id": groups})
+    batch = read_frames(encode_parquet(table))
+    assert batch.group_ids.to_pylist() == [str(limit - 1), None]
+    assert "may be rounded" in batch.rejections[0].reason
+
+
+def test_exported_ids_are_read_back_exactly(tmp_path):
+    ids = ["-dHi6", "=1+2", "@a", "+b", "-12", "'-12", "'=x", "''@y", "'plain"]
+    table = pa.table({"frame_id": ids, "group_id": ids, "label": ["normal"] * len(ids)})
+    write_rows(path := tmp_path / "labels.csv", table.schema, [table])
+    batch, _ = read_table(path, require_ids=True, require_features=False)
+    assert batch.frame_ids.to_pylist() == batch.group_ids.to_pylist() == ids
+
+
+def create_indexed_labels():
+    index = pd.RangeIndex(4, name="frame_id")
+    return pa.Table.from_pandas(pd.DataFrame({"label": list("dcba")}, index))
+
+
+def test_part_of_a_file_with_a_range_index_is_refused():
+    data = encode_parquet(create_indexed_labels().slice(2))
+    with pytest.raises(InvalidInputError, match="does not match the file's 2 rows"):
+        read_table(data, require_ids=True, require_features=False)
+
+
+def test_partition_without_its_group_column_is_refused(tmp_path):
+    table = pa.table({"frame_id": [1], "f0": [1], "f1": [2], "group_id": ["pack-3"]})
+    pq.write_to_dataset(table, tmp_path, partition_cols=["group_id"])
+    (path,) = tmp_path.rglob("*.parquet")
+    with pytest.raises(InvalidInputError, match="directory name 'group_id=pack-3'"):
+        read_frames(path)
+    pq.write_table(table, path)
+    assert read_frames(path).group_ids.to_pylist() == ["pack-3"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("2027-03-14 18:30:00 UTC+01:00", "2027-03-14T17:30Z"),
+        ("Sun Mar 14 2027 18:30:00 GMT+0900", "2027-03-14T09:30Z"),
+        ("3/14/2027 6:30 PM GMT-5", "2027-03-14T23:30Z"),
+        ("18:30 01.02.2027", "2027-02-01T18:30Z"),
+        ("1. 2. 2027 18:30", "2027-02-01T18:30Z"),
+    ],
+)
+def test_time_keeps_its_offset_and_day(text, expected):
+    batch = read_frames(format_csv([[1, 1, 2, text]], extra_column="captured_at"))
+    assert batch.captured_at.tolist() == [datetime.fromisoformat(expected).timestamp()]
+
+
+def test_ambiguous_date_after_a_weekday_is_refused():
+    with pytest.raises(InvalidInputError, match="is ambiguous"):
+        read_frames(format_csv([[1, 1, 2, "Mon 01/02/2027 18:30"]], extra_column="captured_at"))
+
+
+@pytest.mark.parametrize("data_type", [np.uint8, np.float32])
+def test_stack_in_one_tiff_directory_is_refused(tmp_path, data_type):
+    frames, path = np.zeros((12, 48, 64), data_type), tmp_path / "clip.tif"
+    tifffile.imwrite(path, frames, imagej=True, truncate=True, metadata={"axes": "TYX"})
+    with pytest.raises(InvalidInputError, match="sequence of 12 frames"):
+        read_pixels(path)
