@@ -3,13 +3,15 @@
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
-from fedlabel.cli import ingest
+from fedlabel.cli import backup, ingest
 from fedlabel.cli.input_files import TABLE_SUFFIXES, find_files
 from fedlabel.cli.uploaders import TableUploader
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.web.transport import create_file_body
+from fedlabel.storage.images.frames import ImageReader
 
 
 def test_linked_directory_is_read_once(tmp_path):
@@ -33,7 +35,7 @@ def test_watch_sends_no_file_that_changed_during_an_earlier_upload(tmp_path, mon
     bodies, intervals = [], []
 
     def upload_frames(path, on_progress):
-        bodies.append(b"".join(create_file_body(path, on_progress).iterate_chunks()))
+        bodies.append(b"".join(create_file_body(path, on_progress).open_content()))
         if Path(path).name == "a.csv":
             (tmp_path / "b.csv").write_text("b,8")
 
@@ -49,3 +51,12 @@ def test_watch_sends_no_file_that_changed_during_an_earlier_upload(tmp_path, mon
     with pytest.raises(KeyboardInterrupt):
         ingest._watch_paths(uploader, [tmp_path], 5, None)
     assert bodies == [b"a", b"b,87.25"]
+
+
+def test_resumed_images_retire_their_directory_and_themselves(stopped_cluster, tmp_path):
+    extractor = SimpleNamespace(feature_count=2, compute_features=lambda path: np.ones(2))
+    reader = ImageReader(extractor, 1, tmp_path / "pack-2", tmp_path)
+    options = SimpleNamespace(create_reader=lambda *arguments: reader)
+    config, files = stopped_cluster.configs["site_0-server-0"], [tmp_path / "pack-2/a.png"]
+    batches = backup._read_images(config, files, files, options)
+    assert {batch.group_ids[0].as_py() for batch in batches} == {"pack-2", None}

@@ -1,6 +1,7 @@
 """`fedlabel backup` and `fedlabel restore`."""
 
 import asyncio
+import dataclasses
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -97,7 +98,10 @@ def _read_images(
     reader = images.create_reader(
         paths, federation.extractor, federation.feature_count, config.image_directory
     )
-    return reader.read_all(files)
+    # Whether a directory was a group depended on the arguments of `ingest`, so retire both units.
+    for batch in reader._replace(top_directory=Path("/")).read_all(files):
+        yield batch
+        yield dataclasses.replace(batch, group_ids=None)
 
 
 @click.command("resume-uploads")
@@ -136,5 +140,7 @@ def resume(
     config = find_site_servers(directory, site)[0]
     image_batches = _read_images(config, paths, files, images) if images else ()
     row_count = asyncio.run(resume_uploads(config, [] if images else files, labels, image_batches))
+    if images:
+        row_count -= len(files)  # `_read_images` yields each image twice.
     text = f"Retired the groups of {row_count:,} frames. {config.site} accepts uploads again."
     print_result({"retired_frame_count": row_count}, text)

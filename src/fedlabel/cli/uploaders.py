@@ -17,7 +17,6 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.files import get_file_version
 from fedlabel.storage.tables.chunk import normalize_name
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
-from fedlabel.storage.tables.source import check_group_partition
 
 
 def format_counts(result: IngestResult) -> str:
@@ -81,7 +80,6 @@ class TableUploader(Uploader):
             yield [path]
 
     def _send_file(self, path: Path) -> object:
-        check_group_partition(path)
         size = path.stat().st_size
         with tqdm(
             desc=path.name, total=size, unit="B", unit_scale=True, leave=False, disable=None

@@ -85,11 +85,15 @@ def create_file_body(
             for start, end in (footer_start, byte_count), (0, footer_start):
                 file.seek(start)
                 while chunk := file.read(min(_CHUNK_BYTES, end - file.tell())):
-                    yield chunk
                     sent_count += len(chunk)
-                    if on_progress is not None:
+                    if on_progress is not None:  # It can raise to keep `chunk` from being sent.
                         on_progress(sent_count)
+                    yield chunk
 
+    if not isinstance(source, bytes) and "=" in str(Path(source).absolute()):
+        from fedlabel.storage.tables.source import check_group_partition  # It loads Arrow.
+
+        check_group_partition(Path(source))
     with open_file() as file:
         is_parquet = file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
         byte_count = file.seek(0, io.SEEK_END)
