@@ -2,18 +2,26 @@
 
 snapshot.bin    SHA-256 of the rest, then the encoded `Snapshot`
 segments/       the files that the snapshot lists
+backup.lock     locked while a backup writes the directory
 """
 
+import contextlib
+import fcntl
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
-from fedlabel.errors import InvalidInputError
+from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.services.worker.manifest import Manifest, Shard
+from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
+from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Item
 
 SNAPSHOT_FILE_NAME = "snapshot.bin"
+_LOCK_FILE_NAME = "backup.lock"
+_HEADER_BYTES = 512
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -30,6 +38,40 @@ class Snapshot(msgspec.Struct, frozen=True):
 
     def list_file_names(self) -> list[str]:
         return [*self.manifest.locate_files(), *self.unlisted_names]
+
+
+class BackupStorage(SegmentStorage):
+    """Caches no segment, because each memory map holds a file descriptor."""
+
+    def open(self, name: str) -> Segment:
+        segment = super().open(name)
+        self._open_files.clear()
+        return segment
+
+    def write(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
+        super().write(name, chunks)
+        self._open_files.clear()
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    with (directory / _LOCK_FILE_NAME).open("a") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise ConflictError(
+                f"another backup is writing to {directory}; retry when it has finished"
+            ) from error
+        yield
+
+
+def delete_temporary_snapshots(directory: Path, site: str | None) -> None:
+    """Delete what a killed `write_snapshot` has left. It may hold units that were erased since."""
+    signature = b"".join(map(msgspec.msgpack.encode, ("site", site, "created_at")))
+    for path in filter(Path.is_file, directory.glob("." + "[a-z0-9_]" * 8)):
+        with path.open("rb") as file:
+            if signature in file.read(_HEADER_BYTES):
+                path.unlink()
 
 
 def count_hashes(shard: Shard) -> int:

@@ -5,14 +5,18 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
-from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
+from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.operations.backup.archive import (
     SNAPSHOT_FILE_NAME,
+    BackupStorage,
     Snapshot,
     count_hashes,
+    delete_temporary_snapshots,
+    lock_directory,
     read_snapshot,
     write_snapshot,
 )
+from fedlabel.operations.backup.succession import check_pool_succession, check_store_succession
 from fedlabel.services.site.rollback import detect_rollback
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
@@ -33,15 +37,33 @@ async def create_backup(
     journal/backup-and-restore.md.
     """
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    storage = SegmentStorage(directory)
+    with lock_directory(directory):
+        delete_temporary_snapshots(directory, config.site)
+        storage, previous = BackupStorage(directory), None
+        if (directory / SNAPSHOT_FILE_NAME).exists():
+            previous = read_snapshot(directory, config.site)
+        snapshot = await _copy_site(config, storage, previous, skips_lost_shards)
+        if previous:
+            check_pool_succession(previous, snapshot, storage)
+        write_snapshot(directory, snapshot)
+        for name in set(storage.list_names()).difference(snapshot.list_file_names()):
+            storage.delete(name)
+    return snapshot
+
+
+async def _copy_site(
+    config: NodeConfig, storage: SegmentStorage, previous: Snapshot | None, skips_lost_shards: bool
+) -> Snapshot:
+    """Add the site's segments to `storage`, and return the snapshot that lists them."""
     async with open_store(config) as store, open_worker_links(config) as links:
         manifests = ManifestStore(store, links.get_worker_hosts)
-        if (directory / SNAPSHOT_FILE_NAME).exists():
-            _check_succession(read_snapshot(directory, config.site), await manifests.read())
         created_at = create_clock(config.clock_file)()
         items = [
             item for item in await store.read_snapshot() if not item.key.startswith(KEY_PREFIX)
         ]
+        is_rolled_back = await detect_rollback(config, store)
+        if previous:
+            await check_store_succession(previous, items, await manifests.read(), is_rolled_back)
         manifest, lost_indexes = await _copy_pool(manifests, links, storage)
         if lost_indexes and not skips_lost_shards:
             raise UnavailableError(
@@ -50,26 +72,13 @@ async def create_backup(
                 "rolled back"
             )
         hash_counts = tuple((index, count_hashes(manifest.shards[index])) for index in lost_indexes)
+        copied_names = manifest.locate_files().keys() & storage.list_names()
         for index in lost_indexes:
             manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
-        unlisted_names: tuple[str, ...] = ()
-        if lost_indexes or await detect_rollback(config, store):
-            unlisted_names = await _copy_unlisted_files(manifest, links, storage)
-    snapshot = Snapshot(config.site, created_at, items, manifest, hash_counts, unlisted_names)
-    write_snapshot(directory, snapshot)
-    for name in set(storage.list_names()).difference(snapshot.list_file_names()):
-        storage.delete(name)
-    return snapshot
-
-
-def _check_succession(previous: Snapshot, current: Manifest) -> None:
-    """Prevent a scheduled backup of an emptied or regressed store from replacing a good one."""
-    old = previous.manifest
-    if old.pool_id != current.pool_id or old.epoch > current.epoch:
-        raise ConflictError(
-            "the site's store was erased, rolled back or restored since the backup in this "
-            "directory; keep that backup and choose a new directory"
-        )
+        if lost_indexes or is_rolled_back:
+            copied_names.update(await _copy_unlisted_files(manifest, links, storage))
+    unlisted_names = tuple(sorted(copied_names.difference(manifest.locate_files())))
+    return Snapshot(config.site, created_at, items, manifest, hash_counts, unlisted_names)
 
 
 async def _copy_pool(

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Iterable
+import math
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,10 +16,10 @@ from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.reads import ShardReader
 from fedlabel.services.worker.client.writes import SegmentWriter
-from fedlabel.services.worker.manifest import Manifest, ManifestStore, place_shards
+from fedlabel.services.worker.manifest import EPOCH_WINDOW, Manifest, ManifestStore, place_shards
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
-from fedlabel.storage.pool.hashing import Domain, hash_text, hash_vectors
+from fedlabel.storage.pool.hashing import Domain, get_shards, hash_text, hash_vectors
 from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.pool.segment import ExpiredUnits, Segment
 from fedlabel.storage.store.interface import Store
@@ -33,6 +34,8 @@ class SegmentSources:
         self.names_by_digest: dict[bytes, str] = {}
         self._links = links
         self._backup = backup
+        self._last_epochs: dict[tuple[str, str], int] = {}
+        """The epoch of the newest file, by worker and pool id."""
 
     async def locate_files(self, backup_names: Iterable[str], preferred_pool_id: str) -> None:
         """Every worker must answer."""
@@ -40,13 +43,31 @@ class SegmentSources:
         for worker in self._links.list_worker_names():
             for name in await self._links.list_segments(worker):
                 self.holders.setdefault(name, []).append(worker)
+                pool_id, epoch, _ = parse_file_name(name)
+                key = worker, pool_id
+                self._last_epochs[key] = max(epoch, self._last_epochs.get(key, 0))
         for name in sorted(self.holders, key=lambda name: name.startswith(preferred_pool_id)):
             self.names_by_digest[bytes.fromhex(parse_file_name(name).digest)] = name
+
+    def has_survived_collection(self, name: str) -> bool:
+        """Return whether a worker would have deleted `name` an epoch ago if it were uncommitted."""
+        pool_id, epoch, _ = parse_file_name(name)
+        last_epochs = (self._last_epochs[worker, pool_id] for worker in self.holders[name])
+        return max(last_epochs, default=0) > epoch + EPOCH_WINDOW
 
     async def read_segment(self, name: str) -> Segment:
         with contextlib.suppress(NotFoundError):
             return self._backup.open(name)
         return Segment(await self._links.get_segment(self.holders[name], name))
+
+
+def count_missing_fingerprints(manifest: Manifest, expected_counts: Sequence[int]) -> np.ndarray:
+    """Return the deficit in each of equal hash ranges. The shards may have been split since."""
+    if not expected_counts:
+        return np.zeros(1, np.int64)
+    shape = math.gcd(len(expected_counts), manifest.shard_count), -1
+    actual = np.reshape(manifest.count_fingerprints(), shape).sum(axis=1)
+    return np.asarray(np.maximum(0, np.reshape(expected_counts, shape).sum(axis=1) - actual))
 
 
 class PoolRebuilder:
@@ -84,20 +105,36 @@ class PoolRebuilder:
         return RowCopier(keys)
 
     async def recover_files(
-        self, backup: Manifest, sources: SegmentSources, copier: RowCopier, used_sequence: int
+        self,
+        backup: Manifest,
+        sources: SegmentSources,
+        copier: RowCopier,
+        used_sequence: int,
+        committed_digests: Collection[bytes],
+        expected_counts: Sequence[int],
     ) -> None:
-        """Add the content of the files that `backup` does not list."""
+        """Add the content of the files that `backup` does not list.
+
+        An interrupted upload leaves fingerprints of frames that reached no disk, and the next
+        upload reuses its sequence. So a file's fingerprints are kept only if it is known to be
+        committed, or if `expected_counts` needs them. The others are computed from the rows.
+        """
+        unconfirmed_files = []
         listed = {entry.digest for shard in backup.shards for entry in shard.segments}
         files = []
         for name in (
             sources.names_by_digest[key] for key in sources.names_by_digest.keys() - listed
         ):
             segment = await sources.read_segment(name)
-            # An interrupted upload can leave the fingerprints of frames that reached no disk.
-            is_used = segment.min_sequence <= max(backup.sequence, used_sequence)
-            if is_used or len(segment.expired.units):
-                hashes = Probe(segment.fingerprints, NO_HASHES)
-                await self.add_oldest_hashes(hashes, segment.features.shape[1])
+            if (
+                bytes.fromhex(segment.digest) in committed_digests
+                or segment.min_sequence < segment.max_sequence  # Only listed files are merged.
+                or len(segment.expired.units)
+                or sources.has_survived_collection(name)
+            ):
+                await self._add_fingerprints(segment)
+            elif segment.min_sequence <= max(backup.sequence, used_sequence):
+                unconfirmed_files.append((segment.min_sequence, name))
             is_obsolete = parse_file_name(name).pool_id in backup.obsolete_pool_ids
             files.append((is_obsolete, segment.min_sequence, name))
         max_sequence = max(backup.sequence, used_sequence, OLDEST_SEQUENCE)
@@ -120,7 +157,23 @@ class PoolRebuilder:
             max_sequence = int(
                 np.append(rows.sequences, expired.sequences).max(initial=max_sequence)
             )
+        for _, name in sorted(unconfirmed_files):
+            deficits = count_missing_fingerprints(await self.manifests.read(), expected_counts)
+            if deficits.any():
+                await self._fill_deficits(await sources.read_segment(name), deficits)
         await self.manifests.update(lambda current: replace(current, sequence=max_sequence))
+
+    async def _fill_deficits(self, segment: Segment, deficits: np.ndarray) -> None:
+        """Add the fingerprints of erased, expired or lost rows, unless they exceed `deficits`."""
+        hashes = Probe(segment.fingerprints, NO_HASHES)
+        result = await self._ingestor.add_segments(hashes, lambda *_: None)
+        indexes = get_shards(hashes.fingerprints[~result.is_known], len(deficits)).astype(np.int64)
+        if np.all(np.bincount(indexes, minlength=len(deficits)) <= deficits):
+            await self._add_fingerprints(segment)
+
+    async def _add_fingerprints(self, segment: Segment) -> None:
+        hashes = Probe(segment.fingerprints, NO_HASHES)
+        await self.add_oldest_hashes(hashes, segment.features.shape[1])
 
     async def add_oldest_hashes(self, hashes: Probe, feature_count: int) -> None:
         """Store the unknown ones of `hashes`, as if they belonged to the site's first upload."""

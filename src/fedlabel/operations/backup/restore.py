@@ -2,14 +2,12 @@
 
 import contextlib
 import itertools
-import math
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
@@ -19,8 +17,12 @@ from fedlabel.operations.backup.accounts import (
     read_account_table,
     recover_accounts,
 )
-from fedlabel.operations.backup.archive import count_hashes, read_snapshot
-from fedlabel.operations.backup.pool import PoolRebuilder, SegmentSources
+from fedlabel.operations.backup.archive import BackupStorage, count_hashes, read_snapshot
+from fedlabel.operations.backup.pool import (
+    PoolRebuilder,
+    SegmentSources,
+    count_missing_fingerprints,
+)
 from fedlabel.operations.backup.server_check import check_servers_stopped
 from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.operations.backup.survivors import OLDEST_SEQUENCE
@@ -35,7 +37,7 @@ from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.services.worker.erased_units import list_erased_units, merge_erased_units
 from fedlabel.services.worker.ledger_replica import LEDGER_READ_PATH, LedgerReplica
-from fedlabel.services.worker.manifest import Manifest
+from fedlabel.services.worker.manifest import MANIFEST_KEY, Manifest, ManifestStore
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.services.worker.transport import TRANSFER_TIMEOUT_SECONDS
 from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH, WATERMARK_PATH, Watermark
@@ -93,8 +95,11 @@ async def restore_site(
             base = replace(base, obsolete_pool_ids=(*base.obsolete_pool_ids, base.pool_id))
         hints, now = SegmentStorage(config.data_directory), create_clock(config.clock_file)()
         rebuilder = PoolRebuilder(restore.staging, links, hints)
+        await _record_staged_pool(store, (await rebuilder.manifests.read()).pool_id)
         omitted_hash_counts = {} if restore.keeps_current else dict(snapshot.omitted_hash_counts)
-        is_complete = await _rebuild_pool(rebuilder, base, sources, omitted_hash_counts, replica)
+        is_complete = await _rebuild_pool(
+            rebuilder, base, snapshot.manifest, sources, omitted_hash_counts, replica
+        )
         pool_eraser = PoolEraser(config, links, rebuilder.manifests, hints)
         await Eraser(config, restore.staging, pool_eraser).repeat_erasures(now)
         is_suspended = not (are_workers_intact and is_complete)
@@ -132,6 +137,17 @@ async def restore_site(
     )
 
 
+async def _record_staged_pool(store: Store, pool_id: str) -> None:
+    """If this restore is abandoned, an erasure must be able to delete the files of `pool_id`."""
+
+    def add_pool_id(current: Manifest) -> Manifest:
+        return replace(current, staged_pool_ids=tuple(sorted({*current.staged_pool_ids, pool_id})))
+
+    if await store.get(MANIFEST_KEY):
+        with contextlib.suppress(FormatError):  # No server runs on an unreadable manifest.
+            await ManifestStore(store, dict).update(add_pool_id)
+
+
 async def _call_workers(
     links: WorkerLinks, path: str, message: object, reply_type: type[T]
 ) -> list[T]:
@@ -154,7 +170,7 @@ async def _start_generation(staging: Store, links: WorkerLinks) -> None:
 
 
 def _open_verified_segments(directory: Path, names: Sequence[str]) -> SegmentStorage:
-    storage = SegmentStorage(directory)
+    storage = BackupStorage(directory)
     for name in names:
         try:
             storage.open(name)
@@ -178,11 +194,14 @@ def _check_workers_intact(
 async def _rebuild_pool(
     rebuilder: PoolRebuilder,
     base: Manifest,
+    backup: Manifest,
     sources: SegmentSources,
     omitted_hash_counts: dict[int, int],
     replica: LedgerReplica | None,
 ) -> bool:
     """Return whether every shard has regained the hashes that it is known to have had."""
+    shards = (*base.shards, *backup.shards)
+    committed_digests = {entry.digest for shard in shards for entry in shard.segments}
     for index, shard in enumerate(base.shards):
         is_lost = any(entry.digest not in sources.names_by_digest for entry in shard.segments)
         if is_lost or (shard.segments and base.pool_id in base.obsolete_pool_ids):
@@ -197,13 +216,15 @@ async def _rebuild_pool(
         erasure_count=0,
     )
     copier = await rebuilder.upload_backup(restored, sources)
-    await rebuilder.recover_files(base, sources, copier, replica.sequence if replica else 0)
+    sequence, expected_counts = (
+        (replica.sequence, replica.fingerprint_counts) if replica else (0, [])
+    )
+    await rebuilder.recover_files(
+        base, sources, copier, sequence, committed_digests, expected_counts
+    )
     manifest = await rebuilder.manifests.read()
-    if replica and (expected := replica.fingerprint_counts):
-        shape = math.gcd(len(expected), manifest.shard_count), -1  # Shards may have been split.
-        actual = np.reshape(manifest.count_fingerprints(), shape)
-        if np.any(actual.sum(axis=1) < np.reshape(expected, shape).sum(axis=1)):
-            return False
+    if count_missing_fingerprints(manifest, expected_counts).any():
+        return False
     return base.suspended_at is None and all(
         count_hashes(manifest.shards[index]) >= count
         for index, count in omitted_hash_counts.items()

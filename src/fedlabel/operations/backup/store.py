@@ -10,12 +10,15 @@ from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
+from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, WriteHistory
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.assignments import (
-    ANSWERED_STATES,
     CUTOFF_KEY,
+    GENERATION_KEY,
     REGRESSION_KEY,
+    UNPUBLISHED_PREFIX,
     Assignment,
+    FormerAnswer,
     iterate_assignments,
 )
 from fedlabel.services.site.ledger_recovery import (
@@ -23,7 +26,11 @@ from fedlabel.services.site.ledger_recovery import (
     has_lost_label_steps,
 )
 from fedlabel.services.site.ledger_replication import get_label_bounds
-from fedlabel.services.site.restore import cancel_open_assignments, create_restore_record
+from fedlabel.services.site.restore import (
+    cancel_open_assignments,
+    create_restore_record,
+    rebuild_indexes,
+)
 from fedlabel.services.site.state import SiteState, open_site_log
 from fedlabel.services.worker.ledger_replica import LedgerReplica
 from fedlabel.services.worker.manifest import MANIFEST_KEY, REVISION_KEY, Manifest
@@ -32,6 +39,9 @@ from fedlabel.storage.store.log import HEAD_KEY
 from fedlabel.storage.store.memory import MemoryStore
 
 _ROOT_KEYS = (HEAD_KEY, MANIFEST_KEY, REVISION_KEY)
+_FINAL_KEYS = (*_ROOT_KEYS, CUTOFF_KEY, REGRESSION_KEY, GENERATION_KEY, VERSION_VECTOR_KEY)
+_RESTORE_MARKER = codec.encode(0)
+"""The value of `REGRESSION_KEY` from the first write of a restore to its last."""
 _NO_POOL = Manifest("", ())
 
 
@@ -39,23 +49,59 @@ async def _count_entries(store: Store) -> int:
     return (await open_site_log(store).refresh()).public.next_index
 
 
-def _rank_progress(assignment: Assignment | None) -> tuple[bool, bool, int]:
-    if assignment is None:
-        return False, False, 0
-    state = assignment.state
-    return state == "erased", state in ANSWERED_STATES, len(assignment.history)
+def _replace_answer(old: Assignment, new: Assignment, accounts: LabelAccounts) -> Assignment:
+    """Make `new` a correction of `old` if a version includes `old` and training lacks `new`.
+
+    The next version then takes its class, and gives its unit no second budget.
+    """
+    if not old.was_published or new.state == "erased":
+        return new
+    (row,), (has_account,) = accounts.find_rows(np.array([new.frame.unit], np.uint64))
+    if new.was_published and not (has_account and accounts.labels[row] != new.label):
+        return new
+    time = new.history[-1].replaced_at if new.history else new.claimed_at or 0.0
+    former = FormerAnswer(
+        old.state, old.label, old.note, old.get_earliest_version(), "restore", time
+    )
+    return replace(new, first_model_version=None, history=(*new.history, former))
 
 
 class StagedRestore:
     """Prepares the new content in `staging`. Only `write_store` changes the real store."""
 
     def __init__(self, backup_items: Iterable[Item], current_items: Iterable[Item]) -> None:
-        current_items = list(current_items)
+        backup_items, current_items = list(backup_items), list(current_items)
         self.staging, self.other = MemoryStore(backup_items), MemoryStore(current_items)
         self.keeps_current = False
         self._current_values = {item.key: item.value for item in current_items}
+        self._staged_history, self._other_history = WriteHistory(backup_items), WriteHistory(())
+        with contextlib.suppress(FormatError):
+            self._other_history = WriteHistory(current_items)
+        self.last_generation = max(self._staged_history.generation, self._other_history.generation)
+        self._remerged_keys: list[str] = []
+        """Index keys of the answers that an interrupted restore has merged, and not charged."""
 
     async def select_newer_copy(self, backup: Manifest) -> Manifest:
+        """Stage the copy with the newer log, merged with the other one. Return its manifest.
+
+        The assignments are merged by `write_store`.
+        """
+        manifest = await self._select_newer_log(backup)
+        marker = await self.staging.get(REGRESSION_KEY)
+        if marker and marker.value == _RESTORE_MARKER:
+            items = iterate_items(self.staging, UNPUBLISHED_PREFIX)
+            self._remerged_keys = [
+                item.key async for item in items if item.revision > marker.revision
+            ]
+        self._remerged_keys += await rebuild_indexes(self.staging)
+        with contextlib.suppress(FormatError, UnavailableError):
+            await self._create_merger().merge_records()
+        return manifest
+
+    def _create_merger(self) -> StoreMerger:
+        return StoreMerger(self.staging, self._staged_history, self.other, self._other_history)
+
+    async def _select_newer_log(self, backup: Manifest) -> Manifest:
         """Stage the current content if it continues the backup. Return the staged manifest."""
         await migrate_site_store(self.staging)
         # A store that cannot be read is what a restore is for.
@@ -67,6 +113,10 @@ class StagedRestore:
             min_entry_count = await _count_entries(self.staging)
             if is_related and await _count_entries(self.other) >= min_entry_count:
                 self.staging, self.other, self.keeps_current = self.other, self.staging, True
+                self._staged_history, self._other_history = (
+                    self._other_history,
+                    self._staged_history,
+                )
                 await self.staging.commit({}, {MANIFEST_KEY: None, REVISION_KEY: None})
                 return current
         return backup
@@ -92,34 +142,44 @@ class StagedRestore:
         )
         # The cutoff keeps experts from replacing a label that a lost round may have used.
         await log.append(state, record, writes={REGRESSION_KEY: None, CUTOFF_KEY: b""})
-        staged = {item.key: item.value async for item in iterate_items(self.staging, "")}
-        final = {key: staged.get(key) for key in (*_ROOT_KEYS, CUTOFF_KEY, REGRESSION_KEY)}
-        deletions = dict.fromkeys(() if self.keeps_current else _ROOT_KEYS)
-        await store.commit({}, {**deletions, REGRESSION_KEY: codec.encode(0)})
+        vector = self._staged_history.encode_merged_vector(self._other_history)
+        await self.staging.commit({}, {VERSION_VECTOR_KEY: vector})
+        # In the order of their revisions, the chunks of a value precede the reference to them.
+        items = [item async for item in iterate_items(self.staging, "")]
+        staged = {item.key: item.value for item in sorted(items, key=lambda item: item.revision)}
+        first: dict[str, bytes | None] = dict.fromkeys(() if self.keeps_current else _ROOT_KEYS)
+        if self._current_values.get(REGRESSION_KEY) != _RESTORE_MARKER:
+            first[REGRESSION_KEY] = _RESTORE_MARKER
+        await store.commit({}, first)
         changes = {
             key: staged.get(key)
-            for key in sorted({*staged, *self._current_values} - final.keys())
-            if staged.get(key) != self._current_values.get(key)
+            for key in (*staged, *self._current_values)
+            if key not in _FINAL_KEYS and staged.get(key) != self._current_values.get(key)
         }
         await write_in_batches(store, changes)
-        await store.commit({}, final)
+        await store.commit({}, {key: staged.get(key) for key in _FINAL_KEYS})
         return spent_count
 
-    async def _list_later_answers(self) -> list[Assignment]:
-        """Return the answers and erasures that only the copy that is not staged has."""
+    async def _list_later_answers(self, accounts: LabelAccounts) -> list[Assignment]:
+        """Return the picks, answers and erasures that only the copy that is not staged has."""
         staged = {item.assignment_id: item async for item in iterate_assignments(self.staging, "")}
-        answers = []
+        remerged_ids = {key.removeprefix(UNPUBLISHED_PREFIX) for key in self._remerged_keys}
+        answers = {key: staged[key] for key in remerged_ids & staged.keys()}
+        merger = self._create_merger()
         with contextlib.suppress(FormatError):
             async for item in iterate_assignments(self.other, ""):
-                if _rank_progress(item) > _rank_progress(staged.get(item.assignment_id)):
-                    answers.append(replace(item, import_id=None))
-        return sorted(answers, key=lambda item: item.frame.unit)
+                old = staged.get(item.assignment_id)
+                if new := merger.select_newer_assignment(item, old):
+                    answers[item.assignment_id] = (
+                        _replace_answer(old, new, accounts) if old else new
+                    )
+        return sorted(answers.values(), key=lambda item: item.frame.unit)
 
     async def _charge_answers(
         self, state: SiteState
     ) -> tuple[list[Assignment], LabelAccounts, int]:
         """Return the later answers, charged for the steps that an earlier restore has lost."""
-        answers, public = await self._list_later_answers(), state.public
+        answers, public = await self._list_later_answers(state.ledger.labels), state.public
         if not (self.keeps_current and public.federation):
             return answers, LabelAccounts(), 0
         start = (await open_site_log(self.other).refresh()).public
@@ -153,4 +213,5 @@ async def restore_store(
     """Restore the store of a site whose pool is not on workers, and needs no restore."""
     restore = StagedRestore(backup_items, [item async for item in iterate_items(store, "")])
     await restore.select_newer_copy(_NO_POOL)
+    await restore.staging.commit({}, {GENERATION_KEY: codec.encode(restore.last_generation + 1)})
     await restore.write_store(store, pool_sequence, replica)

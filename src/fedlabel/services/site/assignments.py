@@ -106,6 +106,8 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     """Oldest first."""
     import_id: int | None = None
     """The import that last changed the record, or 0 if that import was rolled back."""
+    replaced_at: float = 0.0
+    """The Unix time of the expert's last replacement. A restore keeps the later copy."""
 
     @property
     def was_published(self) -> bool:

@@ -186,6 +186,8 @@ class LabelingQueue:
         self, old: Assignment, answer: _Answer, expected: Mapping[str, int], now: float | None
     ) -> Assignment | None:
         new = replace_fields(old, **answer._asdict())
+        if old.state != "claimed":  # `replaced_at` increases even if the servers' clocks differ.
+            new = replace_fields(new, replaced_at=max(float(now or 0), old.replaced_at + 0.001))
         writes = create_writes(old, new) | create_answer_writes(old, new.label, now)
         return new if await self._store.commit(expected, writes) else None
 

@@ -62,7 +62,14 @@ async def recover_ledger(
     is_absent = site_name not in current.get_federation().site_names
     if is_absent and newest.position[0] >= current.departure_indexes.get(site_name, math.inf):
         newest = create_replica(SiteState(current, newest.ledger))  # A suspended site pays nothing.
-    ledger = await _recover_labels(store, backup, newest, current, is_attested)
+    # The store reaches into the aborted round, so it has every correction that the round could use.
+    has_all_corrections = (
+        is_attested
+        and restore.replica is not None
+        and restore.replica.position <= own.position
+        and _bound_tail_charge(own, current, last_proposals) is not None
+    )
+    ledger = await _recover_labels(store, backup, newest, current, is_attested, has_all_corrections)
     tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
     if tail_charge is None and restore.accepts_uploads:
         # The workers were rolled back, so they may lack uploads that the lost rounds have used.
@@ -115,7 +122,12 @@ def _bound_tail_charge(
 
 
 async def _recover_labels(
-    store: Store, backup: SiteState, newest: LedgerReplica, current: PublicState, is_attested: bool
+    store: Store,
+    backup: SiteState,
+    newest: LedgerReplica,
+    current: PublicState,
+    is_attested: bool,
+    has_all_corrections: bool,
 ) -> Ledger:
     """Return the ledger of `newest` with an account for every label of the restored store."""
     assert backup.restore is not None
@@ -140,7 +152,8 @@ async def _recover_labels(
         # An answer without a class may have been corrected after the backup, and then trained on.
         is_spent = (labels.charges >= labels.limits) & (labels.versions > current.lineage.version)
         spent_ids = map(format_assignment_id, labels.units[is_spent].tolist())
-        retired_ids = sorted({*backup.restore.unlabeled_ids, *spent_ids})
+        unlabeled_ids = [] if has_all_corrections else backup.restore.unlabeled_ids
+        retired_ids = sorted({*unlabeled_ids, *spent_ids})
         await update_assignments(store, retired_ids, _retire_answer)
     loss_index = ledger.label_loss_index or 0
     is_unknown = ledger.label_loss_index is None and newest.ledger.retired_sequence

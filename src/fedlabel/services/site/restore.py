@@ -11,6 +11,7 @@ from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.assignments import (
+    ASSIGNMENT_PREFIX,
     CLAIM_PREFIX,
     CUTOFF_KEY,
     DISCARDED_PREFIX,
@@ -18,6 +19,7 @@ from fedlabel.services.site.assignments import (
     REVIEW_PREFIX,
     UNPUBLISHED_PREFIX,
     Assignment,
+    create_writes,
     resolve_imports,
     update_assignments,
 )
@@ -29,6 +31,28 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store, iterate_items
 
 _RESTORE_ID_BYTES = 16
+_INDEX_PREFIXES = QUEUE_PREFIX, CLAIM_PREFIX, UNPUBLISHED_PREFIX, DISCARDED_PREFIX, REVIEW_PREFIX
+
+
+async def rebuild_indexes(store: Store) -> list[str]:
+    """Make the indexes match the assignment records. Return the keys that had to be written."""
+    stored = {
+        item.key: item.value
+        for prefix in _INDEX_PREFIXES
+        async for item in iterate_items(store, prefix)
+    }
+    written_keys = []
+    async for item in iterate_items(store, ASSIGNMENT_PREFIX):
+        for key, value in create_writes(None, codec.decode(item.value, Assignment)).items():
+            old_value = stored.pop(key, None)
+            if old_value and key.startswith(UNPUBLISHED_PREFIX):  # It may have an older encoding.
+                old_value = codec.encode(codec.decode(old_value, Assignment))
+            if key.startswith(_INDEX_PREFIXES) and old_value != value:
+                await store.commit({}, {key: value})
+                written_keys.append(key)
+    for key in stored:
+        await store.commit({}, {key: None})
+    return written_keys
 
 
 async def cancel_open_assignments(store: Store) -> None:

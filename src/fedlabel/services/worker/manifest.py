@@ -77,6 +77,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """The time up to which the last restore recovered every upload, if it knew one."""
     erasure_count: int = 0
     """Fences uploads that were prepared before an erasure."""
+    staged_pool_ids: tuple[str, ...] = ()
+    """Pools that a restore began to write, and did not commit. Their files are copies."""
 
     def describe_suspension(self) -> str | None:
         if self.suspended_at is None:

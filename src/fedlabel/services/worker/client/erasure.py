@@ -6,15 +6,16 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.erased_units import ERASED_UNITS_PATH, merge_erased_units
-from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.services.worker.manifest import Manifest, ManifestStore
 from fedlabel.services.worker.messages import READ_PATH, ReadRequest, ShardTask, UnitFramesQuery
-from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.lookup import list_unit_frames
@@ -66,6 +67,27 @@ class PoolEraser:
             for entry in shard.segments:
                 if manifest.get_file_name(entry) in file_names:
                     await self._compactor.erase_units(manifest, index, entry, units)
+        if any(parse_file_name(name).pool_id in manifest.staged_pool_ids for name in file_names):
+            await self._discard_staged_pools()
+
+    async def _discard_staged_pools(self) -> None:
+        """Let the workers delete the files of abandoned restores, if the current pool is complete.
+
+        If it is not, the store may have been rolled back past a restore that did finish.
+        """
+
+        def mark_obsolete(current: Manifest) -> Manifest:
+            pool_ids = *current.obsolete_pool_ids, *current.staged_pool_ids
+            return replace(current, obsolete_pool_ids=pool_ids, staged_pool_ids=())
+
+        listed_names = set((await self._manifests.read()).locate_files())
+        stored_names, _ = await self._call_workers(self._links.list_segments)
+        if not listed_names or listed_names.difference(*stored_names):
+            raise UnavailableError(
+                "the files of an unfinished restore hold the unit, and the current pool is "
+                "incomplete; start all workers, or repeat `fedlabel restore`"
+            )
+        await self._manifests.update(mark_obsolete)
 
     def has_hinted_frames(self, unit: int) -> bool:
         """Return whether this site server's own disk holds a frame of `unit`. This blocks."""

@@ -1,0 +1,15 @@
+# LOSS-10: A restore took one copy of the store whole
+
+Found by an independent tester of the recovery tools. The right backup over a wrong one kept replaced
+answers and the old approval, and omitted models.
+
+**Cause.** Only assignments were merged, and a replaced answer tied with its predecessor.
+
+**Fix.** Models, approvals, label samples, cancellations, picks and the test file are merged too. Each
+restore stores a version vector of the copies that it merged, which orders keys without a clock, also in
+older backups. That failed for answers, because a rejoin rewrites them, so a replacement now records
+`replaced_at`. A newer answer whose predecessor was trained on becomes a correction. Two limits remain:
+a newer answer without a class does not remove the older class from training, and a store that d8993fb
+restored has no version vector, so any backup counts as newer than the keys that it inherited.
+
+**Test.** `tests/backup/test_store_merge.py::test_newer_backup_over_an_older_one_restores_answers_models_and_approval`

@@ -1,0 +1,149 @@
+"""Compares two copies of a site store, record by record, and selects the newer one of each."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from fedlabel.core import codec
+from fedlabel.services.site.assignments import (
+    ANSWERED_STATES,
+    ASSIGNMENT_PREFIX,
+    GENERATION_KEY,
+    Assignment,
+    format_assignment_id,
+    read_assignments,
+)
+from fedlabel.services.site.held_out import (
+    HELD_OUT_KEY,
+    read_held_out,
+    remove_held_out_rows,
+    write_held_out,
+)
+from fedlabel.services.worker.erased_units import list_erased_units
+from fedlabel.storage.store.interface import Item, Store, iterate_items
+from fedlabel.storage.store.log import HEAD_KEY
+
+VERSION_VECTOR_KEY = "restore/version_vector"
+"""The `VersionVector` of the copies that the last restore merged."""
+_MERGED_PREFIXES = ("models/", "labeling/published/", "labeling/cancellations/")
+"""Records that are valid with either copy's log."""
+_MODEL_ARRAY_PREFIX = "models/arrays/"
+_ARCHIVED_REVISION = 1
+
+VersionVector = dict[int, int]
+"""For each store generation, the last revision whose writes a copy includes."""
+
+
+class WriteHistory:
+    """Orders the writes of two copies without a clock. Revisions restart with each generation."""
+
+    def __init__(self, items: Iterable[Item]) -> None:
+        self.revisions: dict[str, int] = {}
+        self.generation = 0
+        self._inherited_vector: VersionVector = {}
+        for item in items:
+            self.revisions[item.key] = item.revision
+            if item.key == GENERATION_KEY:
+                self.generation = codec.decode(item.value, int)
+            elif item.key == VERSION_VECTOR_KEY:
+                self._inherited_vector = dict(codec.decode(item.value, list[tuple[int, int]]))
+        last_revision = max(self.revisions.values(), default=0)
+        self._vector = self._inherited_vector | {self.generation: last_revision}
+
+    def has_newer_write(self, key: str, other: "WriteHistory", wins_conflict: bool) -> bool:
+        """Return `wins_conflict` if both copies have written `key` since they diverged."""
+        if other._includes_writes(self._get_key_vector(key)):
+            return False
+        return wins_conflict or self._includes_writes(other._get_key_vector(key))
+
+    def encode_merged_vector(self, other: "WriteHistory") -> bytes:
+        """An erased store has no log, and has restarted the revisions of generation 0."""
+        vector = dict(self._vector)
+        if HEAD_KEY in other.revisions:
+            for generation, revision in other._vector.items():
+                vector[generation] = max(revision, vector.get(generation, 0))
+        return codec.encode(sorted(vector.items()))
+
+    def _includes_writes(self, vector: VersionVector) -> bool:
+        return all(self._vector.get(key, 0) >= revision for key, revision in vector.items())
+
+    def _get_key_vector(self, key: str) -> VersionVector:
+        """Return an upper bound on the write that produced the value of `key`."""
+        revision = self.revisions.get(key, 0)
+        if revision <= self.revisions.get(GENERATION_KEY, 0):
+            return self._inherited_vector
+        return self._vector if revision == _ARCHIVED_REVISION else {self.generation: revision}
+
+
+def rank_progress(assignment: Assignment) -> tuple[bool, bool, bool]:
+    state = assignment.state
+    return state == "erased", state in ANSWERED_STATES, bool(assignment.history)
+
+
+def _list_correction_times(assignment: Assignment) -> list[float]:
+    return [former.replaced_at for former in assignment.history]
+
+
+class StoreMerger:
+    """Finds the records of `source` that are newer than those of `target`."""
+
+    def __init__(
+        self,
+        target: Store,
+        target_history: WriteHistory,
+        source: Store,
+        source_history: WriteHistory,
+    ) -> None:
+        self._target, self._target_history = target, target_history
+        self._source, self._source_history = source, source_history
+        self._is_source_later = source_history.generation > target_history.generation
+
+    def select_newer_assignment(
+        self, source: Assignment, target: Assignment | None
+    ) -> Assignment | None:
+        """Return the record that replaces `target`, or `None` if `target` is at least as new."""
+        if target and not self._is_assignment_newer(source, target):
+            return None
+        state = "cancelled" if source.state in ("queued", "claimed") else source.state
+        return replace(source, state=state, import_id=None)
+
+    async def merge_records(self) -> None:
+        """Copy the newer models, approvals, label samples, cancellations and test file."""
+        arrays = await self._target.list_items(_MODEL_ARRAY_PREFIX, limit=1)
+        # The target has deleted the generations of weights before its first one.
+        first_array_key = "/".join(arrays[0].key.split("/")[:3]) if arrays else ""
+        for prefix in _MERGED_PREFIXES:
+            async for item in iterate_items(self._source, prefix):
+                is_expired = _MODEL_ARRAY_PREFIX <= item.key < first_array_key
+                if not is_expired and await self._is_record_newer(item.key):
+                    await self._target.commit({}, {item.key: item.value})
+        if await self._source.get(HELD_OUT_KEY) and await self._is_record_newer(HELD_OUT_KEY):
+            await write_held_out(self._target, await read_held_out(self._source))
+            units = (await list_erased_units(self._target)).tolist()
+            erased = await read_assignments(self._source, list(map(format_assignment_id, units)))
+            await remove_held_out_rows(self._target, [item.frame for item in erased])
+
+    async def _is_record_newer(self, key: str) -> bool:
+        is_missing = await self._target.get(key) is None
+        return is_missing or self._source_history.has_newer_write(
+            key, self._target_history, self._is_source_later
+        )
+
+    def _is_assignment_newer(self, source: Assignment, target: Assignment) -> bool:
+        if rank_progress(source) != rank_progress(target) or source.state not in ANSWERED_STATES:
+            return rank_progress(source) > rank_progress(target)
+        source_times, target_times = map(_list_correction_times, (source, target))
+        if source_times != target_times:
+            if source_times[-1] in target_times:
+                return False
+            return target_times[-1] in source_times or source_times[-1] > target_times[-1]
+        if (source.state, source.label, source.note) == (target.state, target.label, target.note):
+            return False
+        if source.replaced_at != target.replaced_at:
+            return source.replaced_at > target.replaced_at
+        # Store format 3 has no `replaced_at`. No class is replaced after a restore, so a write in
+        # the later generation has only set `first_model_version`.
+        key = ASSIGNMENT_PREFIX + source.assignment_id
+        return self._source_history.has_newer_write(
+            key, self._target_history, not self._is_source_later
+        )

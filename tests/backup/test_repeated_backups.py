@@ -1,0 +1,189 @@
+"""No repeated backup leaves less to restore. The workers are real, and the store is in memory."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+from fedlabel.core import codec
+from fedlabel.errors import ConflictError
+from fedlabel.operations.backup import create, restore
+from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
+from fedlabel.services.site.assignments import REGRESSION_KEY, Assignment, create_assignments
+from fedlabel.services.worker.client.erasure import PoolEraser
+from fedlabel.services.worker.client.links import WorkerLinks
+from fedlabel.services.worker.client.pool_client import open_worker_links, open_worker_pool
+from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.interface import iterate_items
+from fedlabel.storage.store.memory import MemoryStore
+from tests.support.cluster import FEATURE_COUNT, create_test_cluster
+from tests.support.worker_site import WorkerSite, create_batch
+
+
+class SnapshotStore(MemoryStore):
+    async def read_snapshot(self):
+        return [item async for item in iterate_items(self, "")]
+
+
+class BackupSite(WorkerSite):
+    @property
+    def config(self):
+        return self.cluster.configs[self.servers[0]]
+
+    async def upload_frames(self, seed, row_count=200):
+        async with open_worker_pool(self.config, self.store, FEATURE_COUNT) as pool:
+            await pool.ingest([create_batch(seed, row_count)])
+
+    def list_segment_paths(self):
+        return {path for worker in self.workers for path in self.list_files(worker)}
+
+
+@pytest.fixture(scope="module")
+def worker_cluster(tmp_path_factory):
+    cluster = create_test_cluster(tmp_path_factory.mktemp("workers"))
+    cluster.start(WorkerSite(cluster).workers)
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def site(worker_cluster, monkeypatch):
+    site = BackupSite(worker_cluster, SnapshotStore())
+    for module in create, restore:
+        monkeypatch.setattr(module, "open_store", lambda _: contextlib.nullcontext(site.store))
+    for path in site.list_segment_paths():
+        path.unlink()
+    return site
+
+
+@pytest.mark.parametrize("lost_write", ["detected", "label", "upload"])
+async def test_backup_is_not_replaced_after_a_rollback(site, tmp_path, lost_write):
+    await site.upload_frames(0)
+    old_items = await site.store.read_snapshot()
+    if lost_write == "label":
+        frame = Frame(7, "frame", np.ones(FEATURE_COUNT, np.float32))
+        await create_assignments(site.store, [Assignment(f"{7:016x}", frame, "labeled", label=1)])
+    if lost_write == "upload":
+        await site.upload_frames(1)
+    await create.create_backup(site.config, tmp_path)
+    expected = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    site.store = SnapshotStore(old_items)
+    await site.upload_frames(2, row_count=400)
+    if lost_write == "detected":
+        await site.store.commit({}, {REGRESSION_KEY: codec.encode(9)})
+    with pytest.raises(ConflictError, match="keep that backup"):
+        await create.create_backup(site.config, tmp_path)
+    assert {path: path.read_bytes() for path in expected} == expected
+
+
+@contextlib.asynccontextmanager
+async def open_eraser(site):
+    async with open_worker_links(site.config) as links:
+        manifests = ManifestStore(site.store, links.get_worker_hosts)
+        yield PoolEraser(site.config, links, manifests, SegmentStorage(site.config.data_directory))
+
+
+async def erase_first_unit(site):
+    units = [hash_unit("", create_batch(0).group_ids[0].as_py())]
+    async with open_eraser(site) as eraser:
+        files, _ = await eraser.locate_frames(units)
+        await eraser.rewrite_files(list(files), units)
+    return set(files)
+
+
+async def test_backup_is_updated_after_an_erasure(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    old_names = await erase_first_unit(site)
+    assert (await create.create_backup(site.config, tmp_path)).manifest.count_frames() < 200
+    assert old_names.isdisjoint(path.stem for path in tmp_path.glob("segments/*"))
+
+
+async def test_erasure_discards_the_pool_of_an_abandoned_restore(site, tmp_path, monkeypatch):
+    async def interrupt_restore(*_):
+        raise InterruptedError
+
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    monkeypatch.setattr(restore.PoolRebuilder, "recover_files", interrupt_restore)
+    with pytest.raises(InterruptedError):
+        await restore.restore_site(site.config, tmp_path)
+    pool_ids = {name.partition("-")[0] for name in await erase_first_unit(site)}
+    manifest = await site.read_manifest()
+    assert len(pool_ids) == 2
+    assert set(manifest.obsolete_pool_ids) == pool_ids - {manifest.pool_id}
+
+
+async def test_skipping_lost_shards_keeps_their_backed_up_frames(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    await site.upload_frames(1)
+    for path in site.list_segment_paths():
+        path.unlink()
+    await create.create_backup(site.config, tmp_path, skips_lost_shards=True)
+    assert (await restore.restore_site(site.config, tmp_path)).frame_count == 200
+
+
+async def test_overlapping_backup_is_refused(site, tmp_path, monkeypatch):
+    async def start_second_backup(*arguments):
+        monkeypatch.setattr(WorkerLinks, "get_segment", get_segment)
+        with pytest.raises(ConflictError, match="another backup"):
+            await create.create_backup(site.config, tmp_path)
+        return await get_segment(*arguments)
+
+    await site.upload_frames(0)
+    get_segment = WorkerLinks.get_segment
+    monkeypatch.setattr(WorkerLinks, "get_segment", start_second_backup)
+    assert (await create.create_backup(site.config, tmp_path)).manifest.count_frames() == 200
+
+
+async def test_backup_deletes_the_temporary_snapshot_of_a_killed_one(site, tmp_path):
+    await create.create_backup(site.config, tmp_path)
+    with tempfile.NamedTemporaryFile(dir=tmp_path, prefix=".", delete=False) as file:
+        file.write((tmp_path / SNAPSHOT_FILE_NAME).read_bytes()[:-1])
+    (tmp_path / ".htaccess").write_text("Require all denied")
+    await create.create_backup(site.config, tmp_path)
+    assert not Path(file.name).exists()
+    assert (tmp_path / ".htaccess").exists()
+
+
+async def test_backup_and_restore_keep_few_segments_open(site, tmp_path, monkeypatch):
+    open_counts = []
+
+    def observe_method(method):
+        async def count_open_segments(*arguments, **options):
+            paths = [Path(file.path) for file in psutil.Process().open_files()]
+            open_counts.append(sum(path.is_relative_to(tmp_path / "segments") for path in paths))
+            return await method(*arguments, **options)
+
+        monkeypatch.setattr(WorkerLinks, method.__name__, count_open_segments)
+
+    for seed in range(3):
+        await site.upload_frames(seed)
+    observe_method(WorkerLinks.get_segment)
+    observe_method(WorkerLinks.put_segment)
+    assert len((await create.create_backup(site.config, tmp_path)).list_file_names()) == 24
+    await restore.restore_site(site.config, tmp_path)
+    assert max(open_counts) <= 2
+
+
+async def test_failed_upload_whose_sequence_was_reused_can_be_repeated(site, tmp_path):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    old_items, old_paths = await site.store.read_snapshot(), site.list_segment_paths()
+    await site.upload_frames(1)
+    new_paths, site.store = site.list_segment_paths() - old_paths, SnapshotStore(old_items)
+    for path in new_paths:
+        if path.name == min(new_paths).name:
+            path.unlink()  # As if the server had stopped before it sent this shard's part.
+    await site.upload_frames(2)
+    await restore.restore_site(site.config, tmp_path, are_workers_intact=True)
+    for seed in range(3):
+        await site.upload_frames(seed)
+    assert (await site.read_manifest()).count_frames() == 600
