@@ -1,8 +1,11 @@
 """Both ends of the site link over real mutual TLS sockets, with scripted participants."""
 
 import asyncio
+import contextlib
 import functools
+import os
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -149,3 +152,66 @@ async def test_a_removed_member_is_disconnected(site):
     await wait_for_condition(lambda: not site.link.is_site_connected("site_0"))
     with pytest.raises(UnavailableError):
         await site.uplinks[0].confirm_latest_version()
+
+
+@pytest.fixture
+async def slow_site(stopped_cluster, monkeypatch):
+    """A site behind a proxy that forwards at most 800 kB/s, with a disconnect timeout of 2 s."""
+    monkeypatch.setattr("fedlabel.services.web.link_messages.DISCONNECT_SECONDS", 2.0)
+    site = LinkedSite(stopped_cluster)
+    address = site.coordinator.peer_listen_address
+
+    async def copy_stream(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, RuntimeError):
+            while data := await reader.read(16_000):
+                writer.write(data)
+                await writer.drain()
+                await asyncio.sleep(len(data) / 800_000)
+
+    async def forward_connection(reader, writer):
+        upstream = await asyncio.open_connection(address.host, address.port)
+        await asyncio.gather(copy_stream(reader, upstream[1]), copy_stream(upstream[0], writer))
+
+    tls_context = create_uplink_server_context(site.coordinator.tls, lambda: site.members)
+    proxy = await asyncio.start_server(forward_connection, address.host, 0)
+    url = f"https://{address.host}:{proxy.sockets[0].getsockname()[1]}"
+    for uplink in site.uplinks:
+        uplink._config = replace(uplink._config, coordinator_urls=(url,))
+    async with proxy, serve_application(site.link.create_application(), address, tls_context):
+        tasks = [asyncio.create_task(uplink.maintain_links()) for uplink in site.uplinks]
+        await wait_for_condition(lambda: all(item.get_link_states()[url] for item in site.uplinks))
+        yield site
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
+async def test_a_request_that_outlasts_the_timeout_arrives_at_one_server(slow_site):
+    request, received = SyncRequest(REQUEST.versions, os.urandom(2_400_000)), []
+
+    async def record_request(request):
+        received.append(request)
+        return Reply("ok", next_index=0, time=0)
+
+    for uplink in slow_site.uplinks:
+        uplink._handle_request = record_request
+    call = asyncio.create_task(asyncio.wait_for(slow_site.link.call("site_0", request), 20))
+    await asyncio.wait([call], timeout=2.5)
+    assert not slow_site.link._rank_connections("site_0")[1]._pending_replies
+    await call
+    assert received == [request]
+
+
+async def test_a_reply_that_outlasts_the_timeout_survives_the_socket_renewal(slow_site):
+    entry = Entry(0, b"", 0, Commit(), opening=Opening(0, is_scheduled=True))
+    versions = replace(REQUEST.versions, protocol=PROTOCOL_VERSION)
+    vector = np.arange(300_000, dtype=np.uint64)
+
+    async def create_reply(_):
+        return Reply("ok", next_index=0, time=0, vector=vector)
+
+    for uplink in slow_site.uplinks:
+        uplink._handle_request = create_reply
+    first_step = StepRequest(versions, Proposal(codec.encode(entry)))
+    reply = await asyncio.wait_for(slow_site.link.call("site_0", first_step), 20)
+    assert np.array_equal(reply.vector, vector)

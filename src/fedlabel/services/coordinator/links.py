@@ -9,7 +9,6 @@ from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping,
 
 from aiohttp import web
 
-from fedlabel.core import codec
 from fedlabel.core.federation import Member
 from fedlabel.core.messages import (
     Answer,
@@ -25,11 +24,12 @@ from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
 from fedlabel.errors import ForbiddenError, FormatError, UnavailableError
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.link_messages import (
+    CHUNK_PROTOCOL,
     FAILOVER_SECONDS,
     HEARTBEAT_SECONDS,
     LINK_PATH,
     MAX_MESSAGE_BYTES,
-    iterate_messages,
+    MessageSocket,
 )
 from fedlabel.services.web.stalls import OVERDUE_SECONDS, select_stalls
 from fedlabel.storage.node.clock import Clock
@@ -49,7 +49,7 @@ class _Connection:
         self._request_time = 0.0
         self.is_unavailable = False
         """Whether the server's last reply had the status "unavailable"."""
-        self._socket = socket
+        self._socket = MessageSocket(socket)
         self._receive_time = time.monotonic()
         self._call_ids = itertools.count()
         self._pending_replies: dict[int, asyncio.Future[Reply | None]] = {}
@@ -71,7 +71,7 @@ class _Connection:
         call_id, self._request_time = next(self._call_ids), time.monotonic()
         future = self._pending_replies[call_id] = asyncio.Future[Reply | None]()
         try:
-            await self._socket.send_bytes(codec.encode(Call(call_id, request)))
+            await self._socket.send_message(Call(call_id, request))
             return await future
         except OSError:
             return None
@@ -85,11 +85,11 @@ class _Connection:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._send_pings(create_ping))
-                async for message in iterate_messages(self._socket, SiteMessage):
+                async for message in self._socket.iterate_messages(SiteMessage):
                     self._receive_time = time.monotonic()
                     if isinstance(message, Answer):
                         self._complete_call(message.call_id, message.reply)
-                    else:
+                    elif message is not None:
                         tasks.create_task(self._confirm_version(message.sequence, latest_version))
                 raise ConnectionResetError("closed by the site server")
         finally:
@@ -105,7 +105,7 @@ class _Connection:
 
     async def _send_pings(self, create_ping: Callable[[int], Ping]) -> None:
         for sequence in itertools.count():
-            await self._socket.send_bytes(codec.encode(create_ping(sequence)))
+            await self._socket.send_message(create_ping(sequence))
             # All connections ping on one time grid, so that their pongs share store reads.
             await asyncio.sleep(HEARTBEAT_SECONDS / 2)
             await asyncio.sleep(-time.monotonic() % HEARTBEAT_SECONDS)
@@ -115,7 +115,7 @@ class _Connection:
     ) -> None:
         with contextlib.suppress(UnavailableError):
             confirmation = VersionConfirmation(sequence, await latest_version.read())
-            await self._socket.send_bytes(codec.encode(confirmation))
+            await self._socket.send_message(confirmation)
 
 
 class WebSocketSiteLink:
@@ -246,7 +246,9 @@ class WebSocketSiteLink:
             raise web.HTTPForbidden(text=str(error)) from error
         if len(self._rank_connections(site_name)) >= MAX_CONNECTIONS_PER_SITE:
             raise web.HTTPTooManyRequests
-        socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False)
+        socket = web.WebSocketResponse(
+            max_msg_size=MAX_MESSAGE_BYTES, compress=False, protocols=[CHUNK_PROTOCOL]
+        )
         await socket.prepare(request)
         connection = _Connection(site_name, request.query.get("server", ""), socket)
         description = f"server {connection.server_name!r} of site {site_name!r}"

@@ -1,7 +1,8 @@
 """A site server's only outbound path: one mutual TLS WebSocket to each coordinator.
 
-It sends two kinds of message: the participant's `Reply` to a request, and
-the echo of a heartbeat. Nothing that the site's clients do causes a message.
+It sends three kinds of message: the participant's `Reply` to a request, the echo of a heartbeat,
+and an empty acknowledgement of each chunk of a request.
+Nothing that the site's clients do causes a message.
 """
 
 import asyncio
@@ -14,7 +15,6 @@ from collections.abc import Awaitable, Callable
 import aiohttp
 import msgspec
 
-from fedlabel.core import codec
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import (
     FIRST_VERSIONS,
@@ -34,10 +34,11 @@ from fedlabel.core.messages import (
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.link_messages import (
+    CHUNK_PROTOCOL,
     FAILOVER_SECONDS,
     LINK_PATH,
     MAX_MESSAGE_BYTES,
-    iterate_messages,
+    MessageSocket,
 )
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_uplink_client_context
@@ -48,8 +49,6 @@ _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_SECONDS = 0.25
 _URL_RELOAD_SECONDS = 1.0
 _MAX_UNCONFIRMED_PONG_COUNT = 64
-
-_Socket = aiohttp.ClientWebSocketResponse
 
 logger = logging.getLogger(__name__)
 
@@ -149,13 +148,14 @@ class Uplink:
         try:
             async with asyncio.TaskGroup() as tasks:
                 while True:
-                    async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                        socket = await session.ws_connect(
-                            url.rstrip("/") + LINK_PATH,
-                            params={"server": self._config.name},
-                            max_msg_size=MAX_MESSAGE_BYTES,
-                            timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_SECONDS),
-                        )
+                    try:
+                        socket = await self._open_socket(session, url)
+                    except (aiohttp.ClientError, OSError):
+                        if url not in self._renewals:
+                            raise
+                        # A transfer on the current socket may be what delays the handshake.
+                        await asyncio.sleep(_RECONNECT_SECONDS)
+                        continue
                     if url not in self._renewals:
                         logger.info("connected to the coordinator at %s", url)
                     renewal = self._renewals[url] = asyncio.Event()
@@ -168,41 +168,65 @@ class Uplink:
             self._renewals.pop(url, None)
         raise UnavailableError(str(error) or type(error).__name__) from error
 
-    async def _serve_socket(self, url: str, socket: _Socket, renewal: asyncio.Event) -> None:
-        async with socket:
+    async def _open_socket(self, session: aiohttp.ClientSession, url: str) -> MessageSocket:
+        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+            socket = await session.ws_connect(
+                url.rstrip("/") + LINK_PATH,
+                params={"server": self._config.name},
+                protocols=[CHUNK_PROTOCOL],
+                max_msg_size=MAX_MESSAGE_BYTES,
+                timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_SECONDS),
+            )
+        return MessageSocket(socket)
+
+    async def _serve_socket(self, url: str, socket: MessageSocket, renewal: asyncio.Event) -> None:
+        try:
             await self._receive_messages(url, socket, renewal)
+        finally:
+            await socket.close()
         if renewal is self._renewals[url]:
             raise ConnectionResetError("closed by the coordinator")
 
-    async def _receive_messages(self, url: str, socket: _Socket, renewal: asyncio.Event) -> None:
+    async def _receive_messages(
+        self, url: str, socket: MessageSocket, renewal: asyncio.Event
+    ) -> None:
         pong_times: OrderedDict[int, float] = OrderedDict()
-        async for message in iterate_messages(socket, CoordinatorMessage, _ForeignCall):
+        idle_sequence: int | None = None  # That of the first pong after the last answer.
+        async for message in socket.iterate_messages(CoordinatorMessage, _ForeignCall):
             self._receive_times[url] = time.monotonic()
             if isinstance(message, _ForeignCall):
                 message = Call(message.call_id, SyncRequest(message.request.versions, b""))
-            if isinstance(message, Call):
+            if message is None:
+                idle_sequence = None
+            elif isinstance(message, Call):
+                idle_sequence = None
                 # A call outlives its connection, so that the coordinator's retry finds it stored.
                 task = asyncio.create_task(self._answer_call(socket, message))
                 self._call_tasks.add(task)
                 task.add_done_callback(self._call_tasks.discard)
                 if self._opens_scheduled_round(message.request):
                     renewal.set()
-            elif renewal is not self._renewals[url] and not self._call_tasks:
-                return
             elif isinstance(message, Ping):
+                if idle_sequence is None and not self._call_tasks:
+                    idle_sequence = message.sequence
                 self.are_rounds_paused = message.is_paused
                 self._stalled_sites_by_url[url] = message.stalled_sites
                 pong_times[message.sequence] = time.monotonic()
                 if len(pong_times) > _MAX_UNCONFIRMED_PONG_COUNT:
                     pong_times.popitem(last=False)
                 await self._send_message(socket, Pong(message.sequence))
-            elif pong_times.get(message.sequence, 0.0) > self._confirmed_time:
-                self._confirmed_time = pong_times[message.sequence]
-                self._confirmed_version = message.version
-                async with self._confirmation_changed:
-                    self._confirmation_changed.notify_all()
+            else:
+                if pong_times.get(message.sequence, 0.0) > self._confirmed_time:
+                    self._confirmed_time = pong_times[message.sequence]
+                    self._confirmed_version = message.version
+                    async with self._confirmation_changed:
+                        self._confirmation_changed.notify_all()
+                # Closing before this confirmation could discard an answer that is still buffered.
+                is_drained = idle_sequence is not None and message.sequence >= idle_sequence
+                if is_drained and renewal is not self._renewals[url]:
+                    return
 
-    async def _answer_call(self, socket: _Socket, call: Call) -> None:
+    async def _answer_call(self, socket: MessageSocket, call: Call) -> None:
         try:
             reply = await self._handle_request(call.request)
             if call.request.versions == FIRST_VERSIONS:  # It cannot decode "version_mismatch".
@@ -213,5 +237,5 @@ class Uplink:
             logger.warning("cannot answer a request: %r", error)
             await socket.close()
 
-    async def _send_message(self, socket: _Socket, message: SiteMessage) -> None:
-        await socket.send_bytes(codec.encode(message))
+    async def _send_message(self, socket: MessageSocket, message: SiteMessage) -> None:
+        await socket.send_message(message)
