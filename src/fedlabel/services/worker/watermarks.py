@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import hashlib
+import logging
 import os
 from pathlib import Path
 
@@ -13,7 +15,12 @@ from fedlabel.storage.node.files import PRIVATE_MODE
 
 WATERMARK_PATH = "/v1/watermark"
 ACCOUNT_TABLE_PATH = "/v1/account-table"
-_FILE_BYTES = 512
+_CONTENT_BYTES = 480
+"""The padded watermark. Its SHA-256 fills the rest of a sector."""
+_ABSENT_CHECKSUM = bytes(32)
+"""Formats up to 3 have padding instead of a checksum."""
+
+_logger = logging.getLogger(__name__)
 
 
 class Watermark(msgspec.Struct, frozen=True, order=True):
@@ -32,8 +39,13 @@ class WatermarkStore:
         self._path = data_directory / "watermark.bin"
         self._lock = asyncio.Lock()
         self._watermark = Watermark()
-        with contextlib.suppress(FileNotFoundError, FormatError):
-            self._watermark = codec.decode(self._path.read_bytes().rstrip(b"\0"), Watermark)
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                self._watermark = self._read_watermark()
+        except (OSError, FormatError) as error:
+            _logger.error("ignoring corrupt watermark file %s: %s", self._path, error)
+            with contextlib.suppress(OSError):
+                self._path.unlink()
 
     async def exchange_watermark(self, watermark: Watermark) -> Watermark:
         """Store `watermark` if it is higher, and return the previous one."""
@@ -45,7 +57,15 @@ class WatermarkStore:
                     await asyncio.to_thread(self._write_data, data)
             return previous
 
+    def _read_watermark(self) -> Watermark:
+        data = self._path.read_bytes()
+        content, checksum = data[:_CONTENT_BYTES], data[_CONTENT_BYTES:]
+        if checksum not in (hashlib.sha256(content).digest(), _ABSENT_CHECKSUM):
+            raise FormatError("the checksum does not match the content")
+        return codec.decode(content.rstrip(b"\0"), Watermark)
+
     def _write_data(self, data: bytes) -> None:
         """Overwrite one sector without fsync. After a power loss, an older watermark is valid."""
+        content = data.ljust(_CONTENT_BYTES, b"\0")
         with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, PRIVATE_MODE), "wb") as file:
-            file.write(data.ljust(_FILE_BYTES, b"\0"))
+            file.write(content + hashlib.sha256(content).digest())

@@ -6,6 +6,7 @@ Integers are little-endian. The header lists each array's type, shape and offset
 multiples of 64 bytes, so that a memory-mapped file is scanned without a copy.
 """
 
+import errno
 import math
 import mmap
 import os
@@ -30,6 +31,7 @@ _ALIGNMENT = 64
 _MIN_UNLOCKED_COPY_BYTES = 1 << 19
 """NumPy releases the GIL to copy. Getting it back takes longer than a smaller copy."""
 _SYNC_INTERVAL_BYTES = 1 << 20
+_READ_BYTES = 1 << 20
 
 
 class _ArrayEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -121,9 +123,18 @@ def write_synced(file: BinaryIO, chunks: Iterable[bytes | memoryview]) -> None:
 
 
 def map_file(path: Path) -> memoryview:
-    """Map `path` read-only. The mapping and its descriptor live as long as any view of it."""
-    with path.open("rb") as file:
+    """Map `path` read-only. The mapping and its descriptor live as long as any view of it.
+
+    The file is read first, because an I/O error in a mapping kills the process with SIGBUS.
+    """
+    with path.open("rb", buffering=0) as file:
         try:
+            while file.read(_READ_BYTES):
+                pass
             return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise FormatError(f"cannot read {path}: {error}") from error
         except ValueError as error:
             raise FormatError(f"cannot map {path}: {error}") from error
