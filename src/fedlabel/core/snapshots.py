@@ -14,10 +14,17 @@ from fedlabel.core.replies import compute_restored_context, compute_sync_context
 from fedlabel.core.state import PublicState
 
 
+def has_missed_last_commit(own: PublicState, snapshot: PublicState, name: str) -> bool:
+    """Return whether a leaving site lacks only the closing entry of its last round."""
+    is_leaving = own.round is not None and name in own.leaving_sites
+    return is_leaving and snapshot.departure_indexes.get(name) == own.next_index + 1
+
+
 def is_joining(own: PublicState, snapshot: PublicState, name: str) -> bool:
     """Return whether the site joins or resumes, and so has answered none of the missing steps."""
     is_member = own.federation is not None and name in own.federation.site_names
     has_left = not is_member or name in own.departed_sites
+    has_left |= has_missed_last_commit(own, snapshot, name)
     return has_left and bool(snapshot.federation and name not in snapshot.federation.site_names)
 
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Step
 from fedlabel.core.messages import SyncRequest
+from fedlabel.core.snapshots import has_missed_last_commit
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.ledger_recovery import recover_ledger
@@ -39,6 +40,8 @@ async def prepare_installation(
         ledger = await recover_ledger(
             store, site_name, state, public, request.proposals, is_attested
         )
+    elif has_missed_last_commit(state.public, public, site_name):
+        ledger = ledger.close_round(state.public, is_committed=True)
     if state.restore and public.federation:
         # The site has reported the cap since the restore, and a reported spend never falls.
         ledger = replace(ledger, max_charges=compute_budgets(public.federation.privacy))
