@@ -170,7 +170,7 @@ def _store_entry(path: Path, buffer: memoryview, sync: bool) -> memoryview:
             else:
                 file.write(buffer)
         return map_file(path)
-    except OSError as error:
+    except (OSError, FormatError) as error:
         _logger.warning("keeping cache entry %s in memory: %s", path.name, error)
         path.unlink(missing_ok=True)
         return buffer
