@@ -1,0 +1,26 @@
+# LOSS-1: an abandoned request undid a later change
+
+Independent testers of the clients and of races paused a server a few milliseconds into a request. After the
+failover and a later change, the resumed server restored the old label, revived a removed operator, revoked a
+new token, or undid an approval.
+
+**Cause.** Nothing tied a request to the time at which it was sent. Handlers read the newest state and wrote
+over it.
+
+**Fix.** `services/web/fencing.py` fences every request that is not a GET, except uploads of frames. The
+transaction in which it takes effect compares and rewrites its scope's key. Just before, the server asks the
+kernel whether the connection is open. `Client` and the pages also name the revision that they knew, which
+holds where a partition hides the closure, and a request id, so that a retry is not applied twice. `Client`
+generates a new account's token itself, so all attempts name the same one.
+
+**Rejected without trying.** Cancelling a handler on disconnect races with its commit. Deadlines need
+synchronized clocks. Sequence numbers of each client do not order two clients.
+
+**Cost.** One more store read for each write, one store write for a request that changes nothing, such as an
+empty claim, and one more round trip after another client's write. An `import --replace` sends its file again
+if a label is changed before it gets the import lock.
+
+**Limits.** Once an import has its lock, only the connection and the account are checked. A plain request whose
+closure is hidden, and that is delayed before the server reads it, looks like a new one.
+
+**Test.** `tests/web/test_write_order.py`: delayed copies, retries after a lost reply, and a resumed server.
