@@ -462,6 +462,77 @@ def test_unattended_page_that_let_a_frame_wait_makes_no_empty_claims(page, clust
         page.mouse.click(100, 300)
 
 
+def list_open_claims(cluster):
+    return list(cluster.create_site_client("site_0").iterate_items("/v1/claims"))
+
+
+@pytest.mark.parametrize("key", ["2", "Escape"])
+def test_stopping_during_a_correction_returns_to_the_open_frame(page, cluster, key):
+    _, open_id = answer_first_frame(page, cluster, f"stop-{key}", frame_count=3)
+    page.get_by_label("Stop after this frame").check()
+    press_keys(page, ["Backspace", key], 600)
+    page.clock.resume()
+    expect(page.locator("#frame-id")).to_have_text(open_id, timeout=15_000)
+    wait_for_frame(page)
+    page.keyboard.press("1")
+    expect(page.get_by_text("You have stopped")).to_be_visible()
+    assert list_open_claims(cluster) == []
+
+
+def test_a_stopped_page_stays_stopped_after_a_reload_and_shows_a_foreign_claim(page, cluster):
+    open_labeling_page(page, cluster)
+    page.get_by_label("Stop after this frame").check()
+    expect(page.get_by_text("You have stopped")).to_be_visible()
+    queue_frames(cluster, "site_0", ["foreign-claim"])
+    page.reload()
+    expect(page.get_by_text("You have stopped")).to_be_visible(timeout=15_000)
+    assert list_open_claims(cluster) == []
+    cluster.create_site_client("site_0", 0).claim_assignment()
+    assert wait_for_frame(page) == "foreign-claim"
+
+
+def test_signing_out_with_an_open_frame_needs_a_confirmation(page, cluster):
+    queue_frames(cluster, "site_0", ["confirm-0", "confirm-1"])
+    page, messages = page.context.new_page(), []
+    page.on("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
+    open_labeling_page(page, cluster)
+    frame_id = wait_for_frame(page)
+    with page.expect_event("load"):
+        page.get_by_role("button", name="Sign out").click()
+    assert len(messages) == 1
+    assert "open frame" in messages[0]
+    assert wait_for_frame(page) == frame_id
+    page.keyboard.press("1")
+    expect(page.get_by_text("You have stopped")).to_be_visible()
+    assert list_open_claims(cluster) == []
+
+
+def test_a_second_press_does_not_discard_a_frame_whose_image_is_loading(page, cluster):
+    queue_frames(cluster, "site_0", ["unseen-0", "unseen-1"], image_uri="thermal.png")
+    open_labeling_page(page, cluster)
+    first_id = wait_for_frame(page)
+    page.route("**/preview?*", lambda route: None)
+    pause_clock(page)
+    page.keyboard.press("0")
+    expect(page.locator("#frame-id")).not_to_have_text(first_id)
+    press_keys(page, ["0"], 600)
+    expect(page.locator("#refusal")).to_contain_text("The key “0”", timeout=5000)
+    assert len(list_open_claims(cluster)) == 1
+
+
+def test_the_next_expert_in_a_tab_gets_no_data_of_the_previous_one(page, cluster):
+    site = cluster.description.get_site("site_0")
+    queue_frames(cluster, "site_0", ["previous-expert"])
+    open_labeling_page(page, cluster)
+    label_last_frame(page)
+    page.goto(f"{site.urls[0]}/review")
+    expect(page.get_by_text("for an operator, not an expert")).to_be_visible()
+    open_page(page, site.urls[0], site.expert_tokens[1])
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+    assert page.locator("#correct").is_disabled()
+    assert "previous-expert" not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
 def test_caps_lock_does_not_change_a_key(page, cluster):
     queue_frames(cluster, "site_0", ["caps-lock"])
     open_labeling_page(page, cluster)

@@ -20,12 +20,16 @@ import { startSession, waitForTick } from "./session.js";
 
 /** A press that follows the picture sooner cannot be a reaction to it. */
 const MIN_DISPLAY_MS = 200;
+/** A frame whose picture takes longer may be discarded, so that it cannot block the batch. */
+const MAX_LOADING_MS = 10_000;
+const SIGN_OUT_TIMEOUT_MS = 5000;
+const RESUME_PATH = "/v1/claims?resume_only=true";
 const UNATTENDED_MS = 5 * 60_000;
 const FRAME_ACTIONS = ["open-note", "discard", "classify", "save-note"];
 
 let viewController = new AbortController();
 let shownAssignment = null;
-let hasOpenFrame = false;
+let openAssignmentId = null;
 let lastInputTime = Date.now();
 let lastDeclineTime = -Infinity;
 let pendingSave = Promise.resolve();
@@ -90,7 +94,14 @@ async function callSite(method, path, signal) {
 /** Return an assignment, or else show why there is none. */
 async function claimFrame(signal) {
   // An unanswered frame delays every site's model, so none is claimed for an absent expert.
-  const isOffDuty = getElement("stop").checked || document.hidden;
+  const isStopped = getElement("stop").checked;
+  const isOffDuty = isStopped || document.hidden;
+  // Only the site knows of a claim by another tab, or by a request that this page has abandoned.
+  if (isStopped || openAssignmentId) {
+    const assignment = await callSite("POST", RESUME_PATH, signal);
+    if (assignment) return assignment;
+    openAssignmentId = null;
+  }
   const mayBeAbsent = isOffDuty || Date.now() - lastInputTime > UNATTENDED_MS;
   let queue = mayBeAbsent ? await callSite("GET", "/v1/queue", signal) : null;
   // Only an expert who would have taken a frame may count as idle. See docs/privacy.md.
@@ -102,7 +113,7 @@ async function claimFrame(signal) {
     if (assignment) return assignment;
   }
   queue ??= await callSite("GET", "/v1/queue", signal);
-  if (getElement("stop").checked) {
+  if (isStopped) {
     showMessage("You have stopped", "Close the page, or clear “Stop after this frame” to go on.");
   } else if (queue.queued_count) {
     showMessage("● Frames are waiting", "Click anywhere or press Enter to start.");
@@ -118,7 +129,7 @@ async function waitForAssignment(signal) {
     if (storage.get("isSigningOut")) viewController.abort();
     try {
       const assignment = await claimFrame(signal);
-      hasOpenFrame = Boolean(assignment);
+      openAssignmentId = assignment?.assignment_id;
       if (assignment) return assignment;
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
@@ -136,7 +147,7 @@ async function showNextFrame(signal) {
   const badge = createBadge("neutral", `${storage.get("savedCount") ?? 0} saved this session`);
   const display = showFrame(assignment, badge, undefined, signal).then(() => sleep(MIN_DISPLAY_MS));
   enableWithCorrection(["open-note"], signal);
-  await sleep(MIN_DISPLAY_MS);
+  await Promise.race([display, sleep(MAX_LOADING_MS)]);
   enableWithCorrection(["open-note", "discard"], signal);
   await display;
   enableWithCorrection(FRAME_ACTIONS, signal);
@@ -175,6 +186,7 @@ async function sendOldestAnswer() {
     showSaveState("bad", `Could not save ${description}: ${describeRefusal(error, assignment)}`);
     if (storage.get("unsavedAnswers").length === 1) storage.set("lastAnswer", { assignment });
   }
+  if (assignment.assignment_id === openAssignmentId) openAssignmentId = null;
   storage.set("unsavedAnswers", storage.get("unsavedAnswers").slice(1));
 }
 
@@ -191,11 +203,32 @@ function handleAction(type, answer) {
   startView(type === "correct" ? showLastFrame : showNextFrame);
 }
 
-storage.get("unsavedAnswers")?.forEach(scheduleSave);
-const session = await startSession(["expert"], "Expert token", () => pendingSave);
+/** Resolve with false if the expert stays to answer a frame that may be open. */
+async function confirmSignOut() {
+  viewController.abort();
+  await pendingSave;
+  let warning = "You still have an open frame.";
+  try {
+    const signal = AbortSignal.timeout(SIGN_OUT_TIMEOUT_MS);
+    if (!(await callApi("POST", RESUME_PATH, { signal }))) return true;
+  } catch (error) {
+    if (error instanceof ApiError) return true; // The site would accept no answer either.
+    warning = "The site does not answer, so you may still have an open frame.";
+  }
+  return confirm(`${warning} Until you answer it, no site gets a new model. Sign out anyway?`);
+}
+
+getElement("stop").checked = Boolean(storage.get("isStopped"));
+getElement("stop").onchange = ({ target }) => storage.set("isStopped", target.checked);
+const sessionStart = startSession(["expert"], "Expert token", confirmSignOut);
+// Without a valid token, the site would refuse the answers, and the page would drop them.
+pendingSave = sessionStart.then(async () => {
+  for (const _ of storage.get("unsavedAnswers") ?? []) await sendOldestAnswer();
+});
+const session = await sessionStart;
 showClasses(session.classes);
 window.onbeforeunload = (event) => {
-  if (hasOpenFrame || storage.get("unsavedAnswers")?.length) event.preventDefault();
+  if (openAssignmentId || storage.get("unsavedAnswers")?.length) event.preventDefault();
 };
 for (const type of ["keydown", "pointerdown"]) {
   addEventListener(type, () => (lastInputTime = Date.now()));

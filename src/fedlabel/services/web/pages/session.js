@@ -41,6 +41,14 @@ async function fetchSession(roles) {
   throw new ApiError(403, `this page is for an ${roles.join(" or ")}, not an ${session.role}`);
 }
 
+/** A page for another role drops the token, but keeps the data in case its owner signs in again. */
+function clearForeignData(session) {
+  if (storage.get("session")?.name === session.name) return;
+  const token = storage.get("token");
+  sessionStorage.clear();
+  storage.set("token", token);
+}
+
 async function signIn(roles, tokenName) {
   const { form, input, message } = createSignInForm(tokenName);
   form.addEventListener("submit", (event) => event.preventDefault());
@@ -50,6 +58,7 @@ async function signIn(roles, tokenName) {
     if (storage.get("token") !== null) {
       try {
         const session = await watchRequest(fetchSession(roles), showOutage);
+        clearForeignData(session);
         storage.set("session", session);
         form.remove();
         return session;
@@ -78,13 +87,16 @@ function endSession(reason = null) {
   location.reload();
 }
 
-async function signOut(flushWrites) {
+async function signOut(confirmSignOut) {
   storage.set("isSigningOut", true);
   document.querySelector("main").hidden = true;
   const text = "Signing out as soon as your last answer is saved. Leave this tab open.";
   document.body.append(createElement("p", { className: "card sign-in", role: "status" }, text));
-  await flushWrites();
-  endSession();
+  if (await confirmSignOut()) return endSession();
+  storage.set("isSigningOut", false);
+  storage.set("isStopped", true);
+  window.onbeforeunload = null;
+  location.reload();
 }
 
 /** Detect a revocation on a page that sends no other request. */
@@ -97,9 +109,9 @@ async function pollSession() {
 
 /**
  * Resolve with the session, and show the page, once a token with one of `roles` is known.
- * Signing out waits for `flushWrites()`.
+ * Signing out waits for `confirmSignOut()`, and is cancelled if that resolves with false.
  */
-export async function startSession(roles, tokenName, flushWrites = () => {}) {
+export async function startSession(roles, tokenName, confirmSignOut = () => true) {
   // Browsers refuse a service worker if the certificate is untrusted. Only reloads depend on it.
   navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {});
   const header = document.querySelector("header");
@@ -115,10 +127,10 @@ export async function startSession(roles, tokenName, flushWrites = () => {}) {
     if (event.reason.status === 401) event.preventDefault();
   });
   const button = createElement("button", {}, "Sign out");
-  button.addEventListener("click", () => signOut(flushWrites), { once: true });
+  button.addEventListener("click", () => signOut(confirmSignOut), { once: true });
   header.append(createNote(`${session.name} · ${session.site ?? "alliance"}`), button);
   document.querySelector("main").hidden = false;
-  if (storage.get("isSigningOut")) button.click();
+  if (storage.get("isSigningOut")) queueMicrotask(() => button.click());
   pollSession();
   return session;
 }
