@@ -1,15 +1,14 @@
 """The account table, and the copies of it that outlive a loss or rollback of the store."""
 
 import asyncio
-import contextlib
 import logging
 
 import msgspec
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError
+from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
 from fedlabel.storage.node.config import InitialToken, NodeConfig
-from fedlabel.storage.node.files import PRIVATE_MODE, write_file
 
 ACCOUNTS_KEY = "accounts"
 FALLBACK_ACCOUNTS_KEY = "fallback_accounts"
@@ -52,10 +51,23 @@ class AccountFile:
         directory = config.config_file.parent if config.is_local_cluster else config.data_directory
         self._path = directory / "accounts.bin"
         self._lock = asyncio.Lock()
-        self._stored = AccountTable()
-        with contextlib.suppress(FileNotFoundError, FormatError):
-            self._stored = codec.decode(self._path.read_bytes(), AccountTable)
-        self.table = self._stored
+        self._stored: AccountTable | None = None
+        self.table = AccountTable()
+        try:
+            self._read_file()
+        except FileNotFoundError:
+            self._stored = self.table
+        except (OSError, FormatError) as error:
+            _logger.warning(
+                "%s is damaged, and other copies will replace it: %s", self._path, error
+            )
+
+    def _read_file(self) -> None:
+        try:
+            self.table = self._stored = read_checked_file(self._path, AccountTable)
+        except FormatError:
+            # Up to store format 3 the file had no checksum. The first exchange rewrites it.
+            self.table = codec.decode(self._path.read_bytes(), AccountTable)
 
     async def exchange_table(self, table: AccountTable) -> AccountTable:
         """Store and return the merge of `table` and this copy."""
@@ -63,8 +75,7 @@ class AccountFile:
             self.table = table.merge_table(self.table)
             if self.table != self._stored:
                 try:
-                    data = codec.encode(self.table)
-                    await asyncio.to_thread(write_file, self._path, data, PRIVATE_MODE)
+                    await asyncio.to_thread(write_checked_file, self._path, self.table)
                     self._stored = self.table
                 except OSError as error:  # A full disk must not prevent a revocation.
                     _logger.warning("cannot write %s: %s", self._path, error)
