@@ -38,6 +38,7 @@ def test_watch_sends_no_file_that_changed_during_an_earlier_upload(tmp_path, mon
         bodies.append(b"".join(create_file_body(path, on_progress).open_content()))
         if Path(path).name == "a.csv":
             (tmp_path / "b.csv").write_text("b,8")
+        return {}
 
     def finish_writing(seconds):
         intervals.append(seconds)
@@ -59,4 +60,4 @@ def test_resumed_images_retire_their_directory_and_themselves(stopped_cluster, t
     options = SimpleNamespace(create_reader=lambda *arguments: reader)
     config, files = stopped_cluster.configs["site_0-server-0"], [tmp_path / "pack-2/a.png"]
     batches = backup._read_images(config, files, files, options)
-    assert {batch.group_ids[0].as_py() for batch in batches} == {"pack-2", None}
+    assert {batch.group_ids and batch.group_ids[0].as_py() for batch in batches} == {"pack-2", None}

@@ -1,6 +1,8 @@
 """The choice of the etcd executable, and a member's reaction to one that cannot run."""
 
+import hashlib
 import json
+import subprocess
 import time
 
 import pytest
@@ -9,6 +11,7 @@ from fedlabel.errors import FedlabelError, InvalidInputError, UnavailableError
 from fedlabel.operations.deployment.processes import get_log_file
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store_server import install
 from fedlabel.storage.store_server.install import ETCD_VARIABLE, TOOLS_VARIABLE, find_etcd
 from tests.support.cluster import wait_until
 from tests.support.old_etcd import install_old_etcd
@@ -123,3 +126,44 @@ async def test_data_of_etcd_3_4_16_opens_with_the_default_executable(tmp_path, m
             monkeypatch.undo()
             cluster.start(names)
             assert await retry_call(store.get, "key") == ("key", b"value", revision)
+
+
+def create_repository(directory, version):
+    """Return the apt source and the SHA-256 hash of a package with a mock of etcd."""
+    for name in ("root/DEBIAN", "root/usr/bin"):
+        (directory / name).mkdir(0o755, parents=True)
+    write_mock(directory / "root/usr/bin/etcd", version)
+    control = f"Package: etcd-server\nVersion: {version}\nArchitecture: amd64\n"
+    (directory / "root/DEBIAN/control").write_text(control)
+    subprocess.run(["dpkg-deb", "--build", "root", "etcd.deb"], cwd=directory, check=True)
+    package = (directory / "etcd.deb").read_bytes()
+    sha256 = hashlib.sha256(package).hexdigest()
+    index = f"{control}Filename: ./etcd.deb\nSize: {len(package)}\nSHA256: {sha256}\n"
+    (directory / "Packages").write_text(index)
+    return f"copy:{directory} ./", sha256
+
+
+@pytest.fixture
+def superseded_package(tmp_path, monkeypatch):
+    """Only the second source still has the pinned package."""
+    current_source, _ = create_repository(tmp_path / "current", "3.6.9-1")
+    archive_source, sha256 = create_repository(tmp_path / "archive", "3.5.30-2")
+    monkeypatch.setattr(install, "_PACKAGE_SOURCES", (current_source, archive_source))
+    monkeypatch.setattr(install, "_PACKAGE_SHA256", sha256)
+    monkeypatch.delenv(ETCD_VARIABLE, raising=False)
+    monkeypatch.setenv("PATH", str(write_mock(tmp_path / "etcd", "3.4.23").parent), prepend=":")
+    monkeypatch.setenv(TOOLS_VARIABLE, str(tmp_path))
+
+
+def test_a_superseded_package_comes_from_the_archive(superseded_package, monkeypatch):
+    path = find_etcd()
+    assert "3.5.30-2" in path.read_text()
+    path.unlink()
+    monkeypatch.setattr(install, "_PACKAGE_SHA256", "0" * 64)
+    with pytest.raises(FedlabelError, match="has SHA-256"):
+        find_etcd()
+
+
+def test_an_empty_cached_executable_is_replaced(superseded_package, tmp_path):
+    (tmp_path / "etcd-3.5.30").touch(0o755)
+    assert "3.5.30-2" in find_etcd().read_text()

@@ -20,8 +20,12 @@ TOOLS_VARIABLE = "FEDLABEL_TOOLS_DIRECTORY"
 _VERSION = "3.5.30"
 _PACKAGE = f"etcd-server:amd64={_VERSION}-2"
 _PACKAGE_SHA256 = "11a4f7e350c5020b83edff5160a6063d4e56ac9cd014d21ce8916378bf96de79"
-_PACKAGE_SOURCE = "deb [trusted=yes] http://deb.debian.org/debian forky main"
-"""`_PACKAGE_SHA256` authenticates the package, so Ubuntu needs no Debian keyring."""
+_PACKAGE_SOURCES = (
+    "http://deb.debian.org/debian forky main",
+    "http://snapshot.debian.org/archive/debian/20270109T000000Z forky main",
+)
+"""Debian deletes a superseded package from the first, and keeps it for good in the second.
+`_PACKAGE_SHA256` authenticates the package, so Ubuntu needs no Debian keyring."""
 
 
 def find_etcd() -> Path:
@@ -38,7 +42,7 @@ def find_etcd() -> Path:
     tools_directory = os.environ.get(TOOLS_VARIABLE) or platformdirs.user_cache_dir("fedlabel")
     path = Path(tools_directory, f"etcd-{_VERSION}").absolute()
     try:
-        if not path.exists():
+        if not _is_installed(path):
             _install_etcd(path)
     except (FedlabelError, OSError) as error:
         raise FedlabelError(
@@ -52,15 +56,32 @@ def _install_etcd(path: Path) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.with_name("etcd.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if not path.exists():
+        if not _is_installed(path):
             print(f"Installing etcd {_VERSION} into {path.parent}", file=sys.stderr)
-            with tempfile.TemporaryDirectory(dir=path.parent) as directory:
-                executable = _unpack_package(Path(directory))
-                read_etcd_version([executable])
-                executable.rename(path)
+            failures = []
+            for source in _PACKAGE_SOURCES:
+                try:
+                    with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+                        executable = _unpack_package(Path(directory), source)
+                        read_etcd_version([executable])
+                        with executable.open("rb") as file:
+                            os.fsync(file.fileno())
+                        executable.rename(path)
+                    return
+                except FedlabelError as error:
+                    failures.append(f"{source.split()[0]}: {error}")
+            raise FedlabelError("; ".join(failures))
 
 
-def _unpack_package(directory: Path) -> Path:
+def _is_installed(path: Path) -> bool:
+    try:
+        read_etcd_version([path])
+    except (InvalidInputError, OSError):
+        return False
+    return True
+
+
+def _unpack_package(directory: Path, source: str) -> Path:
     """Keep the package lists in `directory`, so that no system file changes."""
 
     def run_program(*command: str | Path) -> None:
@@ -68,7 +89,8 @@ def _unpack_package(directory: Path) -> Path:
         if result.returncode:
             raise FedlabelError(result.stderr.strip().rpartition("\n")[2])
 
-    (sources_file := directory / "sources.list").write_text(f"{_PACKAGE_SOURCE}\n")
+    sources_file = directory / "sources.list"
+    sources_file.write_text(f"deb [trusted=yes check-valid-until=no] {source}\n")
     settings = {"Etc::sourcelist": sources_file, "Etc::sourceparts": "-"}
     settings |= {"State::lists": directory / "lists", "Cache": directory}
     (directory / "lists").mkdir()
