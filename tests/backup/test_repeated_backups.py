@@ -7,10 +7,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import ConflictError
 from fedlabel.operations.backup import create, restore
+from fedlabel.operations.backup.accounts import read_account_table
 from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
 from fedlabel.services.site.assignments import REGRESSION_KEY, Assignment, create_assignments
 from fedlabel.services.worker.client.erasure import PoolEraser
@@ -18,6 +20,8 @@ from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links, open_worker_pool
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH
+from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import iterate_items
@@ -187,3 +191,13 @@ async def test_failed_upload_whose_sequence_was_reused_can_be_repeated(site, tmp
     for seed in range(3):
         await site.upload_frames(seed)
     assert (await site.read_manifest()).count_frames() == 600
+
+
+async def test_restore_after_a_key_rotation_keeps_the_revocations_on_the_workers(site, tmp_path):
+    config = replace(site.config, key_id="rotated")
+    await create.create_backup(config, tmp_path)
+    table = AccountTable(revoked_hashes=frozenset({"token-hash"}), key_id=config.key_id)
+    async with open_worker_links(config) as links:
+        await links.call(site.workers[0], ACCOUNT_TABLE_PATH, table, AccountTable, 30)
+    await restore.restore_site(config, tmp_path, are_workers_intact=True)
+    assert (await read_account_table(site.store)).revoked_hashes == table.revoked_hashes

@@ -111,7 +111,9 @@ async def restore_site(
                 current, suspended_at=suspended_at, last_upload_at=last_upload_at
             )
         )
-        tables = await _call_workers(links, ACCOUNT_TABLE_PATH, AccountTable(), AccountTable)
+        tables = await _call_workers(
+            links, ACCOUNT_TABLE_PATH, AccountTable(key_id=config.key_id), AccountTable
+        )
         tables.append(await read_account_table(restore.other))
         token = await recover_accounts(config, restore.staging, tables, are_workers_intact)
         keeps_tokens = not (token or config.is_local_cluster)
