@@ -21,6 +21,7 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.archive import ARCHIVED_PREFIX
 from fedlabel.storage.store.interface import (
     ABSENT,
+    MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
     Item,
     Store,
@@ -59,6 +60,8 @@ GENERATION_KEY = "labeling/generation"
 
 # An update writes at most 4 keys for each assignment, and a transaction holds 128.
 _BATCH_SIZE = 31
+_MAX_BATCH_VALUE_BYTES = MAX_TRANSACTION_BYTES - 100_000
+"""The margin covers the keys and the comparisons."""
 _PAGE_SIZE = 1000
 _CONCURRENT_BATCH_COUNT = 8
 
@@ -260,6 +263,9 @@ async def _update_batch(
                 writes |= dict.fromkeys([key, *_create_index_entries(old)])
             if key in writes:
                 expected[key] = item.revision if item else ABSENT
+        if len(keys) > 1 and sum(map(len, filter(None, writes.values()))) > _MAX_BATCH_VALUE_BYTES:
+            halves = assignment_ids[: len(keys) // 2], assignment_ids[len(keys) // 2 :]
+            return sum([await _update_batch(store, half, transform, lock) for half in halves])
         if not writes or await store.commit(expected | fence, writes):
             return len(expected)
         if lock and await store.get(lock.key) != lock:

@@ -30,12 +30,17 @@ async def list_unanswered_ids(store: Store) -> list[str]:
     return list(dict.fromkeys(queued_ids + await list_indexed_ids(store, CLAIM_PREFIX)))
 
 
+def _get_last_closed_round(public: PublicState) -> int:
+    """An open round is excluded, because it may release the picks of the next batch."""
+    return public.round_index - (public.round is not None)
+
+
 async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
     """Cancel the queued and claimed picks for good, and end the wait. Return their number."""
-    rounds = public.batch.first_round_index, public.round_index
+    rounds = public.batch.first_round_index, _get_last_closed_round(public)
 
     def cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
-        is_covered = old and (old.round_index or 0) <= public.round_index
+        is_covered = old and (old.round_index or 0) <= rounds[1]
         is_open = old and old.state in ("queued", "claimed")
         return replace(old, state="cancelled") if old and is_covered and is_open else None
 
@@ -54,7 +59,8 @@ async def record_failed_import(store: Store, records: Sequence[Assignment]) -> N
     first = public.batch.first_round_index
     rounds = [item.round_index for item in records if item.round_index is not None]
     if max(rounds, default=-1) >= first:
-        last = max(*rounds, public.round_index)  # The whole batch, so that no pick sets the range.
+        # The whole batch, so that no pick sets the range.
+        last = max(*rounds, _get_last_closed_round(public))
         # This key precedes an operator's, which covers the whole batch and so must prevail.
         key = f"{_CANCELLATION_PREFIX}-{first:012d}-{last:012d}"
         await store.commit({}, {key: codec.encode((first, last))})

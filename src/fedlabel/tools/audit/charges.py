@@ -28,6 +28,7 @@ class ChargeReplay:
         self._released_units: dict[int, list[int]] = defaultdict(list)
         """By budget period."""
         self._reserved_units: list[int] = state.ledger.reserved.units.tolist()
+        self._reservation = state.ledger.reserved
         self._add_opening_balances(state)
 
     def add_record(self, public: PublicState, record: SiteRecord) -> None:
@@ -40,10 +41,14 @@ class ChargeReplay:
             for query, paid in record.list_paid_queries():
                 self._charge_step(public, query, paid)
                 public = charge_query(public, query)
-        elif public.get_round().released:
+            return
+        if public.get_round().released:
             self._released_units[public.budget.period_index] += self._reserved_units
             charge = compute_budgets(self._federation.privacy)[Purpose.BARRIER]
             self._add_charges(Purpose.BARRIER, self._reserved_units, charge)
+        else:
+            self._move_unreleased_charges()
+        self._reservation = Contribution()
 
     def get_max_charges(self) -> dict[Purpose, int]:
         """Return the most that any unit has paid from each budget."""
@@ -77,6 +82,15 @@ class ChargeReplay:
         for key, charge in zip(keys, np.broadcast_to(charges, len(keys)).tolist(), strict=True):
             self._charges[purpose][key] += charge
 
+    def _move_unreleased_charges(self) -> None:
+        """An unreleased pick pays for its count from its tail budget, as far as that suffices."""
+        tails, budget = self._charges[Purpose.TAILS], self._get_budgets()[Purpose.TAILS]
+        units, charges = self._reservation.units.tolist(), self._reservation.charges.tolist()
+        for unit, charge in zip(units, charges, strict=True):
+            moved_charge = max(0, min(charge, budget - tails[unit]))
+            tails[unit] += moved_charge
+            self._charges[Purpose.BUDGET][unit] -= moved_charge
+
     def _add_opening_balances(self, state: SiteState) -> None:
         public, ledger = state.public, state.ledger
         self._add_charges(Purpose.STATISTICS, public.cohorts.round_indexes, public.cohorts.charges)
@@ -96,7 +110,7 @@ class ChargeReplay:
             self._add_charges(Purpose.STATISTICS, charged_cohorts, query.charge)
         elif isinstance(query, ReservationQuery):
             # Every unit that was released earlier in the period is counted again, and pays again.
-            self._reserved_units = paid.units.tolist()
+            self._reservation, self._reserved_units = paid, paid.units.tolist()
             units = self._released_units[public.budget.period_index] + self._reserved_units
             self._add_charges(Purpose.BUDGET, units, query.compute_charge(public.get_federation()))
         else:
