@@ -24,10 +24,11 @@ from fedlabel.services.site import progress
 from fedlabel.services.site.assignments import Assignment
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.audit.alliance import ROUNDS_PER_DAY, parse_label
-from fedlabel.tools.audit.settings import SETTINGS, add_absence, add_shifts
+from fedlabel.tools.audit.settings import SETTINGS, add_absence, add_shifts, change_site
 from fedlabel.tools.audit.statistics import run_trials
 from fedlabel.tools.simulation.engine import Claim, SimulationOptions
 from fedlabel.tools.simulation.in_process_engine import create_federation, run_coroutine
+from fedlabel.tools.simulation.scenario import Absence
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from fedlabel.tools.simulation.staff import SiteStaff
 
@@ -43,6 +44,12 @@ def set_pool_share(scenario, share):
     return replace(scenario, sites=sites)
 
 
+def add_absent_day(scenario, expert_count, start_day):
+    """`start_day` counts from the 00:00 UTC before the first round."""
+    start_round = int(start_day * ROUNDS_PER_DAY) - 2 * scenario.start_time.hour
+    return change_site(scenario, 0, absences=(Absence(start_round, ROUNDS_PER_DAY, expert_count),))
+
+
 SCENARIOS = {name: setting.scenario for name, setting in SETTINGS.items()}
 for _name in "on-call", "sittings", "rationed":
     _scenario = SCENARIOS[_name]
@@ -54,6 +61,21 @@ for _name in "on-call", "sittings", "rationed":
 SCENARIOS["absent"] = add_absence(SCENARIOS["on-call"], 8, range(1, 8))
 SCENARIOS["around-the-clock"] = add_shifts(SCENARIOS["on-call"], [0] * 9, duration_hours=24)
 SCENARIOS["overlap"] = add_shifts(SCENARIOS["on-call"], [6, 10] * 4 + [6])
+for _name in "on-call", "sittings", "rationed":
+    SCENARIOS[f"{_name}-night"] = add_shifts(SCENARIOS[_name], [20] * 9)
+for _hour in 3, 9, 12, 14, 20:  # The time of the first round, which daily batches keep.
+    _start_time = SCENARIOS["sittings"].start_time.replace(hour=_hour)
+    for _name, _shift_hour in ("default-calendar", 7), ("default-calendar-night", 20):
+        _scenario = replace(SCENARIOS["sittings"], start_time=_start_time)
+        _fields = {"declares_calendar": False, "closed_weekdays": ()}
+        _scenario = add_shifts(_scenario, [_shift_hour] * 9, **_fields)
+        SCENARIOS[f"{_name}-{_hour}"] = _scenario
+        _sites = tuple(replace(site, works_in_sittings=False) for site in _scenario.sites)
+        SCENARIOS[f"{_name}-paced-{_hour}"] = replace(_scenario, sites=_sites)
+for _name in [name for name in SCENARIOS if "night" in name or "default-calendar" in name]:
+    SCENARIOS[f"{_name}-sick"] = add_absent_day(SCENARIOS[_name], 4, 3.5 if "night" in _name else 3)
+for _name in "sittings", "default-calendar-3", "default-calendar-12":
+    SCENARIOS[f"{_name}-day-off"] = add_absent_day(SCENARIOS[_name], 8, 2)
 
 
 class QueueSite:
@@ -82,7 +104,8 @@ class QueueSite:
         return Claim(frame_id, frame_id)
 
     def save_label(self, expert_index, assignment_id, label, time):
-        writes = progress.create_answer_writes(self.claims.pop(assignment_id), label, time)
+        claim = self.claims.pop(assignment_id)
+        writes = run_coroutine(progress.create_answer_writes(self.store, claim, label, time))
         run_coroutine(self.store.commit({}, writes))
 
     def is_finished(self, public, test, wait):

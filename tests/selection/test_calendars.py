@@ -1,4 +1,4 @@
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 
 import numpy as np
 import pytest
@@ -159,3 +159,40 @@ def test_each_cohort_holds_the_same_share_of_every_sites_week(closed_days):
         assert len(shares) == 1
         assert max(shares) <= 1 / 5 or len(closed_days) > 1
         start = end
+
+
+def add_closure(federation, site_index, day_count):
+    dates = tuple(date(2027, 3, 1) + timedelta(day) for day in range(day_count))
+    members = list(federation.members)
+    members[site_index] = replace(members[site_index], closed_dates=dates)
+    return replace(federation, members=tuple(members))
+
+
+def plan_daily_picks(federation, batch):
+    """Return the batch with all of its releases, and the picks of each day until its deadline."""
+    counts = np.zeros((batch.deadline - MONDAY) // 86_400 + 1)
+    for time in range(batch.opened_at, batch.deadline, 1800):
+        bound = int(counts[day := (time - MONDAY) // 86_400])
+        budget = Budget(day=time // 86_400, carried_bound=bound, upper_bound=bound)
+        if count := batching.compute_pick_limits(federation, batch, budget, time, True).max_count:
+            release = Release(time, Forecast(count, 0, 0, 0))
+            batch, counts[day] = replace(batch, releases=(*batch.releases, release)), bound + count
+    return batch, counts
+
+
+@pytest.mark.parametrize("fields", [{"closed_weekdays": ("sat", "sun")}, ON_CALL])
+@pytest.mark.parametrize(("site_index", "day_count"), [(0, 7), (0, 21), (8, 21), (0, 70)])
+def test_declared_closure_leaves_the_other_sites_supplied(fields, site_index, day_count):
+    """STALL-3: the closed site must still have time for its share before the deadline."""
+    federation = add_closure(create_federation([6], 8, **fields), site_index, day_count)
+    batch, counts = plan_daily_picks(federation, plan_batch(federation, MONDAY + 6 * 3600))
+    assert counts[:5].min() >= 1600
+    member = federation.members[site_index]
+    working_days = compute_working_days(member, MONDAY, np.array([batch.deadline])).item()
+    assert counts.sum() / 9 < 0.95 * working_days * member.daily_label_capacity
+    assert working_days < 5.01
+
+
+def test_closed_site_with_spare_capacity_costs_no_picks():
+    federation = create_federation([6], 8, labels_per_expert=100, closed_weekdays=("sat", "sun"))
+    assert forecast_cadence(add_closure(federation, 0, 7), MONDAY).budget_share >= 0.85

@@ -1,17 +1,23 @@
 """The barrier's outcome follows the experts' attendance, and not the site's share of a defect."""
 
+import itertools
+
 import pytest
 
 from benchmarks.barrier_model import run_week
+from fedlabel.core import codec
 from fedlabel.core.batches import Batch, Release
 from fedlabel.core.federation import Federation, Member, Shift
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.core.state import PublicState
+from fedlabel.services.site.attendance import format_attendance_key
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.progress import create_release_writes, read_progress
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.protocol import MIDNIGHT
+
+HOUR, DAY = 3600, 86_400
 
 
 @pytest.mark.parametrize(
@@ -69,3 +75,61 @@ async def test_site_waits_while_its_experts_could_finish_only_some_planned_loads
     test = BarrierQuery(midnight + 8 * 3600, is_timed=True)
     progress = await read_progress(store, public, "a", test)
     assert test.is_finished(progress, 18) == is_expected_to_finish
+
+
+async def run_batch(fields, release_hour, test_hour, visits, forecast=(600, 60), legacy_hours=()):
+    """Return whether a site of 8 experts with an empty queue passes the test at `test_hour`.
+
+    `visits` maps an hour to the experts who then open the page. Hours count from `MIDNIGHT`.
+    """
+    members = tuple(Member(name, name, expert_count=8, **fields) for name in "abc")
+    release_time, test_time = (int(MIDNIGHT + HOUR * hour) for hour in (release_hour, test_hour))
+    releases = (Release(release_time, Forecast(*forecast, 0, 0)),)
+    batch = Batch(0, release_time, test_time, test_time, True, False, releases=releases)
+    public, store = (
+        PublicState(federation=Federation(("a", "b"), 1, members), batch=batch),
+        MemoryStore(),
+    )
+    await store.commit({}, await create_release_writes(store, public, "a", release_time))
+    for time in (float(MIDNIGHT + HOUR * hour) for hour in legacy_hours):
+        keys = [format_attendance_key(time, str(index)) for index in range(8)]
+        await store.commit({}, dict.fromkeys(keys, codec.encode(time)))
+    queue = LabelingQueue(store)
+    for hour, indexes in visits.items():
+        for seconds, index in itertools.product(range(0, HOUR // 2, 100), indexes):
+            await queue.claim(str(index), MIDNIGHT + HOUR * hour + seconds)
+    test = BarrierQuery(test_time, is_timed=True)
+    return test.is_finished(await read_progress(store, public, "a", test), 18)
+
+
+@pytest.mark.parametrize("shift_hour", [0, 8, 20])
+@pytest.mark.parametrize("release_offset", [-6, 2, 4, 7.5, 12])
+@pytest.mark.parametrize("present_count", [8, 4])
+async def test_default_calendar_counts_the_shift_in_which_the_work_is_done(
+    shift_hour, release_offset, present_count
+):
+    """LEAK-6: 4 of 8 experts have capacity for 130 picks, but not for a defect's 100 as well."""
+    release_hour = shift_hour + release_offset
+    reduced_day = release_offset > 3
+    visits = {
+        hour: range(present_count if day == reduced_day else 8)
+        for day in range(-2, 2)
+        for offset in (0, 2.5, 5, 7.5)
+        if (hour := 24 * day + shift_hour + offset) < release_hour + 24
+    }
+    is_finished = await run_batch({}, release_hour, release_hour + 24, visits, (390, 150))
+    assert is_finished == (present_count == 8)
+
+
+@pytest.mark.parametrize("present_count", [8, 6])
+@pytest.mark.parametrize("shifts", [(), (Shift(20, 8, 8),)])
+async def test_shift_across_midnight_counts_each_expert_once(shifts, present_count):
+    """STALL-10: half of the experts sit down before 00:00 UTC, and the others afterwards."""
+    visits = {-3: range(4), 2: range(4, 8), 21: range(4), 26: range(4, present_count)}
+    assert await run_batch({"shifts": shifts}, 20, 44, visits) == (present_count == 8)
+
+
+async def test_attendance_stored_by_an_earlier_release_counts():
+    fields = {"shifts": (Shift(8, 8, 8),)}
+    assert not await run_batch(fields, 8, 20, {9: range(6)})
+    assert await run_batch(fields, 8, 20, {9: range(6)}, legacy_hours=[8])

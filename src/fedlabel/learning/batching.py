@@ -30,6 +30,11 @@ LEARNING_SHARE = 0.03
 _MAX_CLASS_LOAD_SHARE = 0.25
 """Of a site's capacity. An absence shows a defect if it leaves time for all picks but these."""
 _MAX_BATCH_DAYS = 14
+_CLOSURE_BATCH_DAYS = (56, 224)
+"""The longer periods in which a deadline is searched while a site is closed."""
+_MAX_SHORT_CLOSURE_DAYS = 2
+_MAX_CATCH_UP_DAYS = 5
+"""The working days after a closure that a site gets for the picks which joined during it."""
 _WEEK_SECONDS = 7 * SECONDS_PER_DAY
 _MIN_RATE_SHARE = 0.9
 """A batch is shorter than a working day only if it keeps this share of such a batch's pick rate."""
@@ -62,12 +67,14 @@ def widen_exclusive_share(federation: Federation) -> Federation:
     return replace(federation, max_exclusive_share=share)
 
 
-def _list_round_times(federation: Federation, start_time: int) -> np.ndarray:
+def _list_round_times(
+    federation: Federation, start_time: int, day_count: int = _MAX_BATCH_DAYS
+) -> np.ndarray:
     """Return the times of the rounds that could end a batch: the next 48, and then 48 a day."""
     period = federation.timing.round_seconds
     day_round_count = SECONDS_PER_DAY // period
     step = max(1, day_round_count // 48)
-    coarse_counts = np.arange(step, _MAX_BATCH_DAYS * day_round_count, step)
+    coarse_counts = np.arange(step, day_count * day_round_count, step)
     return start_time + period * np.union1d(np.arange(1, min(48, step + 1)), coarse_counts)
 
 
@@ -92,17 +99,55 @@ def _add_grace(federation: Federation, time: int) -> int:
     return time if _is_anyone_working(federation, time, later_time) else later_time
 
 
+def _remove_closures(federation: Federation) -> Federation:
+    members = tuple(replace(site, closed_dates=()) for site in federation.members)
+    return replace(federation, members=members)
+
+
+def _count_missed_days(federation: Federation, start_time: int, end_time: int) -> int:
+    """Return the working days that `closed_dates` take from a site while another one works."""
+    if not any(site.closed_dates for site in federation.staffed_members):
+        return 0
+    (site_days,) = compute_site_days(federation, start_time, [end_time])
+    (usual_days,) = compute_site_days(_remove_closures(federation), start_time, [end_time])
+    return round((np.minimum(usual_days, site_days.max()) - site_days).max().item())
+
+
+def _compute_candidate_deadlines(
+    federation: Federation, round_time: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return round times that extend beyond any closure, and the sites' working days until each."""
+    for day_count in _MAX_BATCH_DAYS, *_CLOSURE_BATCH_DAYS:
+        deadlines = _list_round_times(federation, round_time, day_count)
+        site_days = compute_site_days(federation, round_time, deadlines)
+        has_closure = any(site.closed_dates for site in federation.staffed_members)
+        if not has_closure or site_days[-1].min() >= _MAX_CATCH_UP_DAYS:
+            break
+    return deadlines, site_days
+
+
+def _find_catch_up_index(federation: Federation, site_days: np.ndarray, missed_days: int) -> int:
+    """Return the first row of `site_days` by which a closed site can finish the usual picks."""
+    day_counts = np.arange(1, min(missed_days, _MAX_CATCH_UP_DAYS) + 1)
+    indexes = site_days.min(axis=1).searchsorted(day_counts - _EPSILON).clip(0, len(site_days) - 1)
+    periods = np.vstack([np.ones(site_days.shape[1]), site_days[indexes]])
+    counts = compute_max_count(federation, compute_capacities(federation, periods), LEARNING_SHARE)
+    usual_counts = min(counts[0], federation.daily_label_budget) * periods[1:].max(axis=1)
+    return int(indexes[counts[1:] >= _MIN_RATE_SHARE * usual_counts].min(initial=indexes[-1]))
+
+
 @functools.lru_cache(maxsize=4)
 def plan_deadline(federation: Federation, round_time: int, doubling_count: int = 0) -> int:
     """Return the first round by which the sites finish nearly as much as in daily batches.
 
-    The batch's working time is then doubled `doubling_count` times.
+    The batch's working time is then doubled `doubling_count` times. A batch that spans a site's
+    closure gives that site time to catch up, so that the other sites get picks in the meantime.
     """
     deadlines = _list_round_times(federation, round_time)
     next_day = int(deadlines[deadlines <= round_time + SECONDS_PER_DAY][-1])
     if not federation.staffed_members:
         return next_day
-    site_days = compute_site_days(federation, round_time, deadlines)
+    deadlines, site_days = _compute_candidate_deadlines(federation, round_time)
     days, progress = site_days.min(axis=1), _compute_progress(site_days)
     budgets = federation.daily_label_budget * progress
     capacities = compute_capacities(federation, site_days)
@@ -120,9 +165,13 @@ def plan_deadline(federation: Federation, round_time: int, doubling_count: int =
     changes = np.diff(is_common.astype(int), append=0)
     is_short = (changes > 0) | (is_common & (days < 0.5 + _EPSILON))
     is_allowed = is_large & ((is_short & is_efficient) | (changes < 0))
-    deadlines, days = deadlines[is_allowed | is_daily], days[is_allowed | is_daily]
-    min_days = min(days[0] * 2**doubling_count, _MAX_LENGTHENED_DAYS)
-    return _add_grace(federation, int(deadlines[np.argmax(days > min_days - _EPSILON)]))
+    indexes = np.flatnonzero(is_allowed | is_daily)
+    min_days = min(days[indexes[0]] * 2**doubling_count, _MAX_LENGTHENED_DAYS)
+    index = indexes[np.argmax(days[indexes] > min_days - _EPSILON)]
+    missed_days = _count_missed_days(federation, round_time, int(deadlines[index]))
+    if missed_days > _MAX_SHORT_CLOSURE_DAYS:
+        index = max(index, _find_catch_up_index(federation, site_days, missed_days))
+    return _add_grace(federation, int(deadlines[index]))
 
 
 def _find_end_time(
@@ -203,11 +252,12 @@ def compute_pick_limits(
     day_capacities = compute_capacities(federation, np.ones_like(capacities))
     day_count = compute_max_count(federation, day_capacities).item()
     day_share = count / max(count, min(day_count, federation.daily_label_budget))
-    class_limit = max(
-        _MAX_CLASS_LOAD_SHARE * capacities.min(),
-        LEARNING_SHARE * federation.daily_label_budget * day_share,
-        federation.max_exclusive_share * count,
-    )
+    class_limit = federation.max_exclusive_share * count
+    # No model is trained during a closure, so further picks of a class would only take capacity.
+    if not _count_missed_days(federation, batch.opened_at, round_time):
+        min_capacity = min(*capacities, *map(get_daily_capacity, federation.staffed_members))
+        learning_count = LEARNING_SHARE * federation.daily_label_budget * day_share
+        class_limit = max(class_limit, _MAX_CLASS_LOAD_SHARE * min_capacity, learning_count)
     # A late batch gets no more of any class, so the time to clear its backlog shows none.
     capacities = np.append(capacities, 0 if batch.is_late else class_limit)
     shares = np.append(compute_site_shares(federation), 0)

@@ -3,8 +3,10 @@
 import datetime
 import functools
 import zoneinfo
+from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member
 from fedlabel.errors import InvalidInputError
@@ -12,7 +14,7 @@ from fedlabel.errors import InvalidInputError
 DEFAULT_LABELS_PER_EXPERT = 40
 OPEN_PAGE_COUNT = 2
 """The experts who are assumed to be on duty, or to leave the labeling page open."""
-_UNDECLARED_SHIFT_SECONDS = 8 * 3600
+UNDECLARED_SHIFT_SECONDS = 8 * 3600
 _SHORT_SLOT_SECONDS = 30.0
 """The mean time for a frame. It keeps the wait of a fast site within one round."""
 _PACE_MARGIN = 1.1
@@ -66,7 +68,7 @@ def compute_staffed_seconds(member: Member) -> int:
         hours = np.arange(0, 24, 1 / 60) - (shift.start_hour or shift.start_hour_utc or 0)
         rows = [WEEKDAYS.index(day) for day in shift.weekdays if shift.expert_count]
         is_staffed[rows] |= (hours + 1e-9) % 24 < shift.duration_hours
-    return 60 * int(is_staffed.sum(axis=1).max()) or _UNDECLARED_SHIFT_SECONDS
+    return 60 * int(is_staffed.sum(axis=1).max()) or UNDECLARED_SHIFT_SECONDS
 
 
 def compute_frame_seconds(member: Member) -> float:
@@ -127,21 +129,42 @@ def compute_working_days(member: Member, start_time: float, end_times: np.ndarra
         return working_days
     # The shift may be anywhere in the day, so it is assumed to come last.
     whole_days, fractions = np.divmod(working_days + 1e-9, 1)
-    shift_fractions = 1 - (1 - fractions) * SECONDS_PER_DAY / _UNDECLARED_SHIFT_SECONDS
+    shift_fractions = 1 - (1 - fractions) * SECONDS_PER_DAY / UNDECLARED_SHIFT_SECONDS
     return np.asarray(whole_days + np.maximum(0, shift_fractions))
 
 
 @functools.lru_cache(maxsize=512)
 def count_due_experts(member: Member, start_time: float, end_time: float) -> int:
-    """Return the experts of all shifts that overlap a period within one UTC day."""
+    """Return the experts of all shifts that overlap a period of at most 24 hours."""
     day = int(start_time // SECONDS_PER_DAY)
     count = sum(
         weight * _compute_expert_hours(member) * 3600 / seconds
-        for offset in range(-2, 2)
+        for offset in range(-2, 3)
         for start, seconds, weight in _list_periods(member, day + offset)
         if start_time - seconds < start < end_time
     )
     return min(round(count), member.expert_count) if member.shifts else member.expert_count
+
+
+def list_shift_intervals(member: Member, time: float) -> list[tuple[float, float]]:
+    """Return the start and the duration of each shift in the week from `time`, closed or not."""
+    calendar, day = replace(member, closed_dates=()), int(time // SECONDS_PER_DAY)
+    periods = (_list_periods(calendar, day + offset) for offset in range(len(WEEKDAYS)))
+    return [(start, seconds) for own in periods for start, seconds, _ in own]
+
+
+def find_day_start(intervals: Sequence[tuple[float, float]]) -> int:
+    """Return the UTC time of day in the middle of the longest gap between daily `intervals`.
+
+    Each is a start and a duration. Without a gap, it is the start of the least overlapped one.
+    """
+    if not intervals:
+        return 0
+    starts, durations = np.unique(np.array(intervals) % [SECONDS_PER_DAY, np.inf], axis=0).T
+    distances = SECONDS_PER_DAY - (starts - starts[:, None]) % SECONDS_PER_DAY
+    gaps = (distances - durations).min(axis=1)
+    index = gaps.argmax()
+    return int(starts[index] - max(0, gaps[index]) / 2) % SECONDS_PER_DAY
 
 
 def _compute_expert_hours(member: Member) -> float:

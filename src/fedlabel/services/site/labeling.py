@@ -188,7 +188,8 @@ class LabelingQueue:
         new = replace_fields(old, **answer._asdict())
         if old.state != "claimed":  # `replaced_at` increases even if the servers' clocks differ.
             new = replace_fields(new, replaced_at=max(float(now or 0), old.replaced_at + 0.001))
-        writes = create_writes(old, new) | create_answer_writes(old, new.label, now)
+        writes = create_writes(old, new)
+        writes |= await create_answer_writes(self._store, old, new.label, now)
         return new if await self._store.commit(expected, writes) else None
 
     async def import_labels(

@@ -37,8 +37,8 @@ from fedlabel.services.site.assignments import (
     read_assignments,
 )
 from fedlabel.services.site.attendance import (
+    create_attendance_writes,
     create_load_writes,
-    format_attendance_key,
     is_understaffed,
 )
 from fedlabel.storage.store.interface import Store, format_descending_key, iterate_items
@@ -142,8 +142,8 @@ async def create_release_writes(
     return {WAIT_KEY: codec.encode(wait), **load_writes}
 
 
-def create_answer_writes(
-    claimed: Assignment, label: int | None, time: float | None
+async def create_answer_writes(
+    store: Store, claimed: Assignment, label: int | None, time: float | None
 ) -> dict[str, bytes]:
     """Note how long the expert took for the first answer to an assignment."""
     if claimed.state != "claimed" or time is None or claimed.claimed_at is None:
@@ -151,10 +151,8 @@ def create_answer_writes(
     round_index, start = claimed.round_index or 0, float(claimed.claimed_at)
     key = format_descending_key(format_descending_key(_DURATION_PREFIX, round_index), int(time))
     answer = _AnswerTime(claimed.expert or "", round_index, start, float(time - start), bool(label))
-    return {
-        key + claimed.assignment_id: codec.encode(answer),
-        format_attendance_key(start, answer.expert): codec.encode(start),
-    }
+    attendance_writes = await create_attendance_writes(store, answer.expert, start)
+    return {key + claimed.assignment_id: codec.encode(answer), **attendance_writes}
 
 
 async def _measure_slot(store: Store, wait: _Wait) -> float:
@@ -182,9 +180,9 @@ async def record_idle_claim(
 ) -> None:
     """Note that `expert` found the queue empty."""
     while item := await store.get(WAIT_KEY):
-        wait, key = codec.decode(item.value, _Wait), format_attendance_key(time, expert)
-        if not (is_unattended or await store.get(key)):
-            await store.commit({}, {key: codec.encode(float(time))})
+        wait = codec.decode(item.value, _Wait)
+        if not is_unattended and (writes := await create_attendance_writes(store, expert, time)):
+            await store.commit({}, writes)
         if not wait.release_revision:
             seconds = await _measure_slot(store, wait)
             wait = replace(wait, slot_seconds=seconds, release_revision=item.revision)

@@ -54,27 +54,34 @@ class ExpertTeam:
     """One site's experts. Their random choices do not depend on the frames in the queue."""
 
     def __init__(self, scenario: Scenario, site: ScenarioSite, seed: int = 0) -> None:
-        hours = np.arange(len(WEEKDAYS) * _MINUTES_PER_DAY) / 60
-        is_open = np.array([day not in site.closed_weekdays for day in WEEKDAYS])
         shifts = site.shifts or [ScenarioShift(0, 24, site.expert_count)]
+        night_hours = [s.start_hour_utc for s in shifts if s.start_hour_utc + s.duration_hours > 24]
+        self._day_start_seconds = (
+            3600 * int(min(night_hours)) if len(shifts) == len(night_hours) else 0
+        )
+        """A team that works only across 00:00 UTC has its daily limits for each shift."""
+        hours = (np.arange(len(WEEKDAYS) * _MINUTES_PER_DAY) + self._day_start_seconds // 60) / 60
+        is_open = np.array([day not in site.closed_weekdays for day in WEEKDAYS])
         seats = [shift for shift in shifts for _ in range(shift.expert_count)]
         is_working = np.zeros((site.expert_count, len(hours)), np.bool_)
         for index, shift in enumerate(seats if site.expert_count else []):
             days, shift_hours = np.divmod(hours - shift.start_hour_utc, 24)
-            in_shift = (shift_hours < shift.duration_hours) & is_open[days.astype(int)]
+            in_shift = (shift_hours < shift.duration_hours) & is_open[
+                days.astype(int) % len(WEEKDAYS)
+            ]
             is_working[index % site.expert_count] |= in_shift
         self._week = is_working.reshape(site.expert_count, len(WEEKDAYS), _MINUTES_PER_DAY)
         self._scenario, self._site = scenario, site
         self._daily_limit = scenario.max_labels_per_expert_per_day
         self._seed, self._day = seed, -1
         self.label_counts = np.zeros(site.expert_count, int)
-        """The frames that each expert has claimed in the current UTC day."""
+        """The frames that each expert has claimed in the current day."""
 
     def plan_sessions(self, round_index: int, needs_call: bool) -> list[Session]:
         """Plan the period after a round. With `needs_call`, its picks found the team idle."""
         time = self._scenario.get_round_time(round_index)
         self._rng = np.random.default_rng([abs(self._seed), abs(self._site.site), round_index])
-        day, seconds = divmod(time, SECONDS_PER_DAY)
+        day, seconds = divmod(time - self._day_start_seconds, SECONDS_PER_DAY)
         is_working = self._week[:, (int(day) + _EPOCH_WEEKDAY) % len(WEEKDAYS)]
         if day != self._day:
             self._day, self.label_counts[:] = int(day), 0
@@ -131,7 +138,7 @@ class ExpertTeam:
             first, last = (
                 minutes.start + np.flatnonzero(is_working[index, minutes])[[0, -1]]
             ).tolist()
-            midnight = self._day * SECONDS_PER_DAY
+            midnight = self._day * SECONDS_PER_DAY + self._day_start_seconds
             start = max(midnight + 60 * first, self._scenario.get_round_time(round_index))
             end = min(midnight + 60 * (last + 1), self._scenario.get_round_time(round_index + 1))
             is_called = needs_call or (first > 0 and not is_working[index, first - 1])
