@@ -110,7 +110,7 @@ def _count_missed_days(federation: Federation, start_time: int, end_time: int) -
         return 0
     (site_days,) = compute_site_days(federation, start_time, [end_time])
     (usual_days,) = compute_site_days(_remove_closures(federation), start_time, [end_time])
-    return round((np.minimum(usual_days, site_days.max()) - site_days).max().item())
+    return round(float((np.minimum(usual_days, site_days.max()) - site_days).max()))
 
 
 def _compute_candidate_deadlines(

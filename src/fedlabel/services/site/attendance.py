@@ -133,7 +133,7 @@ async def is_understaffed(
 
 async def _read_claim_times(store: Store) -> list[np.ndarray]:
     """Return the sorted times of each expert."""
-    times = collections.defaultdict(list)
+    times: dict[str, list[float]] = collections.defaultdict(list)
     async for item in iterate_items(store, _ATTENDANCE_PREFIX):
         times[item.key[len(format_attendance_key(0)) :]] += _decode_claim_times(item.value)
     return [np.sort(own) for own in times.values()]
