@@ -12,10 +12,12 @@ import pytest
 
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.deployment.processes import get_log_file
+from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.etcd import EtcdStore
 from fedlabel.storage.store.gateway import open_gateway
 from fedlabel.storage.store_server.admission import OVERRIDE_FILE_NAME
 from fedlabel.storage.store_server.install import ETCD_VARIABLE, find_etcd
+from fedlabel.storage.store_server.member_files import clean_member_files
 from fedlabel.storage.store_server.process import QUOTA_VARIABLE, get_etcd_directory
 from fedlabel.storage.store_server.wal import LogPosition, read_log_position
 from tests.support.cluster import wait_until
@@ -204,6 +206,18 @@ async def test_exits_for_another_cause_do_not_replace_the_disk(
     assert await get_member_id() == member_id
 
 
+async def test_a_cause_that_ends_before_the_probe_does_not_replace_the_disk(
+    intercept_etcd, members, tmp_path
+):
+    members.kill(0)
+    unblock = f'echo "$*" | grep -q probe && touch {tmp_path}/unblocked'
+    intercept_etcd("data-dir", f"{unblock}; [ -e {tmp_path}/unblocked ] || exit 1")
+    members.start(0)
+    await members.write_key("key")
+    await members.assert_replicated("key")
+    assert "rejoin as a learner" not in members.read_log(0)
+
+
 async def test_etcd_is_stopped_with_sigterm(intercept_etcd, members, tmp_path):
     members.kill(0)
     loop = f"trap 'sleep 0.1; touch {tmp_path}/stopped; exit' TERM; echo trapping; "
@@ -246,3 +260,64 @@ async def test_log_position_matches_etcd_and_ignores_a_torn_record(members):
     (path,) = directory.glob("member/wal/*.wal")
     path.write_bytes(path.read_bytes().replace(b"last value" * 60, bytes(600)))
     assert read_log_position(directory).entry_index == expected.entry_index - 1
+
+
+def flip_stored_bit(members, index, text):
+    """Flip a bit of each copy of `text` in the database of a stopped member."""
+    path = get_etcd_directory(members.configs[index]) / "member/snap/db"
+    content = path.read_bytes()
+    assert text in content
+    path.write_bytes(content.replace(text, text[:-1] + bytes([text[-1] ^ 1])))
+
+
+async def test_a_flipped_bit_is_never_returned_and_its_member_is_replaced(members):
+    await members.write_key("label", b"class 1")
+    await members.assert_replicated("label")
+    await asyncio.sleep(0.5)  # etcd writes its database every 0.1 s.
+    members.kill(0)
+    flip_stored_bit(members, 0, b"class 1")
+    members.start(0)
+    for read in (
+        lambda store: store.get("label"),
+        lambda store: store.get_many(["label"]),
+        lambda store: store.list_items("label"),
+    ):
+        async with open_gateway(members.configs[0]) as gateway:  # It asks member 0 first.
+            assert "b'class 1'" in repr(await retry_call(read, EtcdStore(gateway)))
+    members.wait_for_log(0, "caught up and became a voting member")
+    await members.assert_replicated("label")
+    assert "differs" not in members.read_log(1) + members.read_log(2)
+
+
+async def test_a_value_without_a_checksum_is_read_and_repaired(members):
+    await members.call_member(1, "/v3/kv/put", {"key": b"label", "value": b"class 1"})
+    await members.assert_replicated("label")
+    await asyncio.sleep(0.5)
+    members.kill(0)
+    flip_stored_bit(members, 0, b"class 1")
+    members.start(0)
+    members.wait_for_log(0, "caught up and became a voting member")
+    async with open_gateway(members.configs[0]) as gateway:
+        assert (await retry_call(EtcdStore(gateway).get, "label")).value == b"class 1"
+
+
+async def test_the_quota_alarm_of_a_replaced_member_is_cleared(members):
+    alarm = {"action": "ACTIVATE", "memberID": "12345", "alarm": "NOSPACE"}
+    await members.call_member(0, "/v3/maintenance/alarm", alarm)
+    async with asyncio.timeout(30):
+        await members.write_key("key")
+
+
+async def test_a_member_with_a_damaged_version_file_rejoins(members):
+    await members.write_key("key")
+    members.kill(0)
+    (members.configs[0].data_directory / "etcd-version").write_bytes(b"\0\xff" * 4)
+    members.start(0)
+    await members.assert_replicated("key")
+
+
+def test_an_erasure_finds_the_copy_that_a_manual_rebuild_left(stopped_cluster):
+    config = stopped_cluster.configs[stopped_cluster.find_nodes(Role.ALLIANCE_STORE)[0]]
+    copy = config.data_directory.with_name("etcd-failed") / "member"
+    copy.mkdir(parents=True)
+    assert clean_member_files(config).leftover_paths == [str(copy)]

@@ -17,8 +17,11 @@ class RecordingGateway:
         self.last_request = None
 
     async def call(self, path, request):
+        return await self.call_and_decode(path, request, bytes)
+
+    async def call_and_decode(self, path, request, decode):
         self.last_request = path, request
-        return await self.gateway.call(path, request)
+        return await self.gateway.call_and_decode(path, request, decode)
 
 
 async def count_sequencers(gateway):

@@ -10,6 +10,7 @@ import msgspec
 
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.store.checksums import append_checksum, remove_checksum
 from fedlabel.storage.store.gateway import (
     Gateway,
     ResponseTooLargeError,
@@ -38,6 +39,9 @@ class _KeyValue(msgspec.Struct):
     key: bytes
     mod_revision: int
     value: bytes = b""
+
+    def __post_init__(self) -> None:
+        self.value = remove_checksum(self.key, self.value)
 
     def to_item(self) -> Item:
         return Item(self.key.decode(), self.value, self.mod_revision)
@@ -100,7 +104,7 @@ def _build_comparison(key: bytes, revision: int) -> dict[str, object]:
 def build_write(key: bytes, value: bytes | None) -> dict[str, object]:
     if value is None:
         return {"request_delete_range": {"key": key}}
-    return {"request_put": {"key": key, "value": value}}
+    return {"request_put": {"key": key, "value": append_checksum(key, value)}}
 
 
 def build_range(prefix: str, after: str) -> dict[str, object]:
@@ -119,8 +123,8 @@ class EtcdStore:
         self._lease: _Lease | None = None
 
     async def _call(self, method: str, request: object, response_type: type[T]) -> T:
-        body = await self._gateway.call(f"/v3/{method}", request)
-        return msgspec.json.decode(body, type=response_type, strict=False)
+        decode = msgspec.json.Decoder(response_type, strict=False).decode
+        return await self._gateway.call_and_decode(f"/v3/{method}", request, decode)
 
     async def check_quota(self) -> None:
         """Raise `StoreFullError` while the store refuses writes."""

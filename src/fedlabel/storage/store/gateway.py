@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
@@ -36,7 +36,7 @@ class StoreFullError(UnavailableError):
         )
 
 
-def _find_answer(attempts: Iterable[asyncio.Task[bytes]]) -> asyncio.Task[bytes] | None:
+def _find_answer(attempts: Iterable[asyncio.Task[T]]) -> asyncio.Task[T] | None:
     for attempt in attempts:
         if attempt.done() and type(attempt.exception()) is not UnavailableError:
             return attempt
@@ -82,18 +82,27 @@ class Gateway:
         raise error_type(f"{url}{path} failed: {body[:200].decode(errors='replace')}")
 
     async def call(self, path: str, request: object) -> bytes:
+        return await self.call_and_decode(path, request, bytes)
+
+    async def call_and_decode(self, path: str, request: object, decode: Callable[[bytes], T]) -> T:
         """Return the first successful response of any member. `request` must be idempotent.
+
+        If `decode` raises `UnavailableError`, another member is asked.
 
         etcd takes over 5 s to fail a request that it forwarded to a dead leader, and a paused
         member never answers. A short timeout would never let an overloaded member finish, and
         hedging every request would add to the overload. So all slow requests share one hedged
         probe, and each is sent again only when that probe has found a member that answers.
         """
-        attempts: list[asyncio.Task[bytes]] = []
+
+        async def send_request(url: str) -> T:
+            return decode(await self.call_member(url, path, request))
+
+        attempts: list[asyncio.Task[T]] = []
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                 while not (answer := _find_answer(attempts)):
-                    await self._make_attempt(attempts, path, request)
+                    await self._make_attempt(attempts, send_request)
                 return answer.result()
         reason = next((item.exception() for item in attempts if item.done()), "no quorum")
         raise UnavailableError(
@@ -101,11 +110,11 @@ class Gateway:
         )
 
     async def _make_attempt(
-        self, attempts: list[asyncio.Task[bytes]], path: str, request: object
+        self, attempts: list[asyncio.Task[T]], send_request: Callable[[str], Coroutine[Any, Any, T]]
     ) -> None:
         """Append to `attempts`, and return when one is answered or another should be made."""
         delay_seconds = _HEDGE_DELAY_SECONDS * 2 ** sum(not item.done() for item in attempts)
-        attempts.append(self._start_attempt(self._preferred_index, path, request))
+        attempts.append(self._start_task(send_request(self._urls[self._preferred_index])))
         await _wait_for_any(attempts, delay_seconds)
         if _find_answer(attempts):
             return
@@ -123,7 +132,9 @@ class Gateway:
         index, deadline = self._preferred_index, time.monotonic() + REQUEST_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             index = (index + 1) % len(self._urls)
-            read = self._start_attempt(index, "/v3/kv/range", {"key": b"probe"})
+            read = self._start_task(
+                self.call_member(self._urls[index], "/v3/kv/range", {"key": b"probe"})
+            )
             reads[read] = index
             await _wait_for_any(reads, _HEDGE_DELAY_SECONDS)
             if len(reads) > 1 and read.done() and not _find_answer(reads):
@@ -132,11 +143,8 @@ class Gateway:
                 self._preferred_index = reads[answer]
                 return
 
-    def _start_attempt(self, member_index: int, path: str, request: object) -> asyncio.Task[bytes]:
-        """Attempts outlive their call, because cancellation would close the TLS connection."""
-        return self._start_task(self.call_member(self._urls[member_index], path, request))
-
     def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Attempts outlive their call, because cancellation would close the TLS connection."""
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)

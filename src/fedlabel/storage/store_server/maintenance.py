@@ -36,6 +36,35 @@ class _Status(msgspec.Struct, rename="camel"):
     errors: tuple[str, ...] = ()
 
 
+class _Member(msgspec.Struct):
+    member_id: str = msgspec.field(name="ID")
+
+
+class _MemberList(msgspec.Struct):
+    members: list[_Member]
+
+
+class _Alarm(msgspec.Struct):
+    member_id: str = msgspec.field(name="memberID")
+    alarm: str
+
+
+class _AlarmList(msgspec.Struct):
+    alarms: tuple[_Alarm, ...] = ()
+
+
+async def _clear_orphaned_alarms(gateway: Gateway) -> None:
+    """etcd keeps the alarm of a removed member. A member that is still full raises its own."""
+    body = await gateway.call("/v3/maintenance/alarm", {"action": "GET"})
+    alarms = msgspec.json.decode(body, type=_AlarmList).alarms
+    body = await gateway.call("/v3/cluster/member/list", {"linearizable": True})
+    members = msgspec.json.decode(body, type=_MemberList).members
+    for alarm in alarms:
+        if _Member(alarm.member_id) not in members:
+            request = {"action": "DEACTIVATE", "memberID": alarm.member_id, "alarm": alarm.alarm}
+            await gateway.call("/v3/maintenance/alarm", request)
+
+
 def _is_own_time_slot(config: NodeConfig) -> bool:
     """Defragmentation blocks a member, so members take turns, with an idle slot in between."""
     slot_index = int(time.time() / _DEFRAGMENT_TIMEOUT_SECONDS) % (2 * len(config.store_members))
@@ -59,6 +88,8 @@ async def _maintain_once(config: NodeConfig, gateway: Gateway) -> None:
     status = msgspec.json.decode(await call("maintenance/status", {}), type=_Status, strict=False)
     member_id = status.header.member_id
     if not any("NOSPACE" in error and member_id in error for error in status.errors):
+        if any("NOSPACE" in error for error in status.errors):
+            await _clear_orphaned_alarms(gateway)
         free_bytes = status.db_size - status.db_size_in_use
         is_fragmented = free_bytes > max(_MIN_FREE_BYTES, status.db_size_in_use)
         if is_fragmented and _is_own_time_slot(config):

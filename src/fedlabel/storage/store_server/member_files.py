@@ -23,6 +23,7 @@ def clean_member_files(config: NodeConfig) -> MemberFiles:
         path.unlink(missing_ok=True)
     leftovers = [path for pattern in _INTERRUPTED_PATTERNS for path in directory.glob(pattern)]
     leftovers += config.data_directory.glob("etcd-*/member")
+    leftovers += config.data_directory.parent.glob("etcd-failed/member")  # Runbook of 0.3.0.
     sequences = [int(path.name.partition("-")[0], 16) for path in directory.glob("wal/*.wal")]
     return MemberFiles(
         min(sequences, default=0), max(sequences, default=0), list(map(str, leftovers))

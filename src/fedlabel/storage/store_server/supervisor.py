@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import logging
 import shutil
+import subprocess
 import time
 
 import msgspec
@@ -21,6 +22,7 @@ from fedlabel.storage.store.gateway import Gateway, open_gateway
 from fedlabel.storage.store_server import admission
 from fedlabel.storage.store_server.admission import Action, MemberStatus
 from fedlabel.storage.store_server.archiver import Archiver
+from fedlabel.storage.store_server.consistency import wait_for_divergence
 from fedlabel.storage.store_server.disk import MemberDisk
 from fedlabel.storage.store_server.maintenance import run_maintenance
 from fedlabel.storage.store_server.member_files import create_purge_routes
@@ -134,6 +136,12 @@ class _Supervisor:
                     await asyncio.to_thread(shutil.rmtree, paths[0])
             await asyncio.sleep(_RETRY_SECONDS)
 
+    async def _stop_if_corrupt(self, process: subprocess.Popen[bytes]) -> None:
+        await wait_for_divergence(self._config, self._gateway)
+        logger.error("the database differs from those of the other members, and will be replaced")
+        self._failure_count = _MAX_FAILURE_COUNT
+        process.kill()
+
     async def _run_etcd(self, command: list[str], action: Action) -> None:
         """Return when etcd has exited."""
         async with start_etcd(command, await self._prepare_start(action)) as process:
@@ -146,16 +154,20 @@ class _Supervisor:
             start_time = time.monotonic()
             maintenance = asyncio.create_task(run_maintenance(self._config, self._gateway))
             deletion = asyncio.create_task(self._delete_previous_copies())
+            comparison = asyncio.create_task(self._stop_if_corrupt(process))
             try:
                 await asyncio.to_thread(process.wait)
             finally:
+                comparison.cancel()
                 maintenance.cancel()
                 deletion.cancel()
         logger.error("etcd exited with status %d", process.returncode)
         is_stable = time.monotonic() - start_time > STABLE_SECONDS
-        if process.returncode >= 0:  # A signal says nothing about the disk.
-            self._failure_count = 1 if is_stable else self._failure_count + 1
-        if self._failure_count == _MAX_FAILURE_COUNT:
+        if process.returncode < 0:  # A signal says nothing about the disk.
+            return
+        self._failure_count = 1 if is_stable else self._failure_count + 1
+        # The last failure must follow the probe, because another cause may have ended meanwhile.
+        if self._failure_count == _MAX_FAILURE_COUNT - 1:
             directory = self._disk.clear_scratch_directory()
             if not await probe_empty_start(self._config, command, directory):
                 logger.error("etcd also fails without data; check its ports, keys and free space")

@@ -1,5 +1,6 @@
 """Which etcd releases may run a store member. journal/etcd-version.md has the sources."""
 
+import logging
 import math
 import re
 import subprocess
@@ -19,6 +20,8 @@ _MIN_UPGRADE_PATCHES = {(3, 5): 32, (3, 6): 11}
 SUPPORTED_VERSIONS = ", ".join(
     f"{major}.{minor}.{patch}+" for (major, minor), patch in _MIN_FIXED_PATCHES.items()
 )
+
+logger = logging.getLogger(__name__)
 
 
 class EtcdVersion(NamedTuple):
@@ -55,7 +58,12 @@ def read_etcd_version(command: Sequence[str | Path]) -> EtcdVersion:
 def record_etcd_version(etcd_directory: Path, version: EtcdVersion) -> None:
     """Raise unless `version` may open `etcd_directory`: etcd upgrades one series at a time."""
     path = etcd_directory.with_name(VERSION_FILE_NAME)
-    recorded = _parse_version(path.read_text(), path) if path.exists() else None
+    try:
+        recorded = _parse_version(path.read_text(), path) if path.exists() else None
+    except (InvalidInputError, OSError, UnicodeDecodeError) as error:
+        logger.error("replacing the damaged %s: %s", path, error)
+        write_file(path, f"{version}\n".encode())
+        return
     previous = recorded or EtcdVersion(3, 4, 16)  # fedlabel 0.1 ran it, and recorded none.
     min_patch = _MIN_UPGRADE_PATCHES.get(previous[:2], 0)
     can_upgrade = previous.patch >= min_patch
