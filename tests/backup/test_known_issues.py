@@ -2,9 +2,9 @@
 
 import pytest
 
+from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.worker import watermarks
-from tests.support.protocol import upload_frames
+from tests.support.protocol import MIDNIGHT, create_alliance, upload_frames
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
 
 
@@ -18,13 +18,14 @@ async def test_backed_up_labels_train_after_all_sites_were_restored():
     assert {item.frame.unit for item in labels} <= list_trained_units(observer.answers["a"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-16: watermarks are not synced")
-async def test_watermark_is_synced_before_it_is_acknowledged(tmp_path, monkeypatch):
-    synced_descriptors = []
-    for name in "fsync", "fdatasync":
-        monkeypatch.setattr(f"os.{name}", synced_descriptors.append)
-    await watermarks.WatermarkStore(tmp_path).exchange_watermark(watermarks.Watermark(0, 5, "key"))
-    assert synced_descriptors
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-16: reserved picks are dropped")
+async def test_picks_that_were_reserved_before_midnight_are_released():
+    alliance = create_alliance()
+    alliance.time = MIDNIGHT - 1800
+    alliance.cut_off("b", ReservationQuery)
+    blocked_round = await alliance.start_blocked_round()
+    alliance.time, alliance.intercept = MIDNIGHT + 3600, None
+    assert (await blocked_round).releases_picks
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-20: only the last is saved")

@@ -64,3 +64,11 @@ def test_an_unreadable_segment_is_deleted_before_it_is_mapped(tmp_path, monkeypa
             SegmentStorage(tmp_path).open(name)
     assert not path.exists()
     assert f"cannot read {path}" in caplog.text
+
+
+async def test_watermark_is_synced_before_it_is_acknowledged(tmp_path, monkeypatch):
+    synced_descriptors = []
+    for name in "fsync", "fdatasync":
+        monkeypatch.setattr(f"os.{name}", synced_descriptors.append)
+    await WatermarkStore(tmp_path).exchange_watermark(Watermark(0, 5, "key"))
+    assert synced_descriptors

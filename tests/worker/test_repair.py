@@ -1,3 +1,4 @@
+import gc
 import os
 import resource
 import shutil
@@ -167,3 +168,29 @@ async def test_delayed_heartbeat_is_not_adopted(site: WorkerSite) -> None:
         new_token = await send_heartbeat(2, old_token)
         assert new_token != old_token
         assert await send_heartbeat(1, old_token) == new_token
+
+
+async def test_a_removed_worker_counts_as_no_replica(site: WorkerSite) -> None:
+    site.configure_workers(site.workers[:3])
+    await site.upload_batch(create_batch(0))
+    site.start_maintenance()
+    await site.wait_until_replicated(site.workers[:3])
+    site.configure_workers(site.workers[:2])
+    await site.wait_until_replicated(site.workers[:2])
+    site.cluster.kill(site.workers[:2])
+
+    async def has_no_reachable_worker() -> bool:
+        return not any(item.is_reachable for item in (await site.pools[0].get_status()).workers)
+
+    await wait_until_true(has_no_reachable_worker)
+    status = await site.pools[0].get_status()
+    assert status.unavailable_shard_count == status.shard_count
+
+
+async def test_the_writer_of_a_hint_does_not_keep_it_open(site: WorkerSite) -> None:
+    site.cluster.kill(site.workers[:1])
+    await site.upload_batch(create_batch(0))
+    hints = site.list_files(site.servers[0])
+    assert hints
+    gc.collect()
+    assert str(hints[0].parent) not in Path("/proc/self/maps").read_text()

@@ -126,6 +126,9 @@ class SegmentStorage:
             with contextlib.suppress(OSError):
                 temporary_path.unlink()
 
+    def close(self, name: str) -> None:
+        self._open_files.pop(name, None)
+
     def delete(self, name: str) -> int:
         """Delete a file, and return its size if it was open. Existing memory maps stay valid."""
         get_segment_path(self._data_directory, name).unlink(missing_ok=True)

@@ -11,7 +11,8 @@ import msgspec
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError
-from fedlabel.storage.node.files import PRIVATE_MODE
+from fedlabel.storage.node.files import PRIVATE_MODE, sync_directory
+from fedlabel.storage.pool.container import write_synced
 
 WATERMARK_PATH = "/v1/watermark"
 ACCOUNT_TABLE_PATH = "/v1/account-table"
@@ -65,7 +66,9 @@ class WatermarkStore:
         return codec.decode(content.rstrip(b"\0"), Watermark)
 
     def _write_data(self, data: bytes) -> None:
-        """Overwrite one sector without fsync. After a power loss, an older watermark is valid."""
-        content = data.ljust(_CONTENT_BYTES, b"\0")
+        """Overwrite one sector durably, which a power loss does not tear."""
+        content, is_new = data.ljust(_CONTENT_BYTES, b"\0"), not self._path.exists()
         with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, PRIVATE_MODE), "wb") as file:
-            file.write(content + hashlib.sha256(content).digest())
+            write_synced(file, [content + hashlib.sha256(content).digest()])
+        if is_new:
+            sync_directory(self._path.parent)

@@ -103,7 +103,10 @@ class Maintenance:
         """Return the reports on `manifest`, without waiting for workers that are unreachable."""
         reports: dict[str, WorkerReport] = {}
         awaited = []
-        for worker, assignment in self._create_assignments(manifest).items():
+        assignments = self._create_assignments(manifest)
+        for worker in self.reports.keys() - assignments.keys():  # It was removed.
+            del self.reports[worker]
+        for worker, assignment in assignments.items():
             heartbeat = Heartbeat(self._server_name, assignment, tokens.get(worker))
             key = "heartbeat", worker
             send = partial(self._send_heartbeat, worker, heartbeat, reports)

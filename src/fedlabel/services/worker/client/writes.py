@@ -60,7 +60,7 @@ class SegmentWriter:
         )
         required_count = self._links.get_required_copy_count()
         if len(replies) < required_count:
-            await asyncio.to_thread(self._hints.write, name, [segment.buffer])
+            await asyncio.to_thread(self._write_hint, name, segment.buffer)
         return WrittenSegment(index, entry, frozenset(replies), min(len(replies), required_count))
 
     async def merge_segments(
@@ -80,7 +80,7 @@ class SegmentWriter:
         if len(workers) < required_count:
             name = manifest.get_file_name(entry)
             data = await self._links.get_segment(workers, name)
-            await asyncio.to_thread(self._hints.write, name, [data])
+            await asyncio.to_thread(self._write_hint, name, data)
         return WrittenSegment(index, entry, workers, min(len(workers), required_count))
 
     async def deliver_hints(self, manifest: Manifest, reports: Mapping[str, WorkerReport]) -> None:
@@ -106,6 +106,11 @@ class SegmentWriter:
                 with contextlib.suppress(NotFoundError, UnavailableError):
                     segment = await asyncio.to_thread(self._hints.open, name)
                     await self._links.put_segment(worker, name, segment.buffer)
+
+    def _write_hint(self, name: str, data: bytes | memoryview) -> None:
+        """Another process deletes the hint, and an open file would outlive that."""
+        self._hints.write(name, [data])
+        self._hints.close(name)
 
     async def _call_replicas(
         self,
