@@ -507,6 +507,41 @@ def test_signing_out_with_an_open_frame_needs_a_confirmation(page, cluster):
     assert list_open_claims(cluster) == []
 
 
+def test_a_claim_is_not_repeated_for_an_expert_who_stopped_during_an_outage(page, cluster):
+    open_labeling_page(page, cluster)
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+    with page.expect_request("**/v1/claims"):
+        page.route("**/v1/claims*", lambda route: route.abort())
+    page.get_by_label("Stop after this frame").check()
+    queue_frames(cluster, "site_0", ["after-outage"])
+    page.unroute("**/v1/claims*")
+    expect(page.get_by_text("You have stopped")).to_be_visible(timeout=15_000)
+    assert list_open_claims(cluster) == []
+
+
+def test_corrections_during_an_outage_are_saved_in_order(page, cluster):
+    queue_frames(cluster, "site_0", ["corrected-twice"])
+    finish_queue(cluster, "site_0")
+    site = cluster.description.get_site("site_0")
+    open_page(page, f"{site.urls[0]}/review", site.operator_token)
+    page.fill("#search-text", "corrected-twice")
+    page.keyboard.press("Enter")
+    page.locator("#search-result").get_by_role("button", name="Open").click()
+
+    def delay_first_correction(route):
+        route.abort() if "weld_defect" in route.request.post_data else route.continue_()
+
+    page.route("**/corrections", delay_first_correction)
+    for label in ("weld_defect", "cold_cell"):
+        page.get_by_label("Class", exact=True).select_option(label)
+        page.get_by_role("button", name="Save the correction").click()
+    page.wait_for_timeout(1000)
+    page.unroute("**/corrections")
+    history = page.locator("#history td:first-child")
+    expect(history).to_have_count(3)
+    assert history.all_text_contents()[1:] == ["weld_defect", "cold_cell"]
+
+
 def test_a_second_press_does_not_discard_a_frame_whose_image_is_loading(page, cluster):
     queue_frames(cluster, "site_0", ["unseen-0", "unseen-1"], image_uri="thermal.png")
     open_labeling_page(page, cluster)

@@ -79,8 +79,8 @@ function enableWithCorrection(types, signal) {
   enableActions(storage.get("lastAnswer") ? [...types, "correct"] : types);
 }
 
-async function callSite(method, path, signal) {
-  const result = await watchRequest(callApi(method, path, { signal }), ({ warnings }) =>
+async function callSite(method, path, signal, retryPath) {
+  const result = await watchRequest(callApi(method, path, { signal, retryPath }), ({ warnings }) =>
     showMessage(
       "The site is unavailable",
       "Your saved answers are kept. Tell your operator:",
@@ -109,7 +109,8 @@ async function claimFrame(signal) {
   const hasDeclined = lastDeclineTime > lastInputTime;
   if (!isOffDuty && !hasDeclined && !queue?.queued_count) {
     const path = mayBeAbsent ? "/v1/claims?unattended=true" : "/v1/claims";
-    const assignment = await callSite("POST", path, signal);
+    // The expert may leave during an outage, so a retry only asks for a claim that was applied.
+    const assignment = await callSite("POST", path, signal, RESUME_PATH);
     if (assignment) return assignment;
   }
   queue ??= await callSite("GET", "/v1/queue", signal);

@@ -18,6 +18,7 @@ const lists = [
 let detailController = new AbortController();
 let shownId = null;
 let foundIds = [];
+let pendingSave = Promise.resolve();
 
 const describeState = ({ label, state }) => label ?? STATE_NAMES[state] ?? state;
 
@@ -65,7 +66,10 @@ async function refreshPage() {
 
 async function saveCorrection(assignmentId) {
   const body = { label: getElement("class").value };
-  const result = await callApi("POST", `/v1/labels/${assignmentId}/corrections`, { body });
+  const sendCorrection = () => callApi("POST", `/v1/labels/${assignmentId}/corrections`, { body });
+  // Each is retried until it is answered, so an earlier one could otherwise arrive last.
+  pendingSave = pendingSave.then(sendCorrection, sendCorrection);
+  const result = await pendingSave;
   await refreshPage();
   const text = `Saved ${result.frame_id} as “${result.label}”. ${result.message}`;
   return createNotice(result.training === "full" ? "good" : "warning", text);

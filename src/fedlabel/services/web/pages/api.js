@@ -73,9 +73,10 @@ function reportConnection(isConnected) {
 
 /**
  * Return the JSON value, FormData or null of a response. Retries until a replica answers. With
- * `reportsOutage`, a replica's temporary error is an answer too.
+ * `reportsOutage`, a replica's temporary error is an answer too. Once every replica has failed,
+ * `retryPath` replaces `path`.
  */
-export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, ...options } = {}) {
+export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, retryPath, ...options } = {}) {
   if (method !== "GET") options.requestId ??= crypto.randomUUID();
   for (;;) {
     for (const origin of listOrigins()) {
@@ -93,6 +94,7 @@ export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, ...options
       }
     }
     reportConnection(false);
+    path = retryPath ?? path;
     if (timeoutMs < MAX_TIMEOUT_MS) timeoutMs *= 2;
     await sleep(RETRY_INTERVAL_MS);
   }
