@@ -82,6 +82,18 @@ async def test_drift_names_the_shifted_feature(shift):
     assert drift.feature_index == 4 or not shift
 
 
+@pytest.mark.parametrize("shifted_file_count", [2, 3])
+async def test_drift_of_small_uploads_is_not_diluted_by_a_large_one(shifted_file_count):
+    pool, row_counts = MemoryPool(FEATURE_COUNT), [15_000] * 2 + [500] * shifted_file_count
+    for seed, row_count in enumerate(row_counts):
+        features = draw_features(row_count, seed)
+        features[:, 4] += 10 * (seed >= 2)
+        pool.ingest(create_batch(features, [f"{seed}-{row}" for row in range(row_count)]))
+    drift = await measure_drift(pool, len(row_counts))
+    assert 1000 <= drift.recent_unit_count <= 500 * shifted_file_count
+    assert drift.distance > MAX_DISTANCE
+
+
 def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
     good, swapped = create_classifier(0), create_classifier(0, classes=(2, 1))
     features = draw_features(300, 1)

@@ -24,18 +24,32 @@ class Drift(msgspec.Struct, frozen=True):
     recent_unit_count: int
 
 
+async def _find_recent_uploads(pool: Pool, sequence: int, target_count: float) -> tuple[int, int]:
+    """Return the first sequence and the unit count of the newest uploads.
+
+    Their count is the nearest to `target_count` by ratio, so that one large upload does not dilute
+    the small ones after it.
+    """
+    # By bisection: the uploads from `low` on reach the target, and those from `high` on do not.
+    low, high = 1, sequence + 1
+    low_count, high_count = await pool.count_units(PoolView(low, sequence)), 0
+    while high - low > 1:
+        middle = (low + high) // 2
+        count = await pool.count_units(PoolView(middle, sequence))
+        if count >= target_count:
+            low, low_count = middle, count
+        else:
+            high, high_count = middle, count
+    is_high_nearer = high_count >= _MIN_UNIT_COUNT and high_count * low_count > target_count**2
+    return (high, high_count) if is_high_nearer else (low, low_count)
+
+
 async def measure_drift(pool: Pool, sequence: int) -> Drift | None:
     """Return `None` if the uploads up to `sequence` have too few units for a comparison."""
     total_count = await pool.count_units(PoolView(1, sequence))
-    upload_count = 1
-    while True:
-        recent = PoolView(sequence - upload_count + 1, sequence)
-        recent_count = await pool.count_units(recent)
-        if recent_count >= max(_MIN_UNIT_COUNT, _RECENT_SHARE * total_count):
-            break
-        if upload_count >= sequence - 1:
-            return None
-        upload_count = min(2 * upload_count, sequence - 1)
+    target_count = max(_MIN_UNIT_COUNT, _RECENT_SHARE * total_count)
+    min_sequence, recent_count = await _find_recent_uploads(pool, sequence, target_count)
+    recent = PoolView(min_sequence, sequence)
     earlier_count = total_count - recent_count
     if earlier_count < _MIN_UNIT_COUNT:
         return None
