@@ -98,6 +98,12 @@ def test_unknown_label_is_refused(label, classes):
         read_labeled_frames(f"frame_id,a,label\nx,1,{label}\n".encode(), 1, classes)
 
 
+def test_a_labeled_file_of_short_numbers_may_reach_the_byte_limit():
+    content = b"a,b,c,label\n" + b"1,2,3,normal\n" * 200
+    _, labels = labeled.read_table(content, limits=labeled.TableLimits(byte_count=len(content)))
+    assert len(labels) == 200
+
+
 def test_oversized_labeled_file_is_refused():
     with pytest.raises(InvalidInputError, match="and 1,000 bytes"):
         labeled.read_table(

@@ -78,6 +78,35 @@ def test_quoted_line_endings_are_read_across_blocks(monkeypatch, block_bytes):
     assert (len(batch), batch.rejected_count) == (100, 0)
 
 
+def test_stray_quote_before_a_delimiter_refuses_the_file():
+    notes = {9: '"loose, see photo', 90: 'crack 3"'}
+    with pytest.raises(InvalidInputError, match=r"line 11: .* quote"):
+        read_frames(format_csv([[index, 1, 2, notes.get(index, "ok")] for index in range(100)]))
+
+
+def test_column_with_another_decimal_mark_refuses_the_file():
+    rows = [[index, "0,25", "35.198" if index % 8 else "35.19", ""] for index in range(100)]
+    with pytest.raises(InvalidInputError, match="column 'f1' has the decimal mark"):
+        read_frames(format_csv(rows, ";"))
+
+
+def test_rare_revisions_keep_the_text_of_other_ids():
+    cells = [f"{index}.0" for index in range(100)] + ["3.1", "4.1"]
+    assert read_groups(cells) == cells
+
+
+@pytest.mark.parametrize("block_bytes", [300, 1 << 20])
+def test_single_fraction_among_float_ids_refuses_the_file(monkeypatch, block_bytes):
+    monkeypatch.setattr(csv_reader, "_BLOCK_BYTES", block_bytes)
+    with pytest.raises(InvalidInputError, match=r"group_id '3\.1' makes .* ambiguous"):
+        read_groups([f"{index}.0" for index in range(100)] + ["3.1"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-37: 17.0 depends on its file")
+def test_id_is_the_same_in_files_with_and_without_revisions():
+    assert read_groups(["17.0", "18.0"])[0] == read_groups(["17.0", "17.1", "17.2"])[0]
+
+
 def test_quotes_after_a_space_are_removed():
     rows = [['"a"', '"0.5"', 2, '"pack ""17"""'], ['"b"', 1, 2, '""']]
     batch = read_frames(format_csv(rows, ", ", "group_id"))

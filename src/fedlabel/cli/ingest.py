@@ -49,13 +49,22 @@ def _read_state(state_file: Path | None) -> FileVersions:
 def _watch_paths(
     uploader: Uploader, paths: Sequence[Path], interval_seconds: float, state_file: Path | None
 ) -> NoReturn:
-    """Upload each new or modified file once it is unchanged for `interval_seconds`."""
+    """Upload each new or modified file once it is unchanged for `interval_seconds`.
+
+    A read error can be temporary, so a failed file is retried after 1, 2, 4, ... intervals.
+    """
     uploaded = _read_state(state_file)
     current: FileVersions = {}
+    failure_ages: dict[str, int] = {}
     while True:
         previous, current = current, _read_versions(paths, uploader)
         uploader.expected_versions = current
         uploaded = dict(uploaded.items() & current.items())
+        failed_names = uploaded.keys() & map(str, uploader.failed_files)
+        failure_ages = {name: failure_ages.get(name, 0) + 1 for name in failed_names}
+        for name, age in failure_ages.items():
+            if age.bit_count() == 1:
+                del uploaded[name]
         pending = sorted((current.items() & previous.items()) - uploaded.items())
         files = [Path(name) for name, _ in pending]
         for path in files:

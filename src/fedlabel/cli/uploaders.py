@@ -1,5 +1,9 @@
 """Sends frame files, or the features of image files, to a site."""
 
+import mmap
+import os
+import shutil
+import tempfile
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -17,6 +21,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.files import get_file_version
 from fedlabel.storage.tables.chunk import normalize_name
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
+from fedlabel.storage.tables.source import check_group_partition
 
 
 def format_counts(result: IngestResult) -> str:
@@ -24,6 +29,21 @@ def format_counts(result: IngestResult) -> str:
         f"{result.accepted_count:,} accepted, {result.duplicate_count:,} duplicate, "
         f"{result.rejected_count:,} rejected"
     )
+
+
+def _has_unfinished_line(path: Path) -> bool:
+    if path.suffix.lower() not in (".csv", ".tsv") or not path.stat().st_size:
+        return False
+    with path.open("rb") as file:
+        file.seek(-1, os.SEEK_END)
+        return file.read(1) not in b"\r\n\x1a"
+
+
+def _remove_last_line(path: Path) -> None:
+    with path.open("r+b") as file:
+        with mmap.mmap(file.fileno(), 0) as content:
+            byte_count = 1 + max(content.rfind(b"\n"), content.rfind(b"\r"))
+        file.truncate(byte_count)
 
 
 class _FileChangedError(Exception):
@@ -80,7 +100,24 @@ class TableUploader(Uploader):
             yield [path]
 
     def _send_file(self, path: Path) -> object:
-        size = path.stat().st_size
+        if str(path) not in self.expected_versions or not _has_unfinished_line(path):
+            return self._send_content(path, path)
+        # A writer with a buffer can pause within a value, and a stored frame is never changed.
+        check_group_partition(path)
+        self.record_failure(
+            path,
+            "the last line has no line ending, and is not sent because it may be unfinished; "
+            "if the file is complete, end the line or upload it without --watch",
+        )
+        with tempfile.TemporaryDirectory() as directory:
+            copy = shutil.copyfile(path, Path(directory, path.name))
+            if self._has_changed(path):
+                raise _FileChangedError
+            _remove_last_line(copy)
+            return self._send_content(path, copy)
+
+    def _send_content(self, path: Path, content_path: Path) -> object:
+        size = content_path.stat().st_size
         with tqdm(
             desc=path.name, total=size, unit="B", unit_scale=True, leave=False, disable=None
         ) as bar:
@@ -90,7 +127,7 @@ class TableUploader(Uploader):
                     raise _FileChangedError
                 bar.update(sent_byte_count - bar.n)
 
-            return self._client.upload_frames(path, show_progress)
+            return self._client.upload_frames(content_path, show_progress)
 
 
 class ImageUploader(Uploader):

@@ -30,6 +30,8 @@ class TableChunk(NamedTuple):
     """By normalized name."""
     row_numbers: np.ndarray
     malformed_rows: Sequence[MalformedRow] = ()
+    text_byte_count: int | None = None
+    """The size of the cells in a CSV file, each with its delimiter."""
 
     def get_column(self, name: str) -> pa.Array:
         require_column(name, self.columns)

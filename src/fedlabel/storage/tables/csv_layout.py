@@ -9,7 +9,12 @@ from typing import NamedTuple
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import normalize_name, select_columns
-from fedlabel.storage.tables.numbers import NumberFormat, detect_number_format, is_number
+from fedlabel.storage.tables.numbers import (
+    NumberFormat,
+    check_decimal_mark,
+    detect_number_format,
+    is_number,
+)
 
 _DELIMITERS = ",;\t|"
 _MAX_TITLE_LINE_COUNT = 50
@@ -32,7 +37,11 @@ class CsvLayout(NamedTuple):
         """Use only the columns `names`: an ignored column may hold dates or addresses."""
         indices = sorted(self.column_indices[name] for name in names)
         cells = ((line, row[index]) for line, row in self.sample_rows.items() for index in indices)
-        return detect_number_format(cells, self.delimiter)
+        number_format = detect_number_format(cells, self.delimiter)
+        for name in names if number_format.allows_grouping else ():
+            column = (row[self.column_indices[name]] for row in self.sample_rows.values())
+            check_decimal_mark(name, column, number_format)
+        return number_format
 
 
 def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:

@@ -60,12 +60,9 @@ class QuoteChecker:
         if value["rest"].partition(self._delimiter)[0].strip(b" \t\0\x1a"):
             return True
         text = value.string[_find_line_start(value.string, value.start()) : value.end()]
-        is_row = [
-            line.count(self._delimiter) == self._delimiter_count
-            for line in text.splitlines()
-            if line
-        ]
-        return is_row[0] and is_row[-1]
+        counts = [line.count(self._delimiter) for line in text.splitlines() if line]
+        # The first line has more if the quote was opened because its cell holds a delimiter.
+        return counts[0] >= self._delimiter_count == counts[-1]
 
 
 def _match_end(pattern: re.Pattern[bytes], data: bytes, start: int, end: int) -> int:

@@ -72,7 +72,7 @@ class CsvTable:
         layout, counter = self._layout, _RowCounter(self._layout)
         number_format = layout.detect_number_format(numeric_names)
         schema = pa.schema([(str(layout.column_indices[name]), pa.string()) for name in names])
-        parsers = {name: TextColumnParser() for name in names}
+        parsers = {name: TextColumnParser(name) for name in names}
         quotes = QuoteChecker(layout, _BLOCK_BYTES)
 
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
@@ -83,7 +83,9 @@ class CsvTable:
                 numbers += [values.slice(index * row_count, row_count) for index in range(count)]
             columns = {name: parsers[name].parse_texts(column) for name, column in texts.items()}
             columns.update(zip(numeric_names, numbers, strict=True))
-            return _create_chunk(columns, row_count, counter)
+            # Arrow has an offset of 4 bytes for each cell and column, and the file a delimiter.
+            byte_count = batch.nbytes - (3 * row_count + 4) * len(names)
+            return _create_chunk(columns, row_count, counter)._replace(text_byte_count=byte_count)
 
         has_chunk = False
         with self._open_stream() as stream, self._open_stream() as lookahead:

@@ -75,7 +75,8 @@ def read_table(
         for chunk in reader.read_chunks(chunk_row_count, label_column):
             chunk = _drop_unlabeled_rows(chunk, label_column)
             row_count += len(chunk.row_numbers)
-            byte_count += sum(column.nbytes for column in chunk.columns.values())
+            decoded_count = sum(column.nbytes for column in chunk.columns.values())
+            byte_count += min(decoded_count, chunk.text_byte_count or decoded_count)
             limits.check_size(row_count, byte_count)
             if len(chunk.row_numbers) or chunk.malformed_rows:
                 batches.append(_check_no_rejections(reader.parse_chunk(chunk)))

@@ -71,6 +71,25 @@ def detect_number_format(cells: Iterable[tuple[int, str]], delimiter: str) -> Nu
     return NumberFormat()
 
 
+def check_decimal_mark(name: str, cells: Iterable[str], number_format: NumberFormat) -> None:
+    """Raise if the column `name` has another decimal mark than the file, and would be misread."""
+    texts = [text for text in map(str.strip, cells) if is_number(text)]
+    mark = number_format.decimal_mark
+    own_count, other_count = (
+        sum(
+            item in text and not _NUMBERS_BY_MARK[_OTHER_MARK[item]].fullmatch(text)
+            for text in texts
+        )
+        for item in (mark, _OTHER_MARK[mark])
+    )
+    is_outvoted = other_count > own_count and other_count >= _MIN_EVIDENCE_COUNT
+    if is_outvoted and any(map(_AMBIGUOUS_NUMBER.fullmatch, texts)):
+        raise InvalidInputError(
+            f"column {name!r} has the decimal mark {_OTHER_MARK[mark]!r}, and other features "
+            f"have {mark!r}; use one mark for all"
+        )
+
+
 def parse_numbers(texts: pa.Array, number_format: NumberFormat) -> pa.Array:
     """Convert `texts` to float64. A value that is not a number becomes null."""
     if number_format.decimal_mark == ".":

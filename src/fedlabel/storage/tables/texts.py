@@ -16,27 +16,38 @@ _FORMULA_START = r"'*(?:\s*[=+\-@]|[\t\r\n])"
 _DECIMAL_NUMBER = r"^-?\d+[.,]\d+$"
 _EXACT_FLOAT_INTEGER = r"^(-?[1-8]?\d{1,15})[.,]0+$"  # Below 9e15, so below 2**53.
 _ROUNDED_NUMBER = r"^-?(\d([.,]\d+)?[eE]\+\d+|(9|\d{2,})\d{15}[.,]0+)$"
-_MAX_FRACTION_SHARE = 0.1
+_MIN_FLOAT_ID_COUNT = 10
+"""Beside this many ids such as `7.0`, a single one such as `7.1` may be a corrupt cell."""
 
 
 class TextColumnParser:
     """Converts the chunks of one CSV column to the texts that the file's writer had."""
 
-    def __init__(self) -> None:
+    def __init__(self, name: str) -> None:
+        self._name = name
         self._holds_integers: bool | None = None
         """Whether `7.0` means 7, as pandas writes it, or is an id beside `7.1` and `7.2`."""
 
     def parse_texts(self, cells: pa.Array) -> pa.Array:
         """Return null for an empty cell."""
         texts = _unescape_formulas(trim_texts(pc.utf8_rtrim(cells, "\0")))
-        if self._holds_integers is None:
-            numbers = texts.filter(pc.match_substring_regex(texts, _DECIMAL_NUMBER))
-            if len(numbers):
-                fraction_count = pc.match_substring_regex(numbers, r"[.,]0+$").false_count
-                self._holds_integers = fraction_count <= _MAX_FRACTION_SHARE * len(numbers)
+        if self._holds_integers is not False:
+            self._inspect_numbers(texts.filter(pc.match_substring_regex(texts, _DECIMAL_NUMBER)))
         if self._holds_integers:
             texts = pc.replace_substring_regex(texts, _EXACT_FLOAT_INTEGER, r"\1")
         return pc.if_else(pc.equal(texts, ""), None, texts)
+
+    def _inspect_numbers(self, numbers: pa.Array) -> None:
+        fractions = numbers.filter(pc.invert(pc.match_substring_regex(numbers, r"[.,]0+$")))
+        is_outlier = len(fractions) == 1 and len(numbers) > _MIN_FLOAT_ID_COUNT
+        is_id = self._name in ("frame_id", "group_id")
+        if is_id and len(fractions) and (self._holds_integers or is_outlier):
+            raise InvalidInputError(
+                f"{self._name} {fractions[0].as_py()!r} makes ids such as 17.0 ambiguous, because "
+                "they otherwise mean 17; correct that cell, or save the ids as strings in Parquet"
+            )
+        if len(numbers) and self._holds_integers is None:
+            self._holds_integers = is_outlier or not len(fractions)
 
 
 def trim_texts(cells: pa.Array) -> pa.Array:

@@ -1,0 +1,11 @@
+# WRONG-37: one `group_id` became two groups in two files
+
+- **Found by** an independent tester of the clients.
+- **Symptom.** `17.0` was stored as `17` from a file in which 5% of the ids were such as `17.1`, and as `17.0` from another.
+- **Cause.** The fix of WRONG-31 took up to 10% of such ids for corrupt cells.
+- **Fix.** Two such ids make the column text. A single one among more than ten, or one after the first block, refuses
+  the file. **One case stays open:** a file without any such id looks exactly like pandas' output for integers.
+  Always reading `17.0` as `17` would close it, but would give stored groups a second identity and privacy budget.
+- **Cost.** Some ambiguous files are refused.
+- **Test.** `test_rare_revisions_keep_the_text_of_other_ids` and `test_single_fraction_among_float_ids_refuses_the_file`.
+  `test_id_is_the_same_in_files_with_and_without_revisions` is expected to fail.

@@ -1,0 +1,8 @@
+# WRONG-38: `ingest --watch` stored the cut-off last value of a log
+
+- **Found by** an independent tester of the clients.
+- **Symptom.** A logger with a buffer paused within a value, and 55.1221 was stored as 5.
+- **Cause.** A last line without a line ending counted as a row.
+- **Fix.** The watcher sends a copy without that line, and names the file.
+- **Cost.** A complete file without a final line ending needs one, or an upload without `--watch`.
+- **Test.** `test_watch_sends_no_unfinished_line`.
