@@ -7,4 +7,4 @@
   the segment and copies it again. Cache entries use the same function.
 - **Cost.** One more pass over each file when it is opened. A sector that fails after the file was mapped
   still ends the process once, and the restarted worker repairs the file.
-- **Test.** `test_an_unreadable_segment_is_deleted_before_it_is_mapped` in `tests/worker/test_corrupt_files.py`.
+- **Test.** `test_an_unreadable_segment_is_kept_but_not_mapped` in `tests/worker/test_corrupt_files.py`.

@@ -8,6 +8,7 @@ import pytest
 
 from fedlabel.core import codec
 from fedlabel.errors import NotFoundError
+from fedlabel.operations.backup.archive import BackupStorage
 from fedlabel.services.worker.storage import SegmentStorage, get_segment_path
 from fedlabel.services.worker.watermarks import Watermark, WatermarkStore
 
@@ -52,7 +53,7 @@ async def test_a_watermark_of_format_3_is_read(tmp_path):
     assert await read_watermark(tmp_path) == WATERMARK
 
 
-def test_an_unreadable_segment_is_deleted_before_it_is_mapped(tmp_path, monkeypatch, caplog):
+def test_an_unreadable_segment_is_kept_but_not_mapped(tmp_path, monkeypatch, caplog):
     name = "ab-0-cd"
     path = get_segment_path(tmp_path, name)
     path.parent.mkdir()
@@ -62,8 +63,17 @@ def test_an_unreadable_segment_is_deleted_before_it_is_mapped(tmp_path, monkeypa
         patch.setattr("mmap.mmap", lambda *_, **__: pytest.fail("the mapping would raise SIGBUS"))
         with pytest.raises(NotFoundError):
             SegmentStorage(tmp_path).open(name)
-    assert not path.exists()
+    assert path.exists()
     assert f"cannot read {path}" in caplog.text
+
+
+def test_a_corrupt_segment_of_a_backup_is_kept(tmp_path):
+    path = get_segment_path(tmp_path, "ab-0-cd")
+    path.parent.mkdir()
+    path.write_bytes(bytes(4096))
+    with pytest.raises(NotFoundError):
+        BackupStorage(tmp_path).open("ab-0-cd")
+    assert path.exists()
 
 
 async def test_watermark_is_synced_before_it_is_acknowledged(tmp_path, monkeypatch):

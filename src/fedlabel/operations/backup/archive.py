@@ -43,6 +43,9 @@ class Snapshot(msgspec.Struct, frozen=True):
 class BackupStorage(SegmentStorage):
     """Caches no segment, because each memory map holds a file descriptor."""
 
+    deletes_corrupt_files = False
+    """The file may be the last copy. The next backup overwrites it."""
+
     def open(self, name: str) -> Segment:
         segment = super().open(name)
         self._open_files.clear()

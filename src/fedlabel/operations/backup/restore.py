@@ -178,7 +178,8 @@ def _open_verified_segments(directory: Path, names: Sequence[str]) -> SegmentSto
             storage.open(name)
         except NotFoundError as error:
             raise FormatError(
-                f"segment {name} in {directory} is missing or corrupt; use another backup"
+                f"segment {name} in {directory} is missing or corrupt; "
+                "repeat the command after a read error, or else use another backup"
             ) from error
     return storage
 

@@ -60,6 +60,8 @@ class _OpenFile(NamedTuple):
 class SegmentStorage:
     """Verifies a file before its first use and after any change, and deletes it if corrupt."""
 
+    deletes_corrupt_files = True
+
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
         self._directory = get_segment_path(data_directory, "").parent
@@ -141,9 +143,12 @@ class SegmentStorage:
             sync_directory(self._data_directory)
 
     def _discard_corrupt(self, name: str, error: FormatError) -> NotFoundError:
-        _logger.error("deleting corrupt segment %s: %s", name, error)
+        """A read error can be temporary, so that file stays until a repair overwrites it."""
+        _logger.error("cannot use segment %s: %s", name, error)
         self.corrupt_count += 1
-        self.delete(name)
+        self.close(name)
+        if self.deletes_corrupt_files and not isinstance(error.__cause__, OSError):
+            self.delete(name)
         return NotFoundError(f"segment {name} is corrupt on this node")
 
 
