@@ -166,37 +166,36 @@ async def test_other_defect_is_trained_on_only_after_its_review():
     assert await read_training_labels(store) == {7: 1}
 
 
-async def test_rolled_back_import_leaves_its_picks_cancelled_and_can_be_repeated():
+@pytest.mark.parametrize("commit_count", range(1, 10))
+async def test_interrupted_import_labels_all_of_its_picks_or_changes_none(commit_count):
     store = InterruptedStore()
     queue, frames = LabelingQueue(store), list(map(create_frame, range(3)))
     picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
     await create_assignments(store, picks)
-    await queue.claim("expert")
-    store.remaining_commit_count = 3  # The lock, a heartbeat and the records.
-    with pytest.raises(UnavailableError):
-        await queue.import_labels([(frame, 1) for frame in frames])
-    store.remaining_commit_count = math.inf
-    await queue.importer.wait_until_idle()
-    assert [item.state for item in (await queue.list_assignments())[0]] == ["cancelled"] * 3
-    assert (await find_cancelled_batches(store, picks)).tolist() == [0] * 3
-    assert await classify_training(store, picks, LabelAccounts()) == ["none"] * 3
-    assert await queue.claim("expert") is None
-    assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
-    assert (await queue.get_counts()).unpublished_count == 3
-
-
-async def test_failed_import_counts_as_a_cancellation_although_every_pick_was_answered():
-    store, frame = InterruptedStore(), create_frame(0)
-    queue = LabelingQueue(store)
-    pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
-    await create_assignments(store, [pick])
     await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
-    store.remaining_commit_count = 1  # The lock.
-    with pytest.raises(UnavailableError):
-        await queue.import_labels([(frame, 1)])
+    await queue.claim("expert")
+    rows = [(frame, 1) for frame in [*frames, create_frame(3)]]
+    store.remaining_commit_count, expected = commit_count, ["labeled", "claimed", "queued"]
+    with contextlib.suppress(UnavailableError):
+        await queue.import_labels(rows)
+        expected = ["labeled"] * 3
     store.remaining_commit_count = math.inf
     await queue.importer.wait_until_idle()
-    assert (await find_cancelled_batches(store, [pick])).tolist() == [0]
+    assert [item.state for item in (await queue.list_assignments())[0]] == expected
+    assert (await find_cancelled_batches(store, picks)).tolist() == [-1] * 3
+    assert await classify_training(store, picks, LabelAccounts()) == ["full"] * 3
+    await queue.import_labels(rows)
+    assert (await queue.get_counts()).unpublished_count == 4
+
+
+async def test_import_does_not_overwrite_a_concurrent_import_of_a_pick():
+    store, frame = MemoryStore(), create_frame(0)
+    queue, pick = LabelingQueue(store), Assignment(format_assignment_id(0), frame, "queued", 0, 0)
+    await create_assignments(store, [pick])
+    await queue.import_labels([(frame, 1)])
+    with pytest.raises(ConflictError, match="another answer"):
+        await queue.import_labels([(frame, 2)])
+    assert (await queue.get_assignment(pick.assignment_id)).label == 1
 
 
 async def test_import_that_races_with_the_experts_answer_cancels_nothing():

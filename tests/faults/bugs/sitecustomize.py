@@ -108,7 +108,7 @@ def drop_corrections():
     from fedlabel.services.site.imports import LabelImporter
 
     import_labels = LabelImporter.import_labels
-    LabelImporter.import_labels = lambda importer, rows, _: import_labels(importer, rows, [])
+    LabelImporter.import_labels = lambda self, rows, _, *args: import_labels(self, rows, [], *args)
 
 
 BUGS = {

@@ -15,6 +15,7 @@ from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.reads import ShardReader
+from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import EPOCH_WINDOW, Manifest, ManifestStore, place_shards
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
@@ -78,7 +79,9 @@ class PoolRebuilder:
         self._links = links
         self._reader = ShardReader(links, self.manifests)
         self._writer = SegmentWriter(links, hints)
-        self._ingestor = Ingestor("restore", self.manifests, self._reader, self._writer)
+        self._ingestor = Ingestor(
+            "restore", self.manifests, self._reader, self._writer, IndexCache(store)
+        )
 
     async def upload_backup(self, backup: Manifest, sources: SegmentSources) -> RowCopier:
         """Place the shards of `backup` on the current workers, and send them its files."""

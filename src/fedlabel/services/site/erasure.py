@@ -23,7 +23,7 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     update_assignments,
 )
-from fedlabel.services.site.held_out import remove_held_out_rows
+from fedlabel.services.site.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.erased_units import (
@@ -31,8 +31,10 @@ from fedlabel.services.worker.erased_units import (
     OPEN_ERASURE_PREFIX,
     list_erased_units,
 )
+from fedlabel.services.worker.frame_registry import add_index_part, read_group_links
 from fedlabel.services.worker.manifest import REPLICA_COUNT
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.pool.frame_index import build_index, hash_frame_ids
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 from fedlabel.storage.store.log_redaction import redact_log
@@ -114,9 +116,12 @@ class Eraser:
         if not await self._store.get(_format_key(OPEN_ERASURE_PREFIX, unit)):
             files, errors = await self._pool.locate_frames([unit])
             frames = await self._list_frames([unit], files)
-            if not frames and len(errors) < REPLICA_COUNT:
+            is_held = frames or await self._list_linked_units([unit], frames)
+            test_units = (await read_held_out(self._store)).units
+            if not is_held and unit not in test_units and len(errors) < REPLICA_COUNT:
                 raise NotFoundError("this site holds no frame and no label with that id")
             await self._open_erasures([unit], frames, operator, now)
+            await self._open_linked_erasures([unit], frames)
         return await self.get_erasure(unit)
 
     async def repeat_erasures(self, now: float) -> None:
@@ -170,6 +175,25 @@ class Eraser:
         pool_frames = [frame for frames in files.values() for frame in frames]
         return pool_frames + [assignment.frame for assignment in assignments]
 
+    async def _list_linked_units(self, units: Sequence[int], frames: Sequence[Frame]) -> list[int]:
+        """Return the unerased units of the frames of `units` that were imported without a group."""
+        links = await read_group_links(self._store)
+        linked = links[np.isin(links[:, 0], np.array(units, np.uint64)), 1]
+        # Earlier releases stored no link, and kept such a frame in both units.
+        linked = np.union1d(linked, hash_frame_ids([frame.frame_id for frame in frames]))
+        found = await read_assignments(
+            self._store, list(map(format_assignment_id, linked.tolist()))
+        )
+        return sorted({item.frame.unit for item in found if item.state != "erased"} - set(units))
+
+    async def _open_linked_erasures(self, units: Sequence[int], frames: Sequence[Frame]) -> bool:
+        """Return whether `units` had unerased linked units."""
+        if linked := await self._list_linked_units(units, frames):
+            request = await self.get_erasure(units[0])
+            frames = await self._list_frames(linked, {})
+            await self._open_erasures(linked, frames, request.requested_by, request.requested_at)
+        return bool(linked)
+
     async def _open_erasures(
         self, units: Sequence[int], frames: Sequence[Frame], operator: str, now: float
     ) -> None:
@@ -186,7 +210,8 @@ class Eraser:
         await self._pool.exchange_units()
 
     async def _erase_records(self, units: Sequence[int], frames: Sequence[Frame]) -> None:
-        await remove_held_out_rows(self._store, [*frames, *map(_create_empty_frame, units)])
+        await add_index_part(self._store, build_index(frames))
+        await remove_held_out_rows(self._store, units)
         assignment_ids = list(map(format_assignment_id, units))
         await update_assignments(self._store, assignment_ids, _create_tombstone)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})
@@ -194,10 +219,12 @@ class Eraser:
     async def _clean_workers(self, units: Sequence[int]) -> None:
         await self._pool.exchange_units()  # It fences uploads, so it must precede the last search.
         files, errors = await self._pool.locate_frames(units)
-        await self._erase_records(units, await self._list_frames(units, files))
+        frames = await self._list_frames(units, files)
+        await self._erase_records(units, frames)
+        has_links = await self._open_linked_erasures(units, frames)
         await self._pool.rewrite_files(list(files), units)
         _check_workers(errors)
-        await self._update_erasures(units, stage="workers" if files else "servers")
+        await self._update_erasures(units, stage="workers" if files or has_links else "servers")
 
     async def _confirm_server(self, erasure: Erasure) -> None:
         """Record that this server's disk holds no frame of the unit."""
@@ -215,7 +242,11 @@ class Eraser:
     async def _clean_store(self, units: Sequence[int]) -> None:
         await redact_frames(self._store, set(units))
         await purge_history(self._config)
-        await self._update_erasures(units, stage="done")
+        items = iterate_items(self._store, OPEN_ERASURE_PREFIX)
+        pending = {codec.decode(item.value, Erasure).unit async for item in items} - set(units)
+        links = (await read_group_links(self._store)).tolist()
+        waiting = {group for group, unit in links if unit in pending}
+        await self._update_erasures(sorted(set(units) - waiting), stage="done")
 
     async def _update_erasures(self, units: Sequence[int], **changes: object) -> None:
         for unit in units:

@@ -8,7 +8,9 @@ import numpy as np
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
-from fedlabel.storage.pool.interface import Frame
+from fedlabel.services.worker.frame_registry import read_frame_index
+from fedlabel.storage.pool.frame_index import FrameIndex
+from fedlabel.storage.pool.hashing import hash_vectors
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 
@@ -23,6 +25,12 @@ class HeldOutSet(msgspec.Struct, frozen=True):
 
     def select_rows(self, mask: np.ndarray) -> "HeldOutSet":
         return HeldOutSet(*(column[mask] for column in msgspec.structs.astuple(self)))
+
+    def mask_units(self, units: np.ndarray, index: FrameIndex) -> np.ndarray:
+        """Return which rows belong to `units`, by their group, or by an id or vector in `index`."""
+        fingerprints = index.fingerprints[np.isin(index.units, units)]
+        mask = np.isin(self.units, np.concatenate([units, fingerprints]))
+        return np.asarray(mask | np.isin(hash_vectors(self.features), fingerprints))
 
 
 async def _read_value(store: Store, item: Item | None) -> HeldOutSet:
@@ -50,7 +58,7 @@ async def read_held_out(store: Store) -> HeldOutSet:
 async def write_held_out(store: Store, held_out: HeldOutSet) -> None:
     """Replace the test file, without the rows of erased units."""
     item = await store.get(HELD_OUT_KEY)
-    is_kept = ~np.isin(held_out.units, await list_erased_units(store))
+    is_kept = ~held_out.mask_units(await list_erased_units(store), await read_frame_index(store))
     blob = await _replace_value(store, item, held_out.select_rows(is_kept))
     old_prefix = codec.decode(item.value, Blob).chunk_prefix if item else ""
     if old_prefix not in ("", blob.chunk_prefix):
@@ -65,19 +73,12 @@ async def _delete_unused_chunks(store: Store, chunk_prefix: str) -> None:
         await store.commit({HELD_OUT_KEY: item.revision}, dict.fromkeys(keys))
 
 
-async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
-    """Remove the rows with the unit or the features of one of `frames`, and unused chunks."""
+async def remove_held_out_rows(store: Store, units: Sequence[int]) -> None:
+    """Remove the rows of `units`, whose frames must be in the frame index, and unused chunks."""
     item = await store.get(HELD_OUT_KEY)
     held_out = await _read_value(store, item)
-    units, vectors = (
-        {frame.unit for frame in frames},
-        {frame.features.tobytes() for frame in frames},
-    )
-    is_kept = [
-        unit not in units and row.tobytes() not in vectors
-        for unit, row in zip(held_out.units.tolist(), held_out.features, strict=True)
-    ]
+    is_kept = ~held_out.mask_units(np.array(units, np.uint64), await read_frame_index(store))
     blob = codec.decode(item.value, Blob) if item else Blob()
     if not all(is_kept):
-        blob = await _replace_value(store, item, held_out.select_rows(np.array(is_kept)))
+        blob = await _replace_value(store, item, held_out.select_rows(is_kept))
     await delete_chunks(store, _CHUNK_PREFIX, blob.chunk_prefix)

@@ -3,12 +3,16 @@
 An import takes the site's import lock, writes its records in their final form, and then writes its
 commit key. Until then readers ignore the records, so a failure needs no write to leave nothing
 behind, and a success needs no further space. See journal/atomic-imports.md.
+
+Open picks are the exception: they leave the queue only after the commit. The barrier may observe
+the queue at any time, so a rollback could not return them to it.
 """
 
 import asyncio
+import contextlib
 import secrets
-from collections.abc import Mapping, Sequence
-from typing import Literal, NoReturn
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from typing import Literal, NamedTuple, NoReturn
 
 import msgspec
 import numpy as np
@@ -35,17 +39,31 @@ from fedlabel.services.site.assignments import (
 )
 from fedlabel.services.site.cancellation import record_failed_import
 from fedlabel.services.site.corrections import Correction, apply_correction
+from fedlabel.services.site.frame_lookup import backfill_frame_index
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.endpoints import WritePolicy
+from fedlabel.services.worker.frame_registry import (
+    PENDING_INDEX_KEY,
+    VERSION_KEY,
+    delete_part_chunks,
+    format_part_key,
+    read_index_revision,
+    write_part_chunks,
+)
+from fedlabel.storage.pool.frame_index import FrameIndex
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.storage.store.interface import ABSENT, Item, Store
+from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 
 _LOCK_KEY = "labeling/open_import/lock"
 IMPORT_WRITE_POLICY = WritePolicy(f"{IMPORT_COMMIT_PREFIX}*", _LOCK_KEY)
 _UNITS_KEY = "labeling/open_import/units"
 """The units that a rollback has to visit."""
+_PICK_PREFIX = "labeling/open_import/picks/"
+"""By import, the frame and label of each open pick, until they are applied after the commit."""
 _HEARTBEAT_KEY = "labeling/open_import/heartbeat"
 _RELEASE_WRITES: Mapping[str, bytes | None] = dict.fromkeys([_LOCK_KEY, _UNITS_KEY, _HEARTBEAT_KEY])
+_INDEX_RELEASE_WRITES = {PENDING_INDEX_KEY: None, VERSION_KEY: b""}
+_STALL_MESSAGE = "the import stalled and was rolled back; retry it"
 _HEARTBEAT_SECONDS = 0.5
 LOCK_TIMEOUT_SECONDS = 3.0
 """An import without a heartbeat for this long is rolled back. Safety does not depend on it."""
@@ -57,11 +75,26 @@ class _OpenImport(msgspec.Struct, frozen=True):
     import_id: int
     counts: LabelingCounts
     """From before the import. Counting keys would include its uncommitted records."""
+    defers_picks: bool = False
+    """False if an earlier release, which removed picks before the commit, opened the import."""
 
 
-def is_contradicted(stored: Assignment, frame: Frame, label: int) -> bool:
-    """A normal frame does not contradict a defect in another frame of its group."""
-    is_decisive = label > 0 or frame.frame_id == stored.frame.frame_id
+class StaleLookupError(UnavailableError):
+    """An upload or another import has added frames since the file's rows were resolved."""
+
+
+class ImportSource(NamedTuple):
+    """The file of an import, as it was resolved at `index_revision` of the frame registry."""
+
+    frame_ids: Collection[str]
+    new_index: FrameIndex
+    index_revision: int
+    is_current: Callable[[], Awaitable[bool]]
+
+
+def is_contradicted(stored: Assignment, label: int, frame_ids: Collection[str]) -> bool:
+    """Normal rows with `frame_ids` do not contradict a defect in another frame of their group."""
+    is_decisive = label > 0 or stored.frame.frame_id in frame_ids
     return stored.state in ANSWERED_STATES and stored.label != label and is_decisive
 
 
@@ -73,37 +106,40 @@ class LabelImporter:
         self._local_lock = asyncio.Lock()
 
     async def import_labels(
-        self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction]
+        self,
+        labeled_frames: Sequence[tuple[Frame, int]],
+        corrections: Sequence[Correction],
+        source: ImportSource | None = None,
     ) -> int:
         """Return the number of `labeled_frames` whose unit had no answer."""
         import_id = 1 + secrets.randbits(62)
         rows = {format_assignment_id(row[0].unit): row for row in reversed(labeled_frames)}
+        frame_ids = source.frame_ids if source else {row[0].frame_id for row in labeled_frames}
         corrections_by_id = {correction.assignment_id: correction for correction in corrections}
         is_created: dict[str, bool] = {}
+        pick_ids: set[str] = set()
 
         def stage_record(assignment_id: str, old: Assignment | None) -> Assignment | None:
             if old and (correction := corrections_by_id.get(assignment_id)):
                 new = apply_correction(old, correction)
                 return replace(new, import_id=import_id) if new else None
             frame, label = rows[assignment_id]
-            old = old or Assignment(assignment_id, frame, "queued")
-            is_created[assignment_id] = old.state in UNANSWERED_STATES or old.import_id == import_id
-            if is_created[assignment_id]:
-                return replace(old, frame=frame, state="labeled", label=label, import_id=import_id)
-            if not is_contradicted(old, frame, label):
+            if old and old.state in ("queued", "claimed"):
+                pick_ids.add(assignment_id)
+                is_created[assignment_id] = True
                 return None
-            if old.round_index is None:
+            old = old or Assignment(assignment_id, frame, "queued")
+            if is_contradicted(old, label, frame_ids) and not _is_expert_answer(old):
                 raise ConflictError(
                     f"nothing was imported, because frame_id {frame.frame_id!r} got another "
                     "answer during the import; repeat the import"
                 )
-            # The expert has answered meanwhile. A failure would count as a cancellation.
-            is_created[assignment_id], time = True, old.claimed_at or 0
-            new = apply_correction(old, Correction(assignment_id, label, "import", time, frame))
-            return new and replace(new, import_id=import_id)
+            new = _apply_label(old, frame, label, import_id, frame_ids)
+            is_created[assignment_id] = new is not None or old.import_id == import_id
+            return new
 
         assignment_ids = sorted(rows.keys() | corrections_by_id.keys())
-        if not assignment_ids:
+        if not (assignment_ids or (source and len(source.new_index.units))):
             return 0
         async with self._local_lock:
             lock = await self._acquire_lock(import_id, assignment_ids)
@@ -111,8 +147,22 @@ class LabelImporter:
                 run_periodically("an import's heartbeat", self._send_heartbeat, _HEARTBEAT_SECONDS)
             )
             try:
+                writes = await self._stage_index(import_id, lock, source) if source else {}
                 await update_assignments(self._store, assignment_ids, stage_record, lock)
-                await self._commit_import(import_id, lock)
+                for pick_id in sorted(pick_ids):
+                    key = f"{_PICK_PREFIX}{import_id}/{pick_id}"
+                    await self._write_fenced(lock, {key: codec.encode(rows[pick_id])})
+                await self._commit_import(
+                    import_id, lock, writes if pick_ids else {**writes, **_RELEASE_WRITES}
+                )
+                if pick_ids:
+                    with contextlib.suppress(UnavailableError):  # Recovery completes the import.
+                        await self._apply_picks(import_id)
+                        await self._release_lock(import_id, lock, {})
+            except (ConflictError, StaleLookupError):
+                with contextlib.suppress(UnavailableError):
+                    await self._recover_import(lock)
+                raise
             finally:
                 heartbeats.cancel()
         return sum(is_created.values())
@@ -129,10 +179,13 @@ class LabelImporter:
         )
 
     async def run_recovery(self) -> NoReturn:
-        """Roll back failed imports until cancelled."""
-        await run_periodically(
-            "rolling back an import", self.wait_until_idle, _RECOVERY_INTERVAL_SECONDS
-        )
+        """Roll back or complete interrupted imports until cancelled."""
+
+        async def recover_store() -> None:
+            await self.wait_until_idle()
+            await backfill_frame_index(self._store)
+
+        await run_periodically("rolling back an import", recover_store, _RECOVERY_INTERVAL_SECONDS)
 
     async def wait_until_idle(self) -> None:
         """Return once no import is open. One whose heartbeat has stopped is rolled back."""
@@ -145,7 +198,7 @@ class LabelImporter:
             if (lock, heartbeat) != observed:
                 observed, deadline = (lock, heartbeat), get_time() + LOCK_TIMEOUT_SECONDS
             if get_time() >= deadline:
-                await self._roll_back_import(lock)
+                await self._recover_import(lock)
             else:
                 await asyncio.sleep(_POLL_SECONDS)
 
@@ -153,7 +206,7 @@ class LabelImporter:
         units = np.array([int(assignment_id, 16) for assignment_id in assignment_ids], np.uint64)
         while True:
             await self.wait_until_idle()
-            value = codec.encode(_OpenImport(import_id, await self.get_counts()))
+            value = codec.encode(_OpenImport(import_id, await self.get_counts(), True))
             writes = {_LOCK_KEY: value, _UNITS_KEY: codec.encode(units)}
             if revision := await self._store.commit({_LOCK_KEY: ABSENT}, writes):
                 return Item(_LOCK_KEY, value, revision)
@@ -161,21 +214,55 @@ class LabelImporter:
     async def _send_heartbeat(self) -> None:
         await self._store.commit({}, {_HEARTBEAT_KEY: b""})
 
-    async def _commit_import(self, import_id: int, lock: Item) -> None:
+    async def _write_fenced(self, lock: Item, writes: Mapping[str, bytes | None]) -> None:
+        if not await self._store.commit({_LOCK_KEY: lock.revision}, writes):
+            raise UnavailableError(_STALL_MESSAGE)
+
+    async def _stage_index(
+        self, import_id: int, lock: Item, source: ImportSource
+    ) -> dict[str, bytes | None]:
+        """Block uploads of the new frames, and return the writes that commit their index."""
+        if not len(source.new_index.units):
+            return {}
+        if await read_index_revision(self._store) == source.index_revision:
+            value = await write_part_chunks(self._store, str(import_id), source.new_index)
+            await self._write_fenced(lock, {PENDING_INDEX_KEY: value, VERSION_KEY: b""})
+            if await source.is_current():
+                return {format_part_key(str(import_id)): value, **_INDEX_RELEASE_WRITES}
+        raise StaleLookupError("the import conflicted with uploads or other imports; retry it")
+
+    async def _apply_picks(self, import_id: int) -> None:
+        prefix = f"{_PICK_PREFIX}{import_id}/"
+        rows = {
+            item.key.removeprefix(prefix): codec.decode(item.value, tuple[Frame, int])
+            async for item in iterate_items(self._store, prefix)
+        }
+
+        def label_pick(assignment_id: str, old: Assignment | None) -> Assignment | None:
+            frame, label = rows[assignment_id]
+            return old and _apply_label(old, frame, label, import_id, {frame.frame_id})
+
+        await update_assignments(self._store, list(rows), label_pick)
+
+    async def _commit_import(
+        self, import_id: int, lock: Item, writes: Mapping[str, bytes | None]
+    ) -> None:
         expected = {_LOCK_KEY: lock.revision, **WRITE_GUARDS}
         key = format_import_key(import_id)
         try:
-            is_committed = bool(await self._store.commit(expected, {key: b"", **_RELEASE_WRITES}))
+            is_committed = bool(await self._store.commit(expected, {key: b"", **writes}))
         except UnavailableError:
             # etcd reports an error for the transaction that exceeds its quota, but applies it.
             if not (is_committed := bool(await self._store.get(key))):
                 raise
         if not is_committed:
             check_guards(*await self._store.get_many([*WRITE_GUARDS]))
-            raise UnavailableError("the import stalled and was rolled back; retry it")
+            raise UnavailableError(_STALL_MESSAGE)
 
-    async def _roll_back_import(self, stale_lock: Item) -> None:
-        import_id = codec.decode(stale_lock.value, _OpenImport).import_id
+    async def _recover_import(self, stale_lock: Item) -> None:
+        """Complete the import if it has committed, and otherwise roll it back."""
+        stale_import = codec.decode(stale_lock.value, _OpenImport)
+        import_id = stale_import.import_id
 
         def revert_record(_: str, old: Assignment | None) -> Assignment | Literal["delete"] | None:
             if old is None or old.import_id != import_id:
@@ -188,10 +275,41 @@ class LabelImporter:
         )
         if revision is None or (units_item := await self._store.get(_UNITS_KEY)) is None:
             return
+        if await self._store.get(format_import_key(import_id)):
+            await self._apply_picks(import_id)
+            await self._release_lock(import_id, stale_lock, {})
+            return
         units = codec.decode(units_item.value, np.ndarray).tolist()
         assignment_ids = list(map(format_assignment_id, units))
-        await record_failed_import(self._store, await read_assignments(self._store, assignment_ids))
+        if not stale_import.defers_picks:
+            records = await read_assignments(self._store, assignment_ids)
+            await record_failed_import(self._store, records)
         await update_assignments(self._store, assignment_ids, revert_record)
-        # A concurrent rollback of the same import may have rewritten the lock again.
-        if (lock := await self._store.get(_LOCK_KEY)) and lock.value == stale_lock.value:
-            await self._store.commit({_LOCK_KEY: lock.revision}, _RELEASE_WRITES)
+        await delete_part_chunks(self._store, str(import_id))
+        await self._release_lock(import_id, stale_lock, _INDEX_RELEASE_WRITES)
+
+    async def _release_lock(
+        self, import_id: int, own_lock: Item, writes: Mapping[str, bytes | None]
+    ) -> None:
+        prefix = f"{_PICK_PREFIX}{import_id}/"
+        await self._store.delete_range(prefix, f"{prefix}~")
+        # A concurrent recovery of the same import may have rewritten the lock again.
+        if (lock := await self._store.get(_LOCK_KEY)) and lock.value == own_lock.value:
+            await self._store.commit({_LOCK_KEY: lock.revision}, {**writes, **_RELEASE_WRITES})
+
+
+def _is_expert_answer(stored: Assignment) -> bool:
+    return stored.round_index is not None and not stored.import_id and not stored.history
+
+
+def _apply_label(
+    old: Assignment, frame: Frame, label: int, import_id: int, frame_ids: Collection[str]
+) -> Assignment | None:
+    """Label `old` if it is unanswered, or correct an answer that its expert gave meanwhile."""
+    if old.state in UNANSWERED_STATES:
+        return replace(old, frame=frame, state="labeled", label=label, import_id=import_id)
+    if not (_is_expert_answer(old) and is_contradicted(old, label, frame_ids)):
+        return None
+    correction = Correction(old.assignment_id, label, "import", old.claimed_at or 0, frame)
+    new = apply_correction(old, correction)
+    return new and replace(new, import_id=import_id)

@@ -12,6 +12,7 @@ import pyarrow as pa
 from numba import int64, uint64
 
 from fedlabel.storage.pool.compiler import compile_kernel, declare_input
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex
 from fedlabel.storage.pool.hash_segment import NO_HASHES
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units, hash_vectors, match_sorted
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
@@ -93,20 +94,38 @@ def concatenate_results(results: Sequence[ProbeResult]) -> ProbeResult:
 class Upload:
     """A hashed batch. A row is a duplicate if its id or vector is stored or in an earlier row.
 
-    So is every row of the sorted `erased_units`.
+    So is every row of the sorted `erased_units`. A row whose id is in `index` belongs to the unit
+    that it has there, and one with only its vector in `index` is a duplicate.
     """
 
     def __init__(
-        self, batch: FrameBatch, shard_count: int, erased_units: np.ndarray = NO_HASHES
+        self,
+        batch: FrameBatch,
+        shard_count: int,
+        erased_units: np.ndarray = NO_HASHES,
+        index: FrameIndex = EMPTY_INDEX,
     ) -> None:
         self._batch = batch
         self._frame_ids = _convert_text(batch.frame_ids, len(batch))
         self._group_ids = _convert_text(batch.group_ids, len(batch))
         self._image_uris = _convert_text(batch.image_uris, len(batch))
         frame_hashes = hash_text(self._frame_ids, Domain.FRAME_ID)
-        self._row_units = hash_units(frame_hashes, self._group_ids)
+        file_units = hash_units(frame_hashes, self._group_ids)
+        vector_hashes = hash_vectors(batch.features)
+        id_rows, id_units = index.find_units(frame_hashes)
+        vector_rows, vector_units = index.find_units(vector_hashes)
+        self._row_units = file_units.copy()
+        self._row_units[vector_rows] = vector_units
+        self._row_units[id_rows] = id_units
+        moved_rows = np.flatnonzero(self._row_units != file_units)
+        links = np.stack([file_units[moved_rows], self._row_units[moved_rows]], axis=1)
+        self.group_links = links[index.find_units(links[:, 1])[0]]
+        """The file's unit and the stored unit of each frame that was imported without a group."""
+        self._dropped_rows = np.union1d(
+            np.setdiff1d(vector_rows, id_rows), moved_rows[np.isin(links[:, 0], erased_units)]
+        )
         self._units = _DistinctHashes(self._row_units, shard_count)
-        fingerprints = np.concatenate([frame_hashes, hash_vectors(batch.features)])
+        fingerprints = np.concatenate([frame_hashes, vector_hashes])
         self._fingerprints = _DistinctHashes(fingerprints, shard_count)
         self._erased_indices = match_sorted(self._units.values, erased_units)[1]
         self._shard_count = shard_count
@@ -126,10 +145,12 @@ class Upload:
         """`result` answers `probe`, against all uploads before `sequence`."""
         fingerprints, indices = self._fingerprints, self._units.stable_order
         added = fingerprints.values
-        if result.is_known.any() or fingerprints.is_repeat.any() or len(self._erased_indices):
+        has_exclusions = len(self._erased_indices) or len(self._dropped_rows)
+        if result.is_known.any() or fingerprints.is_repeat.any() or has_exclusions:
             is_duplicate = result.is_known[fingerprints.inverse] | fingerprints.is_repeat
             is_accepted = ~np.logical_or(*is_duplicate.reshape(2, len(self._batch)))
             is_accepted &= ~np.isin(self._units.inverse, self._erased_indices)
+            is_accepted[self._dropped_rows] = False
             is_added = np.zeros(len(added), bool)
             is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
             added, indices = added[is_added], indices[is_accepted[indices]]

@@ -1,6 +1,8 @@
 """Imports of existing labels from a file."""
 
 import asyncio
+import contextlib
+import functools
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -10,25 +12,39 @@ from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.assignments import (
     UNANSWERED_STATES,
+    WRITE_GUARDS,
     Assignment,
+    check_guards,
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.corrections import Correction, classify_training, find_by_frame_ids
+from fedlabel.services.site.corrections import Correction, classify_training
+from fedlabel.services.site.frame_lookup import (
+    backfill_frame_index,
+    is_lookup_current,
+    look_up_frames,
+)
 from fedlabel.services.site.import_guard import check_against_model
 from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.site.import_rows import select_unit_labels
-from fedlabel.services.site.imports import IMPORT_WRITE_POLICY, is_contradicted
+from fedlabel.services.site.imports import (
+    IMPORT_WRITE_POLICY,
+    ImportSource,
+    StaleLookupError,
+    is_contradicted,
+)
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
 from fedlabel.services.web.fencing import get_request_fence
+from fedlabel.services.worker.frame_registry import read_index_revision
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
 
 MAX_LABEL_FILE_BYTES = 256 * 1024**2
 MAX_LABEL_FILE_ROW_COUNT = 50_000
+_MAX_RETRY_COUNT = 8
 
 
 class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -60,17 +76,30 @@ class ImportApi(SiteApi):
         features in the file. Gives 409 for a label that differs from a stored answer, unless
         `replace` is set, and for a file that contradicts the model, unless `confirm` is set.
         """
+        batch, labels = await read_label_file(self._services, upload, require_features=False)
+        await backfill_frame_index(self._services.store)
+        for _ in range(_MAX_RETRY_COUNT):
+            with contextlib.suppress(StaleLookupError):
+                return await self._import_batch(account, batch, labels, replace, confirm)
+        return await self._import_batch(account, batch, labels, replace, confirm)
+
+    async def _import_batch(
+        self, account: Account, batch: FrameBatch, labels: list[int], replace: bool, confirm: bool
+    ) -> LabelImportResult:
         services = self._services
-        classes = services.get_federation().classes
-        batch, labels = await read_label_file(services, upload, require_features=False)
-        known_frames = await self._find_frames(batch)
-        rows = await asyncio.to_thread(select_unit_labels, batch, labels, known_frames, classes)
+        classes, frame_ids = services.get_federation().classes, set(batch.frame_ids.to_pylist())
+        check_guards(*await services.store.get_many(list(WRITE_GUARDS)))
+        revision = await read_index_revision(services.store)
+        lookup = await look_up_frames(services.store, services.pool, batch)
+        rows, index = await asyncio.to_thread(select_unit_labels, batch, labels, lookup, classes)
+        is_current = functools.partial(is_lookup_current, services.pool, lookup)
+        source = ImportSource(frame_ids, index, revision, is_current)
         rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
         stored = await read_assignments(services.store, list(rows_by_id))
         changed = [
             (item, *rows_by_id[item.assignment_id])
             for item in stored
-            if is_contradicted(item, *rows_by_id[item.assignment_id])
+            if is_contradicted(item, rows_by_id[item.assignment_id][1], frame_ids)
         ]
         if get_request_fence().is_repeat:
             changed = []  # These answers are newer than the attempt that imported the file.
@@ -88,7 +117,7 @@ class ImportApi(SiteApi):
             Correction(item.assignment_id, label, account.name, now, frame)
             for item, frame, label in changed
         ]
-        imported_count = await services.queue.import_labels(new_rows, corrections)
+        imported_count = await services.queue.importer.import_labels(new_rows, corrections, source)
         duplicate_count = len(batch) - imported_count - len(changed)
         labeled = [row[0] for row in changed] + [
             item for item in stored if item.state == "cancelled"
@@ -103,16 +132,6 @@ class ImportApi(SiteApi):
             untrainable_count if replace or untrainable_count else None,
             list(batch.ignored_columns),
         )
-
-    async def _find_frames(self, batch: FrameBatch) -> list[Frame]:
-        """Return the frames of `batch` that the pool holds, or else an assignment."""
-        frame_ids = batch.frame_ids.to_pylist()
-        frames = await self._services.pool.find_frames(frame_ids)
-        if batch.group_ids is not None and batch.features.shape[1]:
-            return frames
-        missing_ids = set(frame_ids) - {frame.frame_id for frame in frames}
-        assignments = await find_by_frame_ids(self._services.store, missing_ids)
-        return frames + [assignment.frame for assignment in assignments]
 
 
 async def read_label_file(

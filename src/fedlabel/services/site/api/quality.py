@@ -7,12 +7,11 @@ import numpy as np
 from fedlabel.errors import TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
 from fedlabel.services.site.api.services import SiteApi
+from fedlabel.services.site.frame_lookup import hash_batch
 from fedlabel.services.site.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
 from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
-from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units
-from fedlabel.storage.pool.text import TextColumn
 
 MAX_TEST_VALUE_COUNT = 8_000_000
 
@@ -32,10 +31,7 @@ class QualityApi(SiteApi):
         if batch.features.size > MAX_TEST_VALUE_COUNT:
             max_row_count = MAX_TEST_VALUE_COUNT // batch.features.shape[1]
             raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
-        units = hash_text(TextColumn.from_strings(batch.frame_ids.to_pylist()), Domain.FRAME_ID)
-        if batch.group_ids is not None:
-            group_ids = batch.group_ids.fill_null("").to_pylist()
-            units = hash_units(units, TextColumn.from_strings(group_ids))
+        units = hash_batch(batch).units
         held_out = HeldOutSet(units, batch.features.astype(np.float32), np.array(labels, np.int64))
         await write_held_out(self._services.store, held_out)
         return await self._services.monitor.refresh_report()

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from fedlabel.errors import UnavailableError
 from fedlabel.services.web.concurrency import GroupCommit, discard_result, run_inline
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
+from fedlabel.services.worker.client.upload_index import IndexCache, StaleIndexError
 from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
 from fedlabel.services.worker.manifest import Manifest, ManifestStore, Precondition
 from fedlabel.services.worker.messages import ProbeQuery
@@ -124,12 +125,18 @@ def _split_result(batches: Sequence[FrameBatch], indices: np.ndarray) -> list[In
 
 class Ingestor:
     def __init__(
-        self, server_name: str, manifests: ManifestStore, reader: ShardReader, writer: SegmentWriter
+        self,
+        server_name: str,
+        manifests: ManifestStore,
+        reader: ShardReader,
+        writer: SegmentWriter,
+        indexes: IndexCache,
     ) -> None:
         self._server_name = server_name
         self._manifests = manifests
         self._reader = reader
         self._writer = writer
+        self._indexes = indexes
         self._builders = ThreadPoolExecutor(BUILDER_THREAD_COUNT, "build")
         self._batch_slots = asyncio.Semaphore(MAX_PENDING_BATCH_COUNT)
         self._attempts: list[_Attempt] = []
@@ -168,6 +175,17 @@ class Ingestor:
         finally:
             _cancel_tasks(commits)
 
+    async def probe_hashes(self, hashes: Probe) -> ProbeResult:
+        _, results = await self._probe_parts(await self._manifests.read(), hashes)
+        return concatenate_results(results)
+
+    async def _probe_parts(
+        self, manifest: Manifest, hashes: Probe
+    ) -> tuple[list[Probe], list[ProbeResult]]:
+        probes = _split_probe(hashes, _count_parts(manifest))
+        read = ShardRead(len(probes), dict(enumerate(map(ProbeQuery, probes))), ProbeResult)
+        return probes, await self._reader.read_all_shards(manifest, read)
+
     async def add_segments(
         self, hashes: Probe, build_segment: Callable[[Probe, ProbeResult, int], Segment | None]
     ) -> ProbeResult:
@@ -177,9 +195,7 @@ class Ingestor:
         """
         for _ in range(MAX_ATTEMPT_COUNT):
             manifest = await self._wait_for_priority()
-            probes = _split_probe(hashes, _count_parts(manifest))
-            read = ShardRead(len(probes), dict(enumerate(map(ProbeQuery, probes))), ProbeResult)
-            results = await self._reader.read_all_shards(manifest, read)
+            probes, results = await self._probe_parts(manifest, hashes)
             writes = []
             for part, (probe, result) in enumerate(zip(probes, results, strict=True)):
                 if segment := build_segment(probe, result, manifest.sequence + 1):
@@ -205,6 +221,8 @@ class Ingestor:
                 if result is not None:
                     attempt.is_committed = True
                     return result
+            except StaleIndexError:
+                continue
             finally:
                 self._attempts.remove(attempt)
                 attempt.is_deduplicated.set()
@@ -238,7 +256,10 @@ class Ingestor:
         # For a small batch, the switch to a thread takes longer than the step.
         run_step = run_inline if _is_small([batch]) else self._run_in_thread
         erased_units = await self._manifests.read_erased_units(manifest)
-        upload = await run_step(lambda: Upload(batch, _count_parts(manifest), erased_units))
+        snapshot, part_count = await self._indexes.read_snapshot(), _count_parts(manifest)
+        upload = await run_step(lambda: Upload(batch, part_count, erased_units, snapshot.index))
+        await snapshot.register_upload(upload)
+        precondition = functools.partial(snapshot.check_revision, precondition)
         results = await self._probe_upload(manifest, upload)
         predecessors = await _find_predecessors(earlier, manifest)
         pending = list(predecessors.values())

@@ -19,6 +19,7 @@ from fedlabel.services.worker.client.maintenance import Maintenance
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.remote_scan import RemoteScan
 from fedlabel.services.worker.client.status import PoolStatus, describe_pool
+from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import ManifestStore, Precondition
 from fedlabel.services.worker.messages import CountQuery, DefectQuery, FindQuery, Query, SampleQuery
@@ -30,7 +31,7 @@ from fedlabel.storage.node.worker_list import watch_workers
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
-from fedlabel.storage.pool.lookup import Probe
+from fedlabel.storage.pool.lookup import Probe, ProbeResult
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 
@@ -52,7 +53,9 @@ class WorkerPool:
         hints = SegmentStorage(config.data_directory)
         self.eraser = PoolEraser(config, links, self._manifests, hints)
         writer = SegmentWriter(links, hints)
-        self._ingestor = Ingestor(config.name, self._manifests, self._reader, writer)
+        self._ingestor = Ingestor(
+            config.name, self._manifests, self._reader, writer, IndexCache(store)
+        )
         self._maintenance = Maintenance(config.name, links, self._manifests, writer)
         self._last_coverage: float | None = None
 
@@ -68,6 +71,10 @@ class WorkerPool:
         build_segment = functools.partial(build_hash_segment, self._feature_count)
         result = await self._ingestor.add_segments(Probe(NO_HASHES, units), build_segment)
         return result.unit_sequences
+
+    async def probe_hashes(self, hashes: Probe) -> ProbeResult:
+        """Return which of `hashes` any upload has stored. Every shard must be reachable."""
+        return await self._ingestor.probe_hashes(hashes)
 
     async def get_sequence(self) -> int:
         return (await self._manifests.read()).sequence

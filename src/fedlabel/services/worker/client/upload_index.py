@@ -1,0 +1,61 @@
+"""Applies the frame registry to uploads, and fences those that an import has outdated."""
+
+import asyncio
+from collections.abc import Mapping
+
+from fedlabel.errors import UnavailableError
+from fedlabel.services.worker.frame_registry import (
+    VERSION_KEY,
+    add_group_links,
+    read_frame_index,
+    read_index_revision,
+    read_pending_index,
+)
+from fedlabel.services.worker.manifest import Precondition
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex
+from fedlabel.storage.pool.upload import Upload
+from fedlabel.storage.store.interface import ABSENT, Store
+
+
+class StaleIndexError(Exception):
+    """The registry has changed since the upload was prepared."""
+
+
+class IndexSnapshot:
+    """The frame registry at `revision`."""
+
+    def __init__(self, store: Store, revision: int, pending: FrameIndex, index: FrameIndex) -> None:
+        self.revision = revision
+        self.index = index
+        self._store = store
+        self._pending = pending
+
+    async def register_upload(self, upload: Upload) -> None:
+        """Refuse frames of an uncommitted import, and store the groups of imported frames."""
+        if len(self._pending.find_units(upload.probe.fingerprints)[0]):
+            raise UnavailableError("a label import with frames of this upload is running; retry")
+        await add_group_links(self._store, upload.group_links)
+
+    async def check_revision(self, precondition: Precondition | None) -> Mapping[str, int]:
+        """Extend `precondition` by the comparison of `revision`."""
+        if await read_index_revision(self._store) != self.revision:
+            raise StaleIndexError
+        return {**(await precondition() if precondition else {}), VERSION_KEY: self.revision}
+
+
+class IndexCache:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._snapshot = IndexSnapshot(store, ABSENT, EMPTY_INDEX, EMPTY_INDEX)
+        self._lock = asyncio.Lock()
+
+    async def read_snapshot(self) -> IndexSnapshot:
+        store = self._store
+        revision = await read_index_revision(store)
+        async with self._lock:
+            if revision != self._snapshot.revision:
+                pending = await read_pending_index(store)
+                self._snapshot = IndexSnapshot(
+                    store, revision, pending, await read_frame_index(store)
+                )
+            return self._snapshot
