@@ -1,11 +1,31 @@
-"""A frame has one unit, in any order of uploads, imports, test files and erasures."""
+"""A frame has one unit, in any order of uploads, imports, test files, erasure and expiry."""
+
+import asyncio
+import dataclasses
 
 import numpy as np
 import pytest
 
-from fedlabel.errors import ConflictError
+from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlabel.services.worker.client.pool_client import open_worker_pool
+from fedlabel.services.worker.manifest import ManifestStore
+from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
 from tests.support.cluster import FEATURE_COUNT
 from tests.support.sites import OperatedSite
+from tests.support.worker_site import wait_until_true
+
+FRAME_COUNT = 3
+OPERATIONS = [
+    "upload",
+    "upload",
+    "import",
+    "import",
+    "grouped_import",
+    "id_import",
+    "test",
+    "erase",
+]
 
 
 @pytest.fixture
@@ -43,31 +63,98 @@ def test_shared_shutter_frame_changes_no_other_group(client, tmp_path):
     assert [client.find_label(group_id=name)["label"] for name in "bc"] == ["normal", "hot_spot"]
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_any_order_of_operations_matches_the_reference_model(client, tmp_path, seed):
-    features, group_id = create_features(seed, 3), f"pack{seed}"
-    frame_ids, labels = [f"{group_id}-{row}" for row in range(3)], ["normal"] * 3
-    label_file = write_table(tmp_path / "labels.csv", features, frame_id=frame_ids, label=labels)
-    frame_file = write_table(
-        tmp_path / "frames.csv", features, frame_id=frame_ids, group_id=[group_id] * 3
-    )
-    generator, operations = np.random.default_rng(seed), ["upload", "import", "test"]
-    unit_count, label_count, is_erased = 0, 0, False
-    for operation in [
-        *generator.permutation(operations * 2),
-        "erase",
-        *generator.permutation(operations),
-    ]:
+def test_group_that_is_only_in_the_test_file_can_be_erased(client, tmp_path):
+    columns = {"frame_id": ["d0", "e0"], "group_id": ["d", "e"], "label": ["normal"] * 2}
+    client.set_test_file(write_table(tmp_path / "test.csv", create_features(102, 2), **columns))
+    client.start_erasure(group_id="d")
+    assert client.get_quality()["test_row_count"] == 1
+
+
+@dataclasses.dataclass
+class ReferenceGroup:
+    """The expected state of a group whose files all have the same `FRAME_COUNT` frames."""
+
+    unit_count: int = 0
+    is_group_known: bool = False
+    was_uploaded: bool = False
+    is_pooled: bool = False
+    is_labeled: bool = False
+    is_erased: bool = False
+
+    def get_label_count(self):
+        return self.unit_count * (self.is_labeled and not self.is_erased)
+
+    def apply_operation(self, operation):
+        """Return the count in the reply to `operation`, or the type of its error."""
+        is_held, label_count = self.is_pooled or self.is_labeled, self.get_label_count()
+        if operation == "test":
+            return 0 if self.is_erased else FRAME_COUNT
+        if operation == "erase":
+            self.is_erased |= is_held and self.is_group_known
+            return None if self.is_erased else NotFoundError
+        if self.is_erased:
+            return 0
+        if operation == "id_import" and not is_held:
+            return InvalidInputError
+        if operation == "import" and self.was_uploaded and not is_held:
+            return ConflictError
+        self.unit_count = self.unit_count or (FRAME_COUNT if operation == "import" else 1)
+        self.is_group_known |= operation in ("upload", "grouped_import")
         if operation == "upload":
-            client.upload_frames(frame_file)
-            unit_count = unit_count or 1
-        elif operation == "import":
-            client.import_labels(label_file)
-            unit_count = unit_count or 3
-            label_count = 0 if is_erased else unit_count
-        elif operation == "test":
-            assert client.set_test_file(label_file)["test_row_count"] == (0 if is_erased else 3)
-        else:
-            client.start_erasure(group_id=group_id)
-            label_count, is_erased = 0, True
-        assert sum(item["frame_id"] in frame_ids for item in client.list_labels()) == label_count
+            is_new, self.was_uploaded = not self.was_uploaded, True
+            self.is_pooled |= is_new
+            return FRAME_COUNT * is_new
+        self.is_labeled = True
+        return self.get_label_count() - label_count
+
+
+def run_operation(client, path, index, operation):
+    group_id, features = f"pack{index}", create_features(index, FRAME_COUNT)
+    columns = {"frame_id": [f"{group_id}-{row}" for row in range(FRAME_COUNT)]}
+    if operation in ("upload", "grouped_import"):
+        columns["group_id"] = [group_id] * FRAME_COUNT
+    if operation != "upload":
+        columns["label"] = ["normal"] * FRAME_COUNT
+    write_table(path, features[:, :0] if operation == "id_import" else features, **columns)
+    try:
+        if operation == "upload":
+            return client.upload_frames(path)["accepted_count"]
+        if operation == "test":
+            return client.set_test_file(path)["test_row_count"]
+        if operation != "erase":
+            return client.import_labels(path)["imported_count"]
+        client.start_erasure(group_id=group_id)
+    except (ConflictError, InvalidInputError, NotFoundError) as error:
+        return type(error)
+    return None
+
+
+async def expire_pool(config):
+    """Expire every uploaded unit, and wait until compaction has deleted its rows."""
+    async with open_store(config) as store, open_worker_pool(config, store, FEATURE_COUNT) as pool:
+        await pool.expire_units(await pool.get_sequence() + 1)
+
+        async def is_empty():
+            manifest = await ManifestStore(store, dict).read()
+            return not any(item.row_count for shard in manifest.shards for item in shard.segments)
+
+        await wait_until_true(is_empty)
+
+
+def test_any_order_of_operations_matches_the_reference_model(running_cluster, client, tmp_path):
+    config = running_cluster.configs[running_cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]]
+    generator, groups = np.random.default_rng(0), [ReferenceGroup() for _ in range(24)]
+    orders = [generator.permutation(OPERATIONS).tolist() for _ in groups]
+    for step in range(len(OPERATIONS)):
+        if step in (2, 5):
+            asyncio.run(expire_pool(config))
+            groups = [dataclasses.replace(group, is_pooled=False) for group in groups]
+        for index, (group, order) in enumerate(zip(groups, orders, strict=True)):
+            actual = run_operation(client, tmp_path / "rows.csv", index, order[step])
+            assert actual == group.apply_operation(order[step]), order[: step + 1]
+        names = [item["frame_id"].partition("-")[0] for item in client.list_labels()]
+        label_counts = [names.count(f"pack{index}") for index in range(len(groups))]
+        assert label_counts == [group.get_label_count() for group in groups]
+    assert {(group.unit_count, group.is_erased) for group in groups} == {
+        (count, is_erased) for count in (1, FRAME_COUNT) for is_erased in (False, True)
+    }

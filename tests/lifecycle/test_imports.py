@@ -12,16 +12,19 @@ from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site import imports
 from fedlabel.services.site.assignments import (
+    IMPORT_COMMIT_PREFIX,
     Assignment,
     advance_cutoff,
     create_assignments,
     format_assignment_id,
     mark_labels_published,
+    read_assignments,
 )
 from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
 from fedlabel.services.site.corrections import Correction, classify_training, correct_label
 from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.labeling import LabelingQueue
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.protocol import create_alliance
@@ -175,12 +178,14 @@ async def test_interrupted_import_labels_all_of_its_picks_or_changes_none(commit
     await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
     await queue.claim("expert")
     rows = [(frame, 1) for frame in [*frames, create_frame(3)]]
-    store.remaining_commit_count, expected = commit_count, ["labeled", "claimed", "queued"]
+    store.remaining_commit_count = commit_count
     with contextlib.suppress(UnavailableError):
         await queue.import_labels(rows)
-        expected = ["labeled"] * 3
+        assert len((await queue.list_labels())[0]) == 4
     store.remaining_commit_count = math.inf
+    is_committed = await read_assignments(store, [format_assignment_id(3)])
     await queue.importer.wait_until_idle()
+    expected = ["labeled"] * 3 if is_committed else ["labeled", "claimed", "queued"]
     assert [item.state for item in (await queue.list_assignments())[0]] == expected
     assert (await find_cancelled_batches(store, picks)).tolist() == [-1] * 3
     assert await classify_training(store, picks, LabelAccounts()) == ["full"] * 3
@@ -196,6 +201,30 @@ async def test_import_does_not_overwrite_a_concurrent_import_of_a_pick():
     with pytest.raises(ConflictError, match="another answer"):
         await queue.import_labels([(frame, 2)])
     assert (await queue.get_assignment(pick.assignment_id)).label == 1
+
+
+def test_normal_row_of_any_frame_contradicts_cannot_label():
+    stored = Assignment(format_assignment_id(0), create_frame(0), "unlabelable", 0, 0)
+    assert imports.is_contradicted(stored, 0, {"another-frame"})
+
+
+async def test_correction_to_normal_replaces_an_answer_between_commit_and_completion():
+    store, picked = InterruptedStore(), create_frame(0)
+    queue, pick_id = LabelingQueue(store), format_assignment_id(0)
+    await create_assignments(store, [Assignment(pick_id, picked, "queued", 0, 0)])
+    await queue.claim("expert")
+    first = Frame(0, "first", np.ones(2, np.float32))
+    source = imports.ImportSource({"first", picked.frame_id}, EMPTY_INDEX, 0, None)
+
+    async def answer_after_commit():
+        if await store.count_keys(IMPORT_COMMIT_PREFIX):
+            store.remaining_commit_count = math.inf
+            await queue.save_label(pick_id, "expert", 1)
+
+    store.interrupt, store.remaining_commit_count = answer_after_commit, 0
+    await queue.importer.import_labels([(first, 0)], [], source)
+    stored = await queue.get_assignment(pick_id)
+    assert (stored.label, [former.label for former in stored.history]) == (0, [1])
 
 
 async def test_import_that_races_with_the_experts_answer_cancels_nothing():

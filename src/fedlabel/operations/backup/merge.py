@@ -20,12 +20,13 @@ from fedlabel.services.site.held_out import (
     write_held_out,
 )
 from fedlabel.services.worker.erased_units import list_erased_units
+from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES
 from fedlabel.storage.store.interface import Item, Store, iterate_items
 from fedlabel.storage.store.log import HEAD_KEY
 
 VERSION_VECTOR_KEY = "restore/version_vector"
 """The `VersionVector` of the copies that the last restore merged."""
-_MERGED_PREFIXES = ("models/", "labeling/published/", "labeling/cancellations/")
+_MERGED_PREFIXES = ("models/", "labeling/published/", "labeling/cancellations/", *REGISTRY_PREFIXES)
 """Records that are valid with either copy's log."""
 _MODEL_ARRAY_PREFIX = "models/arrays/"
 _ARCHIVED_REVISION = 1

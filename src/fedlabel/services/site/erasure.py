@@ -211,7 +211,7 @@ class Eraser:
 
     async def _erase_records(self, units: Sequence[int], frames: Sequence[Frame]) -> None:
         await add_index_part(self._store, build_index(frames))
-        await remove_held_out_rows(self._store, units)
+        await remove_held_out_rows(self._store, [*frames, *map(_create_empty_frame, units)])
         assignment_ids = list(map(format_assignment_id, units))
         await update_assignments(self._store, assignment_ids, _create_tombstone)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})

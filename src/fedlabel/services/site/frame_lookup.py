@@ -15,7 +15,7 @@ from fedlabel.services.site.corrections import find_by_frame_ids
 from fedlabel.services.worker.client.pool_client import WorkerPool
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import add_index_part, read_frame_index
-from fedlabel.storage.pool.frame_index import build_index, hash_frame_ids, merge_indexes
+from fedlabel.storage.pool.frame_index import FrameIndex, build_index, hash_frame_ids, merge_indexes
 from fedlabel.storage.pool.hash_segment import NO_HASHES
 from fedlabel.storage.pool.hashing import hash_units, hash_vectors
 from fedlabel.storage.pool.interface import Frame
@@ -90,6 +90,15 @@ async def is_lookup_current(pool: WorkerPool, lookup: FrameLookup) -> bool:
     """Return whether no upload has added an id or a vector of the file since `lookup`."""
     result = await pool.probe_hashes(lookup.hashes.create_probe())
     return int(result.is_known.sum()) == len(lookup.uploaded_fingerprints)
+
+
+def list_group_links(lookup: FrameLookup, new_index: FrameIndex) -> np.ndarray:
+    """Pair each `group_id` of the file with those of its frames that are their own units."""
+    frame_ids, _, groups = lookup.hashes
+    own_units = [key for key, unit in lookup.indexed_units.items() if key == unit]
+    own_units += new_index.units[new_index.units == new_index.fingerprints].tolist()
+    is_linked = (groups != frame_ids) & np.isin(frame_ids, np.array(own_units, np.uint64))
+    return np.stack([groups[is_linked], frame_ids[is_linked]], axis=1)
 
 
 async def backfill_frame_index(store: Store) -> None:

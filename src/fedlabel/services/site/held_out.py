@@ -9,8 +9,9 @@ from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import read_frame_index
-from fedlabel.storage.pool.frame_index import FrameIndex
+from fedlabel.storage.pool.frame_index import FrameIndex, build_index, merge_indexes
 from fedlabel.storage.pool.hashing import hash_vectors
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 
@@ -73,11 +74,12 @@ async def _delete_unused_chunks(store: Store, chunk_prefix: str) -> None:
         await store.commit({HELD_OUT_KEY: item.revision}, dict.fromkeys(keys))
 
 
-async def remove_held_out_rows(store: Store, units: Sequence[int]) -> None:
-    """Remove the rows of `units`, whose frames must be in the frame index, and unused chunks."""
+async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
+    """Remove the rows of the units of `frames`, and unused chunks."""
+    index = merge_indexes([build_index(frames), await read_frame_index(store)])
     item = await store.get(HELD_OUT_KEY)
     held_out = await _read_value(store, item)
-    is_kept = ~held_out.mask_units(np.array(units, np.uint64), await read_frame_index(store))
+    is_kept = ~held_out.mask_units(np.array([frame.unit for frame in frames], np.uint64), index)
     blob = codec.decode(item.value, Blob) if item else Blob()
     if not all(is_kept):
         blob = await _replace_value(store, item, held_out.select_rows(is_kept))

@@ -5,7 +5,8 @@ commit key. Until then readers ignore the records, so a failure needs no write t
 behind, and a success needs no further space. See journal/atomic-imports.md.
 
 Open picks are the exception: they leave the queue only after the commit. The barrier may observe
-the queue at any time, so a rollback could not return them to it.
+the queue at any time, so a rollback could not return them to it. If the importer fails after the
+commit, recovery labels them.
 """
 
 import asyncio
@@ -59,7 +60,7 @@ IMPORT_WRITE_POLICY = WritePolicy(f"{IMPORT_COMMIT_PREFIX}*", _LOCK_KEY)
 _UNITS_KEY = "labeling/open_import/units"
 """The units that a rollback has to visit."""
 _PICK_PREFIX = "labeling/open_import/picks/"
-"""By import, the frame and label of each open pick, until they are applied after the commit."""
+"""By import, the `_PickLabel` of each open pick, until it is applied after the commit."""
 _HEARTBEAT_KEY = "labeling/open_import/heartbeat"
 _RELEASE_WRITES: Mapping[str, bytes | None] = dict.fromkeys([_LOCK_KEY, _UNITS_KEY, _HEARTBEAT_KEY])
 _INDEX_RELEASE_WRITES = {PENDING_INDEX_KEY: None, VERSION_KEY: b""}
@@ -79,6 +80,13 @@ class _OpenImport(msgspec.Struct, frozen=True):
     """False if an earlier release, which removed picks before the commit, opened the import."""
 
 
+class _PickLabel(NamedTuple):
+    frame: Frame
+    label: int
+    frame_ids: list[str]
+    """The id of the picked frame, if the file has a row for it."""
+
+
 class StaleLookupError(UnavailableError):
     """An upload or another import has added frames since the file's rows were resolved."""
 
@@ -94,7 +102,7 @@ class ImportSource(NamedTuple):
 
 def is_contradicted(stored: Assignment, label: int, frame_ids: Collection[str]) -> bool:
     """Normal rows with `frame_ids` do not contradict a defect in another frame of their group."""
-    is_decisive = label > 0 or stored.frame.frame_id in frame_ids
+    is_decisive = label > 0 or stored.state == "unlabelable" or stored.frame.frame_id in frame_ids
     return stored.state in ANSWERED_STATES and stored.label != label and is_decisive
 
 
@@ -117,7 +125,7 @@ class LabelImporter:
         frame_ids = source.frame_ids if source else {row[0].frame_id for row in labeled_frames}
         corrections_by_id = {correction.assignment_id: correction for correction in corrections}
         is_created: dict[str, bool] = {}
-        pick_ids: set[str] = set()
+        picks: dict[str, _PickLabel] = {}
 
         def stage_record(assignment_id: str, old: Assignment | None) -> Assignment | None:
             if old and (correction := corrections_by_id.get(assignment_id)):
@@ -125,7 +133,8 @@ class LabelImporter:
                 return replace(new, import_id=import_id) if new else None
             frame, label = rows[assignment_id]
             if old and old.state in ("queued", "claimed"):
-                pick_ids.add(assignment_id)
+                picked_ids = [old.frame.frame_id] if old.frame.frame_id in frame_ids else []
+                picks[assignment_id] = _PickLabel(frame, label, picked_ids)
                 is_created[assignment_id] = True
                 return None
             old = old or Assignment(assignment_id, frame, "queued")
@@ -149,16 +158,14 @@ class LabelImporter:
             try:
                 writes = await self._stage_index(import_id, lock, source) if source else {}
                 await update_assignments(self._store, assignment_ids, stage_record, lock)
-                for pick_id in sorted(pick_ids):
+                for pick_id, pick in picks.items():
                     key = f"{_PICK_PREFIX}{import_id}/{pick_id}"
-                    await self._write_fenced(lock, {key: codec.encode(rows[pick_id])})
+                    await self._write_fenced(lock, {key: codec.encode(pick)})
                 await self._commit_import(
-                    import_id, lock, writes if pick_ids else {**writes, **_RELEASE_WRITES}
+                    import_id, lock, writes if picks else {**writes, **_RELEASE_WRITES}
                 )
-                if pick_ids:
-                    with contextlib.suppress(UnavailableError):  # Recovery completes the import.
-                        await self._apply_picks(import_id)
-                        await self._release_lock(import_id, lock, {})
+                if picks:
+                    await self._complete_import(import_id, lock)
             except (ConflictError, StaleLookupError):
                 with contextlib.suppress(UnavailableError):
                     await self._recover_import(lock)
@@ -231,18 +238,25 @@ class LabelImporter:
                 return {format_part_key(str(import_id)): value, **_INDEX_RELEASE_WRITES}
         raise StaleLookupError("the import conflicted with uploads or other imports; retry it")
 
-    async def _apply_picks(self, import_id: int) -> None:
+    async def _complete_import(self, import_id: int, lock: Item) -> None:
+        """Label the picks of a committed import, and release its lock."""
         prefix = f"{_PICK_PREFIX}{import_id}/"
-        rows = {
-            item.key.removeprefix(prefix): codec.decode(item.value, tuple[Frame, int])
-            async for item in iterate_items(self._store, prefix)
-        }
+        picks: dict[str, _PickLabel] = {}
 
         def label_pick(assignment_id: str, old: Assignment | None) -> Assignment | None:
-            frame, label = rows[assignment_id]
-            return old and _apply_label(old, frame, label, import_id, {frame.frame_id})
+            frame, label, frame_ids = picks[assignment_id]
+            return old and _apply_label(old, frame, label, import_id, frame_ids)
 
-        await update_assignments(self._store, list(rows), label_pick)
+        try:
+            async for item in iterate_items(self._store, prefix):
+                picks[item.key.removeprefix(prefix)] = codec.decode(item.value, _PickLabel)
+            await update_assignments(self._store, list(picks), label_pick)
+            await self._release_lock(import_id, lock, {})
+        except UnavailableError as error:
+            raise UnavailableError(
+                "the import has committed, but its queued frames get their labels only once the "
+                f"store accepts writes; retry it: {error}"
+            ) from error
 
     async def _commit_import(
         self, import_id: int, lock: Item, writes: Mapping[str, bytes | None]
@@ -276,8 +290,7 @@ class LabelImporter:
         if revision is None or (units_item := await self._store.get(_UNITS_KEY)) is None:
             return
         if await self._store.get(format_import_key(import_id)):
-            await self._apply_picks(import_id)
-            await self._release_lock(import_id, stale_lock, {})
+            await self._complete_import(import_id, stale_lock)
             return
         units = codec.decode(units_item.value, np.ndarray).tolist()
         assignment_ids = list(map(format_assignment_id, units))

@@ -1,4 +1,4 @@
-"""The site's `FrameIndex` in its store, and the groups that uploads named for imported frames.
+"""The site's `FrameIndex` in its store, and the groups that later files named for imported frames.
 
 A frame stays in the unit in which the site first received it. Only hashes are stored.
 """
@@ -17,6 +17,8 @@ VERSION_KEY = "frame_registry/version"
 _PART_PREFIX = "frame_registry/parts/"
 _CHUNK_PREFIX = "frame_registry/chunks/"
 _LINK_PREFIX = "frame_registry/links/"
+REGISTRY_PREFIXES = _CHUNK_PREFIX, _PART_PREFIX, _LINK_PREFIX
+"""Of immutable records, so the union of two copies is valid. Chunks precede their parts."""
 _MAX_LINK_COUNT = 16_384
 _PAGE_SIZE = 32
 

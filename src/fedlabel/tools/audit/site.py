@@ -15,6 +15,7 @@ from fedlabel.services.site.reports import PrivacyReport, create_privacy_report
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.audit.replay import LogAuditor
+from fedlabel.tools.audit.units import list_unit_violations
 
 
 class SiteAudit(msgspec.Struct, frozen=True):
@@ -61,6 +62,7 @@ async def audit_site(
         for record in sent
         if auditor.message_digests.get(record.next_index - 1) != record.vector_digest
     ]
+    violations += await list_unit_violations(store)
     settings = state.public.get_federation().privacy
     ledger = create_privacy_report(state.ledger, settings)
     recomputed = create_privacy_report(

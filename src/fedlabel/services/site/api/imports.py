@@ -22,6 +22,7 @@ from fedlabel.services.site.corrections import Correction, classify_training
 from fedlabel.services.site.frame_lookup import (
     backfill_frame_index,
     is_lookup_current,
+    list_group_links,
     look_up_frames,
 )
 from fedlabel.services.site.import_guard import check_against_model
@@ -37,7 +38,7 @@ from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
 from fedlabel.services.web.fencing import get_request_fence
-from fedlabel.services.worker.frame_registry import read_index_revision
+from fedlabel.services.worker.frame_registry import add_group_links, read_index_revision
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
@@ -118,6 +119,7 @@ class ImportApi(SiteApi):
             for item, frame, label in changed
         ]
         imported_count = await services.queue.importer.import_labels(new_rows, corrections, source)
+        await add_group_links(services.store, list_group_links(lookup, index))
         duplicate_count = len(batch) - imported_count - len(changed)
         labeled = [row[0] for row in changed] + [
             item for item in stored if item.state == "cancelled"
