@@ -2,6 +2,7 @@
 
 import functools
 import hmac
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -27,7 +28,12 @@ from fedlabel.learning.interface import UnitBatch
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import quota
-from fedlabel.services.site.assignments import LAST_ERASURE_KEY
+from fedlabel.services.site.assignments import (
+    LAST_ERASURE_KEY,
+    format_assignment_id,
+    read_assignments,
+    resolve_imports,
+)
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.hashing import mix_bits
@@ -203,6 +209,7 @@ class PoolReader:
         units = found.units[uniforms < probabilities]
         if has_quota:
             units = found.units[quota.select_rows(public, name, query, uniforms, probabilities)]
+        units = await self._drop_imported_units(state, units)
         picks = []
         # More picks than the whole budget are certain to be refused, so their frames are not read.
         if len(units) <= federation.daily_label_budget:
@@ -211,6 +218,18 @@ class PoolReader:
         vector = query.compute_vector(state.ledger.get_assigned_count(public), len(units))
         charges = np.full(len(units), query.compute_charge(federation), np.int64)
         return ExactSum(vector, Contribution(units, charges), scan.coverage, tuple(picks))
+
+    async def _drop_imported_units(self, state: SiteState, units: np.ndarray) -> np.ndarray:
+        """The ledger excludes an import only from its first label sum on.
+
+        The scan keeps these units, because a rescan would delay only the importing site's reply.
+        """
+        stored = await read_assignments(
+            self._store, list(map(format_assignment_id, units.tolist()))
+        )
+        stored = await resolve_imports(self._store, stored, state.import_revision or math.inf)
+        imported = [item.frame.unit for item in stored if item.round_index is None]
+        return np.asarray(units[~np.isin(units, np.array(imported, np.uint64))])
 
     async def _list_candidates(self, state: SiteState, scan: Scan, tails: Tails) -> Candidates:
         salt = derive_tail_salt(self._get_secret(state), state.public)
