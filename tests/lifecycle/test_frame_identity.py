@@ -7,9 +7,12 @@ import numpy as np
 import pytest
 
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
 from tests.support.cluster import FEATURE_COUNT
 from tests.support.sites import OperatedSite
@@ -31,6 +34,10 @@ OPERATIONS = [
 @pytest.fixture
 def client(running_cluster, tmp_path):
     return OperatedSite(running_cluster, "site_0", tmp_path).client
+
+
+def get_server_config(cluster):
+    return cluster.configs[cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]]
 
 
 def write_table(path, features, **columns):
@@ -68,6 +75,21 @@ def test_group_that_is_only_in_the_test_file_can_be_erased(client, tmp_path):
     client.set_test_file(write_table(tmp_path / "test.csv", create_features(102, 2), **columns))
     client.start_erasure(group_id="d")
     assert client.get_quality()["test_row_count"] == 1
+
+
+def test_pick_whose_upload_was_lost_keeps_its_unit(running_cluster, client, tmp_path):
+    features = create_features(103, 1)
+    frame = Frame(hash_unit("", "f"), "f0", features[0].astype(np.float32), "f")
+    pick = Assignment(format_assignment_id(frame.unit), frame, "cancelled", 0, 0)
+
+    async def store_pick():
+        async with open_store(get_server_config(running_cluster)) as store:
+            await create_assignments(store, [pick])
+
+    asyncio.run(store_pick())
+    path = write_table(tmp_path / "labels.csv", features, frame_id=["f0"], label=["normal"])
+    client.import_labels(path)
+    assert client.get_assignment(pick.assignment_id)["state"] == "labeled"
 
 
 @dataclasses.dataclass
@@ -142,12 +164,11 @@ async def expire_pool(config):
 
 
 def test_any_order_of_operations_matches_the_reference_model(running_cluster, client, tmp_path):
-    config = running_cluster.configs[running_cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]]
     generator, groups = np.random.default_rng(0), [ReferenceGroup() for _ in range(24)]
     orders = [generator.permutation(OPERATIONS).tolist() for _ in groups]
     for step in range(len(OPERATIONS)):
         if step in (2, 5):
-            asyncio.run(expire_pool(config))
+            asyncio.run(expire_pool(get_server_config(running_cluster)))
             groups = [dataclasses.replace(group, is_pooled=False) for group in groups]
         for index, (group, order) in enumerate(zip(groups, orders, strict=True)):
             actual = run_operation(client, tmp_path / "rows.csv", index, order[step])

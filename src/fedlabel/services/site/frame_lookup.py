@@ -70,7 +70,11 @@ async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> F
     indexed = dict(zip(probe.fingerprints[indices].tolist(), units.tolist(), strict=True))
     pool_units = {frame.frame_id: frame.unit for frame in frames}
     rows = list(zip(frame_ids, hashes.frame_ids.tolist(), strict=True))
-    missing_ids = {name for name, key in rows if key in uploaded and key not in indexed}
+    # A restore can keep an assignment whose upload it has lost, so any id may have one.
+    is_complete = batch.group_ids is not None and len(hashes.vectors) > 0
+    missing_ids = {
+        name for name, key in rows if key not in indexed and (key in uploaded or not is_complete)
+    }
     missing_units = {
         indexed[key]
         for name, key in rows
