@@ -1,20 +1,22 @@
 """Claims: an expert's open frame, and the operator's list of them."""
 
 import asyncio
-import contextlib
 from datetime import datetime
 
 import msgspec
 
 from fedlabel.core import codec
-from fedlabel.errors import NotFoundError
-from fedlabel.services.site.api.images import resolve_image
-from fedlabel.services.site.api.services import SiteApi
+from fedlabel.errors import NotFoundError, UnavailableError
+from fedlabel.services.site.api.images import ImageExecutor, resolve_image
+from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.assignments import CLAIM_PREFIX
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Page, endpoint
 from fedlabel.storage.store.interface import iterate_items
+
+_LOOKUP_THREAD_COUNT = 4
+_LOOKUP_TIMEOUT_SECONDS = 1.0
 
 
 class Claim(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -39,6 +41,10 @@ class OpenClaim(msgspec.Struct, frozen=True):
 
 
 class ClaimApi(SiteApi):
+    def __init__(self, services: SiteServices) -> None:
+        super().__init__(services)
+        self._image_executor = ImageExecutor(_LOOKUP_THREAD_COUNT, _LOOKUP_TIMEOUT_SECONDS)
+
     @endpoint("POST", "/v1/claims", EXPERT)
     async def claim_assignment(
         self, account: Account, unattended: bool = False, resume_only: bool = False
@@ -58,11 +64,8 @@ class ClaimApi(SiteApi):
         # The watermark stores must record the claim before the expert sees it.
         await services.store.verify_watermarks()
         frame, image_url = assignment.frame, None
-        if frame.image_uri is not None:
-            with contextlib.suppress(NotFoundError):
-                directory = services.config.image_directory
-                await asyncio.to_thread(resolve_image, directory, frame.image_uri)
-                image_url = f"/v1/assignments/{assignment.assignment_id}/image"
+        if frame.image_uri is not None and not await self._is_image_missing(frame.image_uri):
+            image_url = f"/v1/assignments/{assignment.assignment_id}/image"
         return Claim(
             assignment.assignment_id,
             frame.frame_id,
@@ -87,3 +90,13 @@ class ClaimApi(SiteApi):
             if item.state == "claimed"
         ]
         return Page(claims, None)
+
+    async def _is_image_missing(self, image_uri: str) -> bool:
+        directory = self._services.config.image_directory
+        try:
+            await self._image_executor.run_call(resolve_image, directory, image_uri)
+        except NotFoundError:
+            return True
+        except UnavailableError:
+            pass  # The file may exist. A request for `image_url` reports the timeout.
+        return False

@@ -3,16 +3,17 @@
 import asyncio
 import contextlib
 import functools
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 from urllib.parse import unquote
 
 import msgspec
 from urllib3 import encode_multipart_formdata
 
 from fedlabel.core import codec
-from fedlabel.errors import FedlabelError, ForbiddenError, NotFoundError
+from fedlabel.errors import FedlabelError, ForbiddenError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import QUEUE_PREFIX, read_assignments
 from fedlabel.services.site.previews import create_preview
@@ -22,6 +23,7 @@ from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Down
 
 MAX_IMAGE_BYTES = 128 * 1024**2
 _DECODER_THREAD_COUNT = 4
+_READ_TIMEOUT_SECONDS = 30.0
 _PREVIEW_SIDE = 1024
 _PREFETCH_COUNT = 36
 """A claim takes one of the 32 oldest queued frames."""
@@ -40,6 +42,25 @@ _IMAGE_TYPES = {
 }
 
 PixelCount = Annotated[int, msgspec.Meta(ge=256, le=8192)]
+T = TypeVar("T")
+
+
+class ImageExecutor:
+    """Threads that only access the image directory, whose calls block while its share is down."""
+
+    def __init__(self, thread_count: int, timeout_seconds: float) -> None:
+        self._executor = ThreadPoolExecutor(thread_count, "images")
+        self._timeout_seconds = timeout_seconds
+
+    async def run_call(self, function: Callable[..., T], *arguments: object) -> T:
+        """Raise `UnavailableError` after the timeout, which includes the wait for a thread."""
+        try:
+            async with asyncio.timeout(self._timeout_seconds):
+                return await asyncio.wrap_future(self._executor.submit(function, *arguments))
+        except TimeoutError as error:
+            raise UnavailableError(
+                f"the site's image directory did not respond within {self._timeout_seconds:g} s"
+            ) from error
 
 
 def resolve_image(image_directory: Path | None, image_uri: str | None) -> Path:
@@ -77,7 +98,7 @@ class ImageApi:
         self._queue = services.queue
         self._directory = services.config.image_directory
         # A separate pool bounds the memory of decoded images, and cannot delay a round's threads.
-        self._executor = ThreadPoolExecutor(_DECODER_THREAD_COUNT, "images")
+        self._executor = ImageExecutor(_DECODER_THREAD_COUNT, _READ_TIMEOUT_SECONDS)
         self._store = services.store
         self._prefetch = CoalescedRead(self._prefetch_previews)
 
@@ -85,7 +106,7 @@ class ImageApi:
     async def get_image(self, account: Account, assignment_id: AssignmentId) -> Download:
         """Return the image file of an assignment. An expert must have claimed it."""
         image_uri = await self._get_image_uri(account, assignment_id)
-        return await asyncio.wrap_future(self._executor.submit(self._read_file, image_uri))
+        return await self._executor.run_call(self._read_file, image_uri)
 
     @endpoint(
         "GET", "/v1/assignments/{assignment_id}/preview", EXPERT + OPERATOR, "multipart/form-data"
@@ -97,9 +118,8 @@ class ImageApi:
         image_uri = await self._get_image_uri(account, assignment_id)
         if image_uri is None:
             return None
-        future = self._executor.submit(self._read_preview, image_uri, max_side)
         self._prefetch.start_read()
-        return await asyncio.wrap_future(future)
+        return await self._executor.run_call(self._read_preview, image_uri, max_side)
 
     async def _prefetch_previews(self) -> None:
         """Decode the next frames here. Before its claim, no frame may be sent to an expert."""
@@ -107,9 +127,9 @@ class ImageApi:
         entries = await self._store.list_items(QUEUE_PREFIX, limit=_PREFETCH_COUNT)
         assignment_ids = [codec.decode(entry.value, str) for entry in entries]
         for item in await read_assignments(self._store, assignment_ids):
-            future = self._executor.submit(self._read_preview, item.frame.image_uri, _PREVIEW_SIDE)
             with contextlib.suppress(FedlabelError):
-                await asyncio.wrap_future(future)
+                image_uri = item.frame.image_uri
+                await self._executor.run_call(self._read_preview, image_uri, _PREVIEW_SIDE)
 
     async def _get_image_uri(self, account: Account, assignment_id: str) -> str | None:
         assignment = await self._queue.get_assignment(assignment_id)
