@@ -7,10 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError, InvalidInputError
+from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
+from fedlabel.services.coordinator.rounds import RoundRegistry
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
@@ -108,6 +109,34 @@ async def test_sites_refuse_a_rebuild_from_old_checkpoints():
     assert "diverged_log" in (await alliance.driver.get_status()).waiting_reasons.values()
     await replace_store(alliance, await read_checkpoints(alliance))
     assert (await alliance.run_next_round()).round_index == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConflictError, reason="STALL-17: an abort after a rollback forks the log"
+)
+async def test_rolled_back_coordinator_that_aborts_can_be_rebuilt():
+    alliance, copies = create_alliance(), []
+
+    async def intercept(site, request):
+        entry_count = alliance.driver.log.record_count
+        if entry_count == 1:
+            copies.append(MemoryStore(await alliance.store.list_items("")))
+        if entry_count == 2 and site.name != "a":
+            raise UnavailableError(f"{site.name} is cut off")
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    (await alliance.start_blocked_round()).cancel()
+    alliance.store, alliance.rounds = copies[0], RoundRegistry(copies[0])
+    alliance.driver = alliance.create_driver()
+    alliance.cut_off("a")
+    blocked_round = await alliance.start_blocked_round()
+    await alliance.rounds.request_abort(0)
+    async with asyncio.timeout(30):
+        while alliance.sites["b"].participant.log.state.public.round:
+            await asyncio.sleep(0.01)
+    blocked_round.cancel()
+    await replace_store(alliance, await read_checkpoints(alliance))
 
 
 async def test_incomplete_foreign_or_forked_checkpoints_are_refused():

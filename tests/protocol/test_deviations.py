@@ -11,7 +11,7 @@ from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ConfirmationQuery, ReservationQuery
 from fedlabel.core.mechanisms.sums import CountQuery, HistogramQuery, LabelQuery, Tails
-from fedlabel.core.messages import Proposal, Snapshot, StepRequest, SyncRequest
+from fedlabel.core.messages import Proposal, Reply, Snapshot, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError
 from fedlabel.core.replies import seal_vector
 from fedlabel.core.validation import MAX_LEARNER_QUERY_COUNT, validate_entry
@@ -242,6 +242,27 @@ async def test_step_delivered_to_one_site_and_aborted_is_charged_at_all():
         [paid] = list_contributions([step], LabelQuery)
         assert len(paid.units) == len(labeled[name]) > 0
         assert (step.message is not None) == (name == "a")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-11: an aborted step keeps its cohort charges"
+)
+async def test_unplanned_step_that_is_aborted_before_any_vector_costs_no_budget():
+    alliance, requests = create_alliance(), []
+
+    async def intercept(site, request):
+        if isinstance(request, StepRequest):
+            requests.append(request)
+            return Reply("failed", 0, 0)
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    (await alliance.start_blocked_round()).cancel()
+    step = set_query(requests[0], CountQuery("unplanned", 0.1)).proposal
+    abort = Proposal(codec.encode(Entry(1, step.digest, step.entry.time, Abort())))
+    participant = alliance.sites["a"].participant
+    await participant.handle(SyncRequest(requests[0].versions, abort.digest, [step, abort]))
+    assert not participant.log.state.public.cohorts.charges.any()
 
 
 async def test_void_step_can_change_neither_the_model_nor_the_time():

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.federation import TimingSettings
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, StepRequest
 from fedlabel.core.refusals import RefusalError
 from fedlabel.services.site import outbound_log, participant
@@ -87,13 +88,14 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
         reply = await site.participant.handle(request)
         await site.create_participant().handle(request)
         assert intervals[-1] == intervals[-2] >= (0.7 if has_query(request, PoolQuery) else 0.3)
+        assert intervals[-1] < (21 if has_query(request, LabelQuery) else 2.5)
         return reply
 
     monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
     monkeypatch.setattr(participant, "wait_for_append_time", record_interval)
     alliance.intercept = intercept
     await alliance.run_next_round()
-    assert max(intervals) < 1.5
+    assert intervals
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables import csv_reader, labeled
 from fedlabel.storage.tables.frames import MAX_REPORTED_REJECTIONS, IngestResult, read_frame_batches
 from fedlabel.storage.tables.labeled import read_labeled_frames
+from fedlabel.storage.tables.source import read_chunks
 
 
 def read_result(data):
@@ -129,3 +130,17 @@ def test_arbitrary_text_gives_valid_frames_or_an_input_error(header, rows):
 def test_features_column_of_null_type_is_rejected_by_row(row_count):
     result = read_result(write_parquet(frame_id=np.arange(row_count), features=pa.nulls(row_count)))
     assert (result.accepted_count, result.rejected_count) == (0, row_count)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="STALL-17: one huge Parquet list is decoded whole"
+)
+def test_huge_list_among_short_ones_is_not_decoded(monkeypatch):
+    max_chunk_bytes = 1 << 20
+    monkeypatch.setattr("fedlabel.storage.tables.parquet_reader._MAX_CHUNK_BYTES", max_chunk_bytes)
+    offsets = np.append(np.arange(0, 2000, 2), 2 * max_chunk_bytes).astype(np.int32)
+    lists, file = pa.ListArray.from_arrays(offsets, np.zeros(offsets[-1], np.float32)), io.BytesIO()
+    pq.write_table(pa.table({"frame_id": range(len(lists)), "features": lists}), file)
+    with contextlib.suppress(InvalidInputError):
+        for chunk in read_chunks(file.getvalue(), ["features"]):
+            assert chunk.columns["features"].nbytes <= 2 * max_chunk_bytes

@@ -37,12 +37,14 @@ class LinkedSite:
     def __init__(self, cluster):
         federation = replace(cluster.federation, timing=TimingSettings())
         self.members, self.version, self.statuses = federation.members, None, ["ok", "ok"]
+        self.reply_timeout_seconds = 60
         self.link = WebSocketSiteLink(
             lambda: self.members,
             self._read_version,
             lambda: False,
             dict,
             lambda _: asyncio.sleep(0),
+            lambda _: self.reply_timeout_seconds,
         )
         self.coordinator = cluster.configs[cluster.find_nodes(Role.COORDINATOR)[0]]
         self.uplinks = []
@@ -112,6 +114,25 @@ async def test_each_round_replaces_the_socket_without_a_failed_call(site, caplog
     assert "disconnected" not in caplog.text
 
 
+async def test_server_with_heartbeats_but_no_reply_is_replaced_after_the_timeout(site):
+    """The first step of a round also makes the hung server open another connection."""
+    entry = Entry(0, b"", 0, Commit(), opening=Opening(0, is_scheduled=True))
+    versions = replace(REQUEST.versions, protocol=PROTOCOL_VERSION)
+    first_step, hung_requests = StepRequest(versions, Proposal(codec.encode(entry))), []
+
+    async def block_request(request):
+        hung_requests.append(request)
+        await asyncio.Event().wait()
+
+    site.uplinks[0]._handle_request, site.reply_timeout_seconds = block_request, 2
+    start_time = asyncio.get_running_loop().time()
+    async with asyncio.timeout(20):
+        assert (await site.link.call("site_0", first_step)).time == 1
+        assert asyncio.get_running_loop().time() - start_time >= site.reply_timeout_seconds
+        assert (await site.link.call("site_0", REQUEST)).time == 1
+    assert len(hung_requests) == 1
+
+
 async def test_a_step_of_another_protocol_version_is_answered(site):
     step = StepRequest(REQUEST.versions, Proposal(codec.encode({"format_version": 2})))
     assert (await site.link.call("site_0", step)).time == 0
@@ -159,6 +180,7 @@ async def slow_site(stopped_cluster, monkeypatch):
     """A site behind a proxy that forwards at most 800 kB/s, with a disconnect timeout of 2 s."""
     monkeypatch.setattr("fedlabel.services.web.link_messages.DISCONNECT_SECONDS", 2.0)
     site = LinkedSite(stopped_cluster)
+    site.reply_timeout_seconds = 2
     address = site.coordinator.peer_listen_address
 
     async def copy_stream(reader, writer):

@@ -46,7 +46,8 @@ class _Connection:
     def __init__(self, site_name: str, server_name: str, socket: web.WebSocketResponse) -> None:
         self.site_name = site_name
         self.server_name = server_name
-        self._request_time = 0.0
+        self._request_time = self._progress_time = 0.0
+        """The second also advances with each chunk of a request or a reply."""
         self.is_unavailable = False
         """Whether the server's last reply had the status "unavailable"."""
         self._socket = MessageSocket(socket)
@@ -64,11 +65,16 @@ class _Connection:
         age_seconds = time.monotonic() - self._request_time
         return bool(self._pending_replies) and age_seconds > OVERDUE_SECONDS
 
+    def is_progressing(self, timeout_seconds: float) -> bool:
+        """Heartbeats alone show no progress: they continue while the server's disk hangs."""
+        return self.is_responsive and time.monotonic() - self._progress_time < timeout_seconds
+
     async def send_request(self, request: Request) -> Reply | None:
         """Return the reply, or `None` if the connection closes first."""
         if self._is_closed:
             return None
         call_id, self._request_time = next(self._call_ids), time.monotonic()
+        self._progress_time = self._request_time
         future = self._pending_replies[call_id] = asyncio.Future[Reply | None]()
         try:
             await self._socket.send_message(Call(call_id, request))
@@ -89,7 +95,9 @@ class _Connection:
                     self._receive_time = time.monotonic()
                     if isinstance(message, Answer):
                         self._complete_call(message.call_id, message.reply)
-                    elif message is not None:
+                    elif message is None:
+                        self._progress_time = self._receive_time
+                    else:
                         tasks.create_task(self._confirm_version(message.sequence, latest_version))
                 raise ConnectionResetError("closed by the site server")
         finally:
@@ -128,6 +136,7 @@ class WebSocketSiteLink:
         is_paused: Callable[[], bool],
         get_waiting_reasons: Callable[[], Mapping[str, str]],
         check_site: Callable[[str], Coroutine[None, None, None]],
+        get_reply_timeout: Callable[[Request], float],
         clock: Clock = time.time,
     ) -> None:
         self._clock = clock
@@ -136,6 +145,7 @@ class WebSocketSiteLink:
         self._is_paused = is_paused
         self._get_waiting_reasons = get_waiting_reasons
         self._check_site = check_site
+        self._get_reply_timeout = get_reply_timeout
         self._connections: list[_Connection] = []
         self._preferred_servers: dict[str, str] = {}
 
@@ -162,17 +172,23 @@ class WebSocketSiteLink:
     async def call(self, site_name: str, request: Request) -> Reply:
         """Send `request` to the site's preferred server, and to the next one if that fails.
 
-        A server that misses heartbeats may only be slow, so its attempt stays open. Servers fence
-        each other through their store, so two attempts cannot give different replies.
+        A server that misses heartbeats or the reply timeout may only be slow, so its attempt stays
+        open. Servers fence each other through their store, so two attempts cannot give different
+        replies. The timeout is public and exceeds every hold, so no hidden load causes a failover.
         """
+        timeout_seconds = self._get_reply_timeout(request)
         attempts: dict[asyncio.Task[Reply | None], _Connection] = {}
         failed: list[_Connection] = []
         error_replies: dict[_Connection, Reply] = {}
         try:
             while True:
-                if not any(connection.is_responsive for connection in attempts.values()):
+                if not any(item.is_progressing(timeout_seconds) for item in attempts.values()):
                     excluded = [*attempts.values(), *failed, *error_replies]
-                    if unused := self._rank_connections(site_name, excluded):
+                    busy_names = {
+                        item.server_name for item in attempts.values() if item.is_responsive
+                    }
+                    ranked = self._rank_connections(site_name, excluded)
+                    if unused := [item for item in ranked if item.server_name not in busy_names]:
                         attempts[asyncio.create_task(unused[0].send_request(request))] = unused[0]
                 if error_replies and not attempts:
                     return error_replies.popitem()[1]
@@ -190,6 +206,12 @@ class WebSocketSiteLink:
                         error_replies[connection] = reply
                     elif reply is not None and reply.status != "unavailable":
                         self._update_preference(connection, request, reply)
+                        for other in attempts.values():
+                            if other.is_responsive and not other.is_progressing(timeout_seconds):
+                                logger.warning(
+                                    "server %r of site %r sent heartbeats but no reply for %.0f s",
+                                    *(other.server_name, site_name, timeout_seconds),
+                                )
                         for other in self._rank_connections(site_name):
                             other.is_unavailable = False
                         return reply

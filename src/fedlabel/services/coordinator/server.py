@@ -6,13 +6,14 @@ from pathlib import Path
 from typing import TextIO
 
 from fedlabel.core.federation import Member
-from fedlabel.core.messages import SiteLink
+from fedlabel.core.messages import Request, SiteLink
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.services.coordinator.api import CoordinatorApi
 from fedlabel.services.coordinator.driver import RoundDriver
 from fedlabel.services.coordinator.links import WebSocketSiteLink
 from fedlabel.services.coordinator.rounds import RoundRegistry, VersionReader
 from fedlabel.services.coordinator.scheduler import Scheduler
+from fedlabel.services.protocol.holds import compute_reply_timeout
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.web.application import create_application, serve_application
@@ -47,6 +48,7 @@ class _Coordinator:
             lambda: self._scheduler.is_paused,
             lambda: self._driver.waiting_reasons,
             lambda site_name: self._driver.check_site(site_name),
+            self._get_reply_timeout,
             clock,
         )
         link: SiteLink = self._link
@@ -81,6 +83,9 @@ class _Coordinator:
         if 0 < remaining_seconds <= _SCHEDULE_POLL_SECONDS:
             await asyncio.sleep(remaining_seconds + _TIMER_RESOLUTION_SECONDS)
             await self._scheduler.start_due_round()
+
+    def _get_reply_timeout(self, request: Request) -> float:
+        return compute_reply_timeout(self._get_federation().timing, self._driver.log.state, request)
 
     def _get_members(self) -> tuple[Member, ...]:
         """Return the sites that may connect. A leaving site stays for its last round."""

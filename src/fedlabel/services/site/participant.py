@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import compute_budgets
-from fedlabel.core.entries import Abort, Commit
+from fedlabel.core.entries import Abort, Commit, Step, list_queries
 from fedlabel.core.federation import Federation
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError, require
 from fedlabel.core.replies import (
@@ -25,15 +26,17 @@ from fedlabel.core.snapshots import is_joining, verify_snapshot, verify_upgrade
 from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
+from fedlabel.services.protocol.holds import get_reply_interval, has_planned_holds
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
+from fedlabel.services.site.label_publication import LabelPublisher, exclude_deferred_labels
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import WAIT_KEY, create_release_writes
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     HoldBackoff,
-    get_reply_interval,
+    wait_between_rounds,
     wait_for_append_time,
     wait_for_reply_time,
 )
@@ -82,6 +85,7 @@ class Participant:
         self._pool = pool
         self._clock = clock
         self._models = ModelRegistry(store)
+        self._publisher = LabelPublisher(store)
         self._backoff = HoldBackoff()
         self._lock = asyncio.Lock()
         self._last_refusal: str | None = None
@@ -117,7 +121,7 @@ class Participant:
         for guard in guards:
             await guard(request, reply)
         public, backoff = self.log.state.public, self._backoff
-        interval_seconds = get_reply_interval(federation.timing, public, request, backoff.factor)
+        interval_seconds = self._get_hold_seconds(self.log.state, request)
         is_overrun = asyncio.get_running_loop().time() - start_time > interval_seconds > 0
         if reply.status == "ok":  # A stale request waits for the lock through a later hold.
             backoff.record_reply(public.round_index, is_overrun)
@@ -136,8 +140,17 @@ class Participant:
             await self._pool.expire_units(first_live_sequence)
             self._expired_sequence = first_live_sequence
 
+    async def publish_deferred_labels(self) -> None:
+        """Call it every second, apart from `follow_log`: it takes as long as an import."""
+        await self._publisher.publish_deferred_labels(self.log.state)
+
     async def release_frames(self) -> None:
-        """Wait for the running step, and drop every cached frame."""
+        """Wait for the running round, and drop every cached frame.
+
+        Only a round's first label step has the time to read all labels again.
+        """
+        timing = self._get_federation().timing
+        await wait_between_rounds(timing, lambda: self.log.state.public, self._clock)
         async with self._lock:
             await self.log.refresh()  # It fails until an upgrade has converted the log.
             self.builder = self._create_builder()
@@ -158,6 +171,15 @@ class Participant:
         return await read_status(
             self._store, self.name, state, self._clock(), versions, self._last_refusal
         )
+
+    def _get_hold_seconds(self, state: SiteState, request: Request) -> float:
+        """`state` may precede or follow the action of `request`."""
+        timing, current = self._get_federation().timing, state.public.round
+        is_first_label_step = not (current and current.has_label_step) or any(
+            proposal.entry.index == state.cutoff_index for proposal in request.proposals
+        )
+        factor = self._backoff.factor
+        return get_reply_interval(timing, state.public, request, factor, is_first_label_step)
 
     async def _handle_request(self, request: Request, reply: Reply) -> Reply:
         require(
@@ -316,23 +338,27 @@ class Participant:
     async def _apply_proposal(
         self, state: SiteState, proposal: Proposal, is_void: bool = False
     ) -> SiteState:
+        action = proposal.entry.action
+        queries = list_queries(action.query) if isinstance(action, Step) else ()
+        if any(isinstance(query, LabelQuery) for query in queries):
+            await self._publisher.publish_deferred_labels(state)
         record = await self.builder.build_record(state, proposal, is_void)
         prepared = prepare_action(state, record)
         next_state, public = finish_action(prepared, record), prepared.public
         writes: dict[str, bytes | None] = {}
         if proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
-        if isinstance(proposal.entry.action, Commit):
-            await write_round_outputs(self._store, self._models, prepared, next_state.public)
+        if isinstance(action, Commit):
+            is_held = has_planned_holds(self._get_federation().timing)
+            outputs = exclude_deferred_labels(prepared, next_state) if is_held else prepared
+            await write_round_outputs(self._store, self._models, outputs, next_state.public)
             if public.get_round().released:
                 time = int(self._clock())
                 writes = await create_release_writes(
                     self._store, next_state.public, self.name, time
                 )
         start_time, request = self._arrival
-        timing = self._get_federation().timing
-        interval_seconds = get_reply_interval(timing, public, request, self._backoff.factor)
-        await wait_for_append_time(start_time, interval_seconds)
+        await wait_for_append_time(start_time, self._get_hold_seconds(prepared, request))
         return await self._append_record(state, record, writes, next_state)
 
     async def _append_record(

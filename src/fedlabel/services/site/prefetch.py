@@ -17,10 +17,10 @@ from fedlabel.core.messages import Proposal
 from fedlabel.core.noise import ExactNoise
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import plan_entry
+from fedlabel.services.protocol.holds import is_uncached_sample
 from fedlabel.services.site.participant import Participant
 from fedlabel.services.site.pool_sums import PoolQuery
 from fedlabel.services.site.records import EntryRecord
-from fedlabel.services.site.reply_delay import is_uncached_sample
 from fedlabel.services.site.state import SiteState, apply_charges, finish_action, prepare_action
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.storage.node.clock import Clock

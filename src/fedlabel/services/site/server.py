@@ -140,5 +140,9 @@ async def _serve_site(
         tasks.create_task(services.monitor.run_refreshes())
         tasks.create_task(services.eraser.run_erasures(services.participant.release_frames))
         tasks.create_task(prefetcher.run_passes())
+        publish_labels = services.participant.publish_deferred_labels
+        tasks.create_task(
+            run_periodically("recording a model version", publish_labels, _FOLLOW_LOG_SECONDS)
+        )
         follow_log = services.participant.follow_log
         await run_periodically("following the site log", follow_log, _FOLLOW_LOG_SECONDS)

@@ -37,6 +37,8 @@ class SiteState(msgspec.Struct, frozen=True):
     """`public` was migrated here, and is replaced by the coordinator's result."""
     installed_at: int = 0
     """The site's clock at its last snapshot installation, which supersedes earlier receipts."""
+    cutoff_index: int = -1
+    """The entry of the last round's first label step. It is public."""
 
     @property
     def restored_sequence(self) -> int | None:
@@ -101,6 +103,8 @@ def finish_action(state: SiteState, record: EntryRecord) -> SiteState:
     charged = replace(state, ledger=ledger)
     for query, paid in record.list_paid_queries():
         charged = apply_charges(charged, query, paid)
+        if paid.new_labels is not None:
+            state = replace(state, cutoff_index=entry.index)
     return replace(
         state,
         public=apply_action(state.public, entry, record.proposal.digest),

@@ -1,0 +1,159 @@
+"""Reply times under the default holds, on a virtual clock and a store with a cost for each key."""
+
+import asyncio
+from collections import defaultdict
+
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.services.site import reply_delay
+from fedlabel.services.site.assignments import UNPUBLISHED_PREFIX, format_assignment_id
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
+from tests.support.pools import draw_features
+from tests.support.protocol import FEATURE_COUNT, create_alliance, read_site_records
+
+LABEL_COUNT = 2500
+READ_SECONDS = 4.0
+WRITE_SECONDS = 15.0
+"""Both are for `LABEL_COUNT` records, which stand for a label file of 50,000 rows in etcd."""
+RESCAN_SECONDS = 0.8
+
+
+class SlowStore(MemoryStore):
+    """Serves one request at a time."""
+
+    read_seconds = READ_SECONDS
+
+    def __init__(self):
+        super().__init__()
+        self._busy_lock = asyncio.Lock()
+
+    async def delay_request(self, seconds):
+        async with self._busy_lock:
+            await asyncio.sleep(seconds / LABEL_COUNT)
+
+    async def list_items(self, prefix, **options):
+        items = await super().list_items(prefix, **options)
+        await self.delay_request(self.read_seconds * len(items) * (prefix == UNPUBLISHED_PREFIX))
+        return items
+
+    async def commit(self, expected, writes):
+        record_count = sum(key.startswith(UNPUBLISHED_PREFIX) for key in writes)
+        await self.delay_request(WRITE_SECONDS * (1 + record_count))
+        return await super().commit(expected, writes)
+
+
+@pytest.fixture
+def run(monkeypatch):
+    monkeypatch.setattr("fedlabel.tools.simulation.in_process.MemoryStore", SlowStore)
+    monkeypatch.setattr(reply_delay.psutil, "cpu_percent", lambda: 0)
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        yield runner.run
+
+
+def create_held_alliance():
+    alliance = create_alliance(frame_count=300, is_scheduled=True, daily_label_budget=200)
+    alliance.federation = replace(alliance.federation, timing=TimingSettings())
+    return alliance
+
+
+async def run_training_round(alliance):
+    """Return the largest ratio between two sites' reply times to one request."""
+    version, seconds = alliance.driver.log.state.lineage.version, defaultdict(list)
+
+    async def measure_reply(site, request):
+        start_time = asyncio.get_running_loop().time()
+        reply = await site.participant.handle(request)
+        seconds[site.name].append(asyncio.get_running_loop().time() - start_time)
+        return reply
+
+    alliance.intercept = measure_reply
+    while alliance.driver.log.state.lineage.version == version:
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    return max(max(times) / min(times) for times in zip(*seconds.values(), strict=True))
+
+
+async def create_alliance_with_import():
+    alliance = create_held_alliance()
+    await run_training_round(alliance)
+    features = draw_features(LABEL_COUNT, FEATURE_COUNT, seed=9)
+    rows = [(Frame(unit, str(unit), row), int(row[0] > 1)) for unit, row in enumerate(features, 1)]
+    await alliance.sites["a"].queue.importer.import_labels(rows, [])
+    return alliance
+
+
+def test_import_does_not_show_in_reply_times(run):
+    assert run(run_training_round(run(create_alliance_with_import()))) < 1.06
+
+
+@pytest.mark.xfail(strict=True, reason="LEAK-5: a hold covers one full label file, and not five")
+def test_five_full_imports_do_not_show_in_reply_times(run):
+    alliance = run(create_alliance_with_import())
+    alliance.sites["a"].store.read_seconds *= 5
+    assert run(run_training_round(alliance)) < 1.06
+
+
+def test_rescan_after_an_erasure_does_not_show_in_reply_times(run, monkeypatch):
+    alliance = create_held_alliance()
+    run(run_training_round(alliance))
+    site = alliance.sites["a"]
+    scan_pool = site.pool.scan
+
+    async def scan_slowly(request):
+        await asyncio.sleep(RESCAN_SECONDS)
+        return await scan_pool(request)
+
+    monkeypatch.setattr(site.pool, "scan", scan_slowly)
+    run(site.participant.release_frames())
+    assert run(run_training_round(alliance)) < 1.06
+
+
+def test_erasure_keeps_the_caches_until_the_round_has_ended(run):
+    async def release_frames_during_round():
+        alliance = create_held_alliance()
+        participant = alliance.sites["a"].participant
+        round_task = asyncio.create_task(alliance.run_next_round())
+        await asyncio.sleep(5)
+        assert participant.log.state.public.round
+        await participant.release_frames()
+        assert not participant.log.state.public.round
+        await round_task
+
+    run(release_frames_during_round())
+
+
+@pytest.mark.xfail(strict=True, reason="STALL-17: each step waits for the longest hold")
+def test_overrunning_site_does_not_lengthen_later_rounds(run):
+    async def measure_round():
+        start_time = asyncio.get_running_loop().time()
+        await run_training_round(alliance)
+        return asyncio.get_running_loop().time() - start_time
+
+    alliance = create_held_alliance()
+    run(run_training_round(alliance))
+    expected_seconds = run(measure_round())
+    for round_index in range(1, 6):
+        alliance.sites["a"].participant._backoff.record_reply(round_index, is_overrun=True)
+    assert run(measure_round()) < 1.5 * expected_seconds
+
+
+@pytest.mark.parametrize("has_background_task", [True, False])
+def test_restarted_server_records_the_version_of_an_import(run, has_background_task):
+    alliance = run(create_alliance_with_import())
+    run(run_training_round(alliance))
+    site, version = alliance.sites["a"], alliance.driver.log.state.lineage.version
+    site.participant = site.create_participant()
+    if has_background_task:
+        run(site.participant.follow_log())
+        run(site.participant.publish_deferred_labels())
+    else:
+        run(run_training_round(alliance))
+    ids = map(format_assignment_id, range(1, LABEL_COUNT + 1))
+    assert {run(site.queue.get_assignment(key)).first_model_version for key in ids} == {version}
+    records = run(read_site_records(site))
+    new_labels = [paid.new_labels for item in records for _, paid in item.list_paid_queries()]
+    assert sum(1 in labels.units for labels in new_labels if labels) == 1
