@@ -172,12 +172,23 @@ class Trial:
 
         wait_until(are_workers_reachable, ROUND_TIMEOUT_SECONDS)
 
-    def wait_for_model(self, site, members, after_version=0, is_manual=True):
+    def wait_for_scheduled_round(self):
+        """Return once every member has stored the commit of a round on the empty pools."""
+
+        def is_round_delivered():
+            rounds = self.run_command("alliance", "rounds", "list", "--directory", "alliance")
+            return any(
+                item["is_scheduled"] and item["is_delivered"] and item["state"] == "committed"
+                for item in rounds
+            )
+
+        wait_until(is_round_delivered, ROUND_TIMEOUT_SECONDS)
+
+    def wait_for_model(self, site, members, after_version=0):
         """Return the lineage of a version after `after_version` whose roster is `members`."""
 
         def find_model():
-            if is_manual:
-                self.run_command("alliance", "rounds", "start", "--directory", "alliance")
+            self.run_command("alliance", "rounds", "start", "--directory", "alliance")
             options = self._get_options(site)
             arguments = ["model", "export", "model.onnx", "--directory", site, "--json"]
             result = subprocess.run(
@@ -215,7 +226,7 @@ def set_up_federation(trial):
     assert (timing["round_seconds"], timing["manual_rounds"]) == (2, False)
     for name in ["alliance", *FOUNDERS]:
         trial.start_servers(name)
-    trial.wait_for_model("north", FOUNDERS, is_manual=False)
+    trial.wait_for_scheduled_round()
     # A scheduled round would publish the next version only after the experts' working day.
     path.write_text(path.read_text().replace("manual_rounds = false", "manual_rounds = true"))
     trial.install_federation(["alliance", *FOUNDERS])
@@ -224,6 +235,7 @@ def set_up_federation(trial):
         trial.start_expert(name)
         write_frames(trial.get_home(name) / "frames/first.parquet", 3000, seed)
         assert trial.run_guide_command(name, "ingest")["accepted_count"] == 3000
+    trial.wait_for_model("north", FOUNDERS)
 
 
 def change_members(trial):

@@ -8,17 +8,21 @@ from msgspec.structs import replace
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery, SampleQuery
 from fedlabel.core.validation import compute_majority_time
 from fedlabel.learning import planner
-from fedlabel.learning.settings import get_learner
+from fedlabel.learning.settings import get_learner, get_versions
+from fedlabel.learning.training import encoder_fitting
 from fedlabel.services.site import entry_records
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
+    create_member,
     get_label_versions,
+    has_query,
     includes_query,
     list_assignments,
+    read_site_records,
     upload_frames,
 )
 
@@ -33,11 +37,26 @@ async def abort_round(alliance, blocked_round):
     await blocked_round
 
 
-async def test_empty_pool_commits_a_model_without_picks():
+async def test_empty_pool_commits_without_a_model_or_picks():
     alliance = create_alliance(frame_count=0)
     summary = await alliance.run_next_round()
-    assert (summary.state, summary.model_version) == ("committed", 1)
+    assert (summary.state, summary.model_version) == ("committed", None)
+    assert "too few admitted uploads" in summary.note
     assert await list_assignments(alliance) == []
+
+
+async def test_first_version_follows_the_first_admitted_uploads():
+    alliance = create_alliance(frame_count=0, is_scheduled=True)
+    alliance.federation = replace(
+        alliance.federation, timing=replace(alliance.federation.timing, manual_rounds=False)
+    )
+    await alliance.run_next_round()
+    for index, site in enumerate(alliance.sites.values()):
+        upload_frames(site, 1500, seed=index)
+    await alliance.set_time(MIDNIGHT + DAY - 1800)
+    assert (await alliance.run_next_round()).model_version is None
+    summary = await alliance.run_next_round()
+    assert (summary.model_version, summary.releases_picks) == (1, True)
 
 
 @pytest.mark.parametrize("query_type", [None, BarrierQuery, ReservationQuery])
@@ -66,6 +85,54 @@ async def test_round_that_has_started_to_train_ignores_an_abort():
     assert (await alliance.driver.get_round(0, wait_seconds=0.7)).state == "running"
     alliance.intercept = None
     assert (await blocked_round).model_version == 1
+
+
+async def test_abort_during_an_encoder_fit_repeats_no_sum():
+    async def request_abort(site, request):
+        if has_query(request, SampleQuery) and request.proposal.entry.index == abort_index:
+            await alliance.rounds.request_abort(0)
+        return await site.participant.handle(request)
+
+    async def list_fit_queries():
+        records = await read_site_records(alliance.sites["a"])
+        queries = [query for record in records for query, _ in record.list_paid_queries()]
+        return [query for query in queries if isinstance(query, SampleQuery)]
+
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    expected_queries = await list_fit_queries()
+    for abort_index in (5, len(expected_queries)):
+        alliance = create_alliance()
+        alliance.intercept = request_abort
+        assert (await alliance.run_next_round()).is_abort_requested, abort_index
+        await alliance.run_next_round()
+        assert await list_fit_queries() == expected_queries
+
+
+async def test_step_that_a_former_learner_planned_is_aborted_after_an_upgrade(monkeypatch):
+    alliance = create_alliance()
+    with monkeypatch.context() as patch:
+        patch.setattr(encoder_fitting, "FIT_SHARES", (0.5, 0.5))
+        patch.setattr(type(get_learner(alliance.federation)), "version", 0)
+        get_versions.cache_clear()
+        alliance.cut_off("b", SampleQuery)
+        blocked_round = await alliance.start_blocked_round()
+    get_versions.cache_clear()
+    alliance.intercept = None
+    blocked_round.cancel()
+    alliance.driver = alliance.create_driver()
+    await asyncio.wait_for(alliance.driver.run_round(), 30)
+    assert (await alliance.rounds.get_round(0)).state == "aborted"
+    assert (await alliance.run_next_round()).model_version == 1
+
+
+async def test_site_can_leave_before_the_first_version():
+    alliance = create_alliance(tuple(map(create_member, "abcd")), frame_count=0)
+    await alliance.run_next_round()
+    alliance.federation = replace(alliance.federation, members=alliance.federation.members[:3])
+    assert (await alliance.run_next_round()).model_version == 1
+    await alliance.run_next_round()
+    assert alliance.driver.active_federation.site_names == ("a", "b", "c")
 
 
 async def test_unknown_strategy_aborts_the_round_and_a_corrected_file_works():

@@ -155,7 +155,7 @@ class LearnerRun:
                 self.round_steps.append(list_queries(query))
             noise = sum(query.draw_noise(self._noise, self.federation) for _ in SITE_NAMES)
             entry, step_count = self.plan_entry(total + noise, None), step_count + 1
-        picks, has_trained = self.site.picks, self.site.public.batch.is_closed
+        picks, has_trained = self.site.picks, self.site.public.get_round().has_label_step
         self.forecast = validate_entry(self.site.public, entry).get_round().released
         await self._append_entry(entry)
         if has_trained:

@@ -25,10 +25,12 @@ VERSION_COUNT = 9
 @pytest.fixture(scope="module")
 def cluster(running_cluster, tmp_path_factory):
     coordinator = running_cluster.create_coordinator_client()
-    for _ in range(VERSION_COUNT - 1):  # Without frames, every round closes its batch.
-        coordinator.run_round()
     upload_sample_frames(running_cluster, tmp_path_factory.mktemp("frames"), row_count=5000)
     coordinator.run_round()
+    for _ in range(VERSION_COUNT - 1):
+        for site in running_cluster.description.sites:
+            finish_queue(running_cluster, site.name)
+        coordinator.run_round()
     return running_cluster
 
 

@@ -44,6 +44,6 @@ def format_table(rows: Sequence[Sequence[object]]) -> str:
 def warn_about_first_version(version: int) -> None:
     if version == 1:
         print_progress(
-            "Warning: version 1 precedes every expert's label. Unless labels were imported before "
-            "the first round, it is untrained."
+            "Warning: version 1 precedes every expert's label. Unless labels were imported first, "
+            "it is untrained."
         )

@@ -66,7 +66,7 @@ def list_rounds(client: Client, limit: int) -> None:
 def abort_round(client: Client, round_index: int | None) -> None:
     """Abandon the selection of a round (default: the running one).
 
-    A training sum that has started finishes first, so that no label is lost or charged twice.
+    Training or an encoder fit that has started finishes first, so that no unit is charged twice.
     """
     if round_index is None:
         latest = next(client.iterate_items("/v1/rounds"), None)

@@ -104,6 +104,11 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
         """Compared only between members of equal versions, and never stored."""
         return codec.compute_digest(self)
 
+    @property
+    def can_defer_training(self) -> bool:
+        """Whether a training round may commit without a version, which leaves the batch closed."""
+        return not (self.lineage.version or self.leaving_sites)
+
     def get_federation(self) -> Federation:
         if self.federation is None:
             raise ConflictError("no round has been opened yet")
@@ -264,7 +269,7 @@ def charge_query(state: PublicState, query: Query) -> PublicState:
 def _commit_round(state: PublicState) -> PublicState:
     current, batch = state.get_round(), state.batch
     lineage = state.lineage.add_round(state.round_index, state.get_federation().site_names)
-    if batch.is_closed:
+    if current.has_label_step:
         batch = state.create_batch(current.next_deadline)
         lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
         state = replace(state, published_lineage=lineage, published_arrays={})

@@ -132,7 +132,8 @@ def _validate_step(state: PublicState, step: Step) -> None:
     if any(isinstance(item, LabelQuery) for item in list_queries(query)):
         require(state.batch.is_closed, "no sum may read labels while the batch is open")
     if isinstance(query, FinalQuery) and state.batch.is_closed:
-        require(current.has_label_step, "a version must include the saved labels")
+        is_deferred = state.can_defer_training and not isinstance(query, ReservationQuery)
+        require(current.has_label_step or is_deferred, "a version must include the saved labels")
     if isinstance(query, ReservationQuery):
         charge = state.budget.spent_charge + query.compute_charge(federation)
         require(

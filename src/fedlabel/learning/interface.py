@@ -80,6 +80,16 @@ class RoundContext(NamedTuple):
     assigned_estimate: float
     """The expected number of all picks that earlier rounds have released."""
     pick_limits: PickLimits
+    can_defer_training: bool = False
+    """If true, no version exists yet, and a training round without picks needs no `LabelQuery`.
+
+    It then publishes no version, and the next round is a training round again.
+    """
+    cohort_rho_left: Mapping[int, float] = {}
+    """The statistics budget that units have left, by the round that admitted them.
+
+    Unlike the learner's state, it includes the charges of aborted steps.
+    """
 
 
 class PickPlan(NamedTuple):

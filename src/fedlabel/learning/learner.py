@@ -45,6 +45,8 @@ from fedlabel.learning.training.transfer import transfer_components
 
 ENCODER_NOTICE_ROUNDS = 3
 """From the scan that announces a new encoder, workers have this long to apply it."""
+RESERVED_TRAINING_SHARE = 0.5
+"""Of a label's budget. It is kept for the first fit, as the placeholder embedding may be poor."""
 MIN_POOL_COUNT = 500
 """A smaller pool cannot be counted through the noise."""
 
@@ -52,7 +54,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 3
+    version = 4
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
@@ -78,9 +80,15 @@ class DefaultLearner:
     def plan_queries(self, state: LearnerState, context: RoundContext) -> list[LearnerQuery]:
         fit = read_section(state, EncoderFit)
         fit_query = encoder_fitting.plan_fit_query(fit, self._settings, context)
+        schedule = self._optimizer.plan_round(state, context)
+        # Labels wait for the first fit, unless the pool suffices for picks but not for a fit.
+        if fit.is_first and context.can_defer_training:
+            if self._selector.plan_picks(state, context, has_fit=False) is None:
+                schedule = replace(schedule, remaining_step_count=0)
+            elif not fit_query and fit.count_round_index < context.round_index:
+                fit_query = encoder_fitting.create_count_query(fit, self._settings)
         if fit_query and fit.is_first:
             return [self._set_length(state, fit_query)]
-        schedule = self._optimizer.plan_round(state, context)
         # After a large batch, picks wait for the new model. A later fit takes one sum in a round.
         is_waiting = schedule.remaining_step_count and schedule.is_multistep
         queries = (
@@ -100,6 +108,7 @@ class DefaultLearner:
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
             current = state | write_sections(new_fit)
             if fit.is_first and new_fit.is_pending:
+                current |= self._restart_training(current)
                 current |= self._install_embedding(current)
         else:
             current = state | self._selector.apply_sum(state, context, query, total)
@@ -110,7 +119,8 @@ class DefaultLearner:
         return _select_changes(state, current)
 
     def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
-        return self._selector.plan_picks(state, context)
+        has_fit = not read_section(state, EncoderFit).is_first
+        return self._selector.plan_picks(state, context, has_fit)
 
     def create_scorer(self, state: LearnerState) -> Scorer:
         strata, fit = read_section(state, Strata), read_section(state, EncoderFit)
@@ -129,11 +139,14 @@ class DefaultLearner:
         if isinstance(query, TailQuery):
             return self._selector.compute_vectors(state, query, batch)
         fit = read_section(state, EncoderFit)
-        return encoder_fitting.compute_fit_vectors(fit, query.rho, batch.features)
+        return encoder_fitting.compute_fit_vectors(fit, self._settings, query.rho, batch.features)
 
     def compute_label_vectors(
         self, state: LearnerState, query: LabelQuery, batch: LabelBatch
     ) -> list[OuterProduct]:
+        if read_section(state, EncoderFit).is_first:
+            reserve = RESERVED_TRAINING_SHARE * self._settings.training_rho
+            batch = batch._replace(remaining_rho=np.maximum(batch.remaining_rho - reserve, 0))
         return self._optimizer.compute_vectors(state, query, batch)
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
@@ -148,12 +161,26 @@ class DefaultLearner:
     ) -> LearnerState:
         pool_count = max(read_section(state, PoolSummary).unit_count, MIN_POOL_COUNT)
         pool_count = max(pool_count, read_section(state, EncoderFit).unit_count)
-        current = state | self._optimizer.apply_sum(state, context, query, total, pool_count)
+        can_retire = not read_section(state, EncoderFit).is_first
+        current = state | self._optimizer.apply_sum(
+            state, context, query, total, pool_count, can_retire
+        )
         schedule = read_section(current, Schedule)
         current |= self._selector.record_training(current, schedule.step_size)
         if schedule.is_multistep and not schedule.remaining_step_count:
             current |= self._selector.install_strata(current)
         return current
+
+    def _restart_training(self, state: LearnerState) -> LearnerState:
+        """Let the labels that trained before the first fit spend their reserve as new labels."""
+        fit, schedule = read_section(state, EncoderFit), read_section(state, Schedule)
+        if not len(schedule.ages):
+            return {}
+        schedule = replace(schedule, ages=0 * schedule.ages, error_counts=0 * schedule.error_counts)
+        if encoder_fitting.is_standardized(fit.draft):
+            return write_sections(schedule)
+        classes = np.arange(1, self._settings.class_count)
+        return write_sections(schedule, create_components(read_section(state, Embedding), classes))
 
     def _add_classes(self, state: LearnerState) -> LearnerState:
         components = read_section(state, Components)

@@ -62,7 +62,9 @@ def verify_plan(previous: PublicState, current: PublicState, entry: Entry) -> No
 def create_context(state: PublicState) -> RoundContext:
     current, federation, cohorts = state.get_round(), state.get_federation(), state.cohorts
     spent_charge = cohorts.charges[cohorts.round_indexes >= state.first_scan_round].max(initial=0)
-    remaining_charge = compute_budgets(federation.privacy)[Purpose.STATISTICS] - int(spent_charge)
+    budget = compute_budgets(federation.privacy)[Purpose.STATISTICS]
+    remaining_charge = budget - int(spent_charge)
+    cohort_rho = (budget - cohorts.charges) * charge_to_rho(1)
     # A leaving site's last training round must not leave it a new queue.
     limits = PickLimits()
     if not state.leaving_sites:
@@ -84,6 +86,8 @@ def create_context(state: PublicState) -> RoundContext:
         new_label_estimate=sum(release.forecast.pick_count for release in state.batch.releases),
         assigned_estimate=state.assigned_estimate,
         pick_limits=limits,
+        can_defer_training=state.can_defer_training,
+        cohort_rho_left=dict(zip(cohorts.round_indexes.tolist(), cohort_rho.tolist(), strict=True)),
     )
 
 

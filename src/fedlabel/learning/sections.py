@@ -3,7 +3,7 @@
 import functools
 import operator
 from collections.abc import Callable
-from typing import Any, TypeVar, cast, get_origin, get_type_hints
+from typing import Any, TypeVar, cast, get_origin
 
 import msgspec
 import numpy as np
@@ -14,14 +14,19 @@ SectionT = TypeVar("SectionT", bound=msgspec.Struct)
 
 
 @functools.cache
-def _create_reader(key: str, value_type: Any) -> Callable[[LearnerState], Any]:
+def _create_reader(
+    key: str, value_type: Any, default: Any = msgspec.NODEFAULT
+) -> Callable[[LearnerState], Any]:
+    """`default` applies to a scalar field that is newer than the release that wrote the state."""
     if value_type is np.ndarray:
         return operator.itemgetter(key)
     if get_origin(value_type) is None and issubclass(value_type, msgspec.Struct):
-        hints = get_type_hints(value_type)
-        readers = [_create_reader(f"{key}.{name}", hint) for name, hint in hints.items()]
+        fields = msgspec.structs.fields(value_type)
+        readers = [_create_reader(f"{key}.{item.name}", item.type, item.default) for item in fields]
         return lambda state: value_type(*[read_field(state) for read_field in readers])
-    return lambda state: value_type(state[key].tolist())
+    if default is msgspec.NODEFAULT:
+        return lambda state: value_type(state[key].tolist())
+    return lambda state: value_type(state[key].tolist()) if key in state else default
 
 
 def _write_value(key: str, value: object) -> LearnerState:

@@ -187,11 +187,14 @@ class Selector:
         )
         return write_sections(selection)
 
-    def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
+    def plan_picks(
+        self, state: LearnerState, context: RoundContext, has_fit: bool
+    ) -> PickPlan | None:
+        """A calibration counts only the units near its thresholds, and a fit counts all."""
         selection, sample = read_section(state, Selection), read_section(state, TailSample)
         count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
         unit_count = np.sum(selection.groups.pick_counts / (selection.groups.rates + 1e-9))
-        if unit_count < MIN_FIRST_UNIT_COUNT and not context.assigned_estimate:
+        if unit_count < MIN_FIRST_UNIT_COUNT and not (context.assigned_estimate or has_fit):
             return None
         return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))
 

@@ -1,7 +1,8 @@
 """Learns the embedding and the codebook from private sums over the unlabeled pool.
 
 A fit is a sequence of queries. It reads only the units that were admitted after the previous fit,
-so each unit pays for one fit in its life.
+so each unit pays for one fit in its life. Each sum also counts its units. If most are missing, as
+in an outage of workers, the sum is discarded, and the fit is suspended until a count finds them.
 """
 
 import math
@@ -33,6 +34,18 @@ MAX_RANGE_FEATURES = 512
 """Wider features come from a neural network. They share one range, which a subset determines."""
 _RANGE_SIGNAL = 100
 """A range histogram needs no larger total than this, in noise standard deviations."""
+MIN_COVERAGE = 0.25
+"""A sum that has read a smaller share of the expected units is discarded."""
+MAX_SUSPENSION_DAYS = 1.0
+"""After this time, a suspended fit resumes with any detectable number of units."""
+_COVERAGE_SIGNAL = 20
+"""The target of the count that measures coverage, in noise standard deviations."""
+_MAX_COVERAGE_SHARE = 0.05
+"""Of a sum's rho, for that count."""
+_MIN_SHORTFALL_STDS = 4
+_MIN_RESERVE_SHARE = 0.15
+"""Of the statistics budget. A fit leaves it to histograms, whatever aborted steps have cost."""
+_PLACEHOLDER_SCALE = 4
 _MAX_SAMPLE_VALUES = 256 * MAX_SAMPLE_COUNT
 _MAX_RANGE_VALUES = 64 * 50_000
 
@@ -95,6 +108,14 @@ class EncoderFit(msgspec.Struct, frozen=True):
     """Whether `draft` is final and not yet in use."""
     notice_round_count: int = 0
     """The rounds until it is used, or -1 before a scan has announced it to the workers."""
+    start_round_index: int = -1
+    """The newest cohort when the running fit started."""
+    suspension_age_days: float = -1.0
+    """`RoundContext.age_days` at the discarded sum, or -1 unless the fit is suspended."""
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.suspension_age_days >= 0
 
     @property
     def is_first(self) -> bool:
@@ -110,8 +131,14 @@ def create_encoder_fit(feature_count: int) -> EncoderFit:
     zeros = np.zeros(feature_count, np.float32)
     projection = subspace.create_initial_projection(feature_count)
     width = projection.shape[1]
-    draft = Embedding(zeros, zeros + 4, projection * width**-0.5, zeros[:width])
+    draft = Embedding(zeros, zeros + _PLACEHOLDER_SCALE, projection * width**-0.5, zeros[:width])
     return EncoderFit(draft, create_codebook(width), np.zeros((0, 2)), zeros)
+
+
+def is_standardized(fitted: Embedding) -> bool:
+    """Return whether the features that `fitted` describes suit `create_encoder_fit`'s draft."""
+    center, scale = np.median(np.abs(fitted.centers)), np.median(fitted.scales)
+    return bool(center < scale and 1 / 4 < scale / _PLACEHOLDER_SCALE < 4)
 
 
 def _select_range_features(features: np.ndarray) -> np.ndarray:
@@ -150,10 +177,25 @@ def _compute_unit_vectors(fit: EncoderFit, features: np.ndarray) -> list[OuterPr
     return [OuterProduct(np.ones((len(rows), 1), np.float32), rows)]
 
 
-def compute_fit_vectors(fit: EncoderFit, rho: float, features: np.ndarray) -> list[OuterProduct]:
+def _compute_coverage_rho(settings: LearnerSettings, unit_count: float) -> float:
+    return (_COVERAGE_SIGNAL * settings.noise_std / unit_count) ** 2 / 2
+
+
+def _compute_count_amplitude(fit: EncoderFit, settings: LearnerSettings, rho: float) -> float:
+    """Return the last element of each unit's vector in a sum that costs `rho`."""
+    count_rho = _compute_coverage_rho(settings, _count_sampled_units(fit))
+    return math.sqrt(2 * min(count_rho, _MAX_COVERAGE_SHARE * rho))
+
+
+def compute_fit_vectors(
+    fit: EncoderFit, settings: LearnerSettings, rho: float, features: np.ndarray
+) -> list[OuterProduct]:
     """Return the vectors of the running fit's next query. Each costs at most `rho`."""
     blocks = _compute_unit_vectors(fit, features)
-    return [OuterProduct(left * math.sqrt(2 * rho), right) for left, right in blocks]
+    amplitude = _compute_count_amplitude(fit, settings, rho)
+    gain, ones = math.sqrt(2 * rho - amplitude**2), np.ones((len(features), 1), np.float32)
+    scaled_blocks = [OuterProduct(left * gain, right) for left, right in blocks]
+    return [*scaled_blocks, OuterProduct(ones * amplitude, ones)]
 
 
 def _is_sufficient(fit: EncoderFit) -> bool:
@@ -185,13 +227,44 @@ def _count_sampled_units(fit: EncoderFit) -> float:
     return min(fit.unit_count, MAX_SAMPLE_COUNT, max_values / width)
 
 
+def _compute_available_rho(
+    fit: EncoderFit, settings: LearnerSettings, context: RoundContext
+) -> float:
+    """Limit `fit.rho_left` to what its units have left. An abort reverts only the former."""
+    cohort_rho = context.cohort_rho_left.get(fit.start_round_index, math.inf)
+    spare_rho = cohort_rho - _MIN_RESERVE_SHARE * settings.statistics_rho
+    return min(fit.rho_left, max(spare_rho, COUNT_SHARE * settings.statistics_rho))
+
+
+def _is_awaiting_units(fit: EncoderFit, context: RoundContext) -> bool:
+    return fit.is_suspended and context.age_days < fit.suspension_age_days + MAX_SUSPENSION_DAYS
+
+
+def create_count_query(fit: EncoderFit, settings: LearnerSettings) -> CountQuery:
+    return CountQuery("new_units", COUNT_SHARE * settings.statistics_rho, fit.first_round_index)
+
+
+def _plan_count(
+    fit: EncoderFit, settings: LearnerSettings, context: RoundContext
+) -> CountQuery | None:
+    query = create_count_query(fit, settings)
+    if _is_awaiting_units(fit, context):
+        is_due = context.round_index > fit.count_round_index
+        rho = _compute_coverage_rho(settings, _count_sampled_units(fit))
+        query = replace(query, rho=min(query.rho, rho))
+    elif fit.is_suspended:
+        is_due = context.admission_round_index > fit.count_round_index
+    else:
+        is_due = _is_count_due(fit, settings, context)
+    return query if is_due else None
+
+
 def plan_fit_query(
     fit: EncoderFit, settings: LearnerSettings, context: RoundContext
 ) -> CountQuery | SampleQuery | None:
-    if not fit.is_running:
-        if not _is_count_due(fit, settings, context):
-            return None
-        return CountQuery("new_units", COUNT_SHARE * settings.statistics_rho, fit.first_round_index)
+    if fit.is_suspended or not fit.is_running:
+        return _plan_count(fit, settings, context)
+    fit = replace(fit, rho_left=_compute_available_rho(fit, settings, context))
     sample_count = _count_sampled_units(fit)
     if fit.is_range_final:
         shares = [share for _, share in _STEPS[fit.step_index :]]
@@ -205,11 +278,16 @@ def plan_fit_query(
 def _apply_unit_count(
     fit: EncoderFit, settings: LearnerSettings, context: RoundContext, rho: float, total: float
 ) -> EncoderFit:
-    """Start a fit if enough units have been admitted."""
+    """Start or resume a fit if enough units have been admitted."""
     unit_count = total / math.sqrt(2 * rho)
     is_significant = total > scaling.SIGNIFICANCE * settings.noise_std
-    if not is_significant or unit_count < _get_required_count(fit, settings, context.age_days):
+    required_count = _get_required_count(fit, settings, context.age_days)
+    if fit.is_suspended:
+        required_count = 2 * MIN_COVERAGE * fit.unit_count * _is_awaiting_units(fit, context)
+    if not is_significant or unit_count < required_count:
         return replace(fit, count_round_index=context.round_index)
+    if fit.is_suspended:
+        return replace(fit, suspension_age_days=-1.0, unit_count=min(unit_count, fit.unit_count))
     share = FIT_SHARES[_is_sufficient(replace(fit, unit_count=unit_count))]
     # A sufficient fit is only whitened again. That is invertible, so the model loses nothing.
     return replace(
@@ -220,6 +298,15 @@ def _apply_unit_count(
         step_index=_FIRST_WHITENING_INDEX if _is_sufficient(fit) else 0,
         rho_left=share * settings.statistics_rho,
         unit_count=unit_count,
+        start_round_index=context.admission_round_index,
+    )
+
+
+def _has_coverage(fit: EncoderFit, settings: LearnerSettings, rho: float, total: float) -> bool:
+    """Return whether the count `total` of a sum is consistent with `MIN_COVERAGE`."""
+    expected = _count_sampled_units(fit) * _compute_count_amplitude(fit, settings, rho)
+    return total >= min(
+        MIN_COVERAGE * expected, expected - _MIN_SHORTFALL_STDS * settings.noise_std
     )
 
 
@@ -251,8 +338,16 @@ def apply_sum(
 ) -> EncoderFit:
     if isinstance(query, CountQuery):
         return _apply_unit_count(fit, settings, context, query.rho, total.item())
-    total = total / settings.noise_std
-    fit, draft = replace(fit, rho_left=fit.rho_left - query.rho), fit.draft
+    blocks = _compute_unit_vectors(fit, np.zeros((0, fit.draft.feature_count), np.float32))
+    # `counts` is empty for a step that learner version 3 planned before an upgrade.
+    total, counts = np.split(total, [sum(left.shape[1] * right.shape[1] for left, right in blocks)])
+    has_coverage = all(_has_coverage(fit, settings, query.rho, count) for count in counts)
+    total, draft = total / settings.noise_std, fit.draft
+    fit = replace(fit, rho_left=fit.rho_left - query.rho)
+    if not has_coverage and fit.step != Step.QUANTILES:
+        return replace(
+            fit, suspension_age_days=context.age_days, count_round_index=context.round_index
+        )
     match fit.step:
         case Step.RANGES:
             return _apply_range_sum(fit, total)
@@ -276,9 +371,10 @@ def apply_sum(
         case Step.CELLS:
             fit = replace(fit, codebook=clustering.apply_cell_sum(fit.codebook, total))
         case Step.QUANTILES:
+            # No budget is left for a repetition. A total of zero keeps the prior quantiles.
             return replace(
                 fit,
-                codebook=clustering.apply_quantile_sum(fit.codebook, total),
+                codebook=clustering.apply_quantile_sum(fit.codebook, total * has_coverage),
                 is_running=False,
                 is_pending=True,
                 first_round_index=context.round_index + 1,

@@ -19,6 +19,7 @@ from fedlabel.learning.training import label_vectors
 from fedlabel.learning.training.decoding import decode_components
 from fedlabel.learning.training.label_vectors import SURGE_SHARE, LabelSum, StepPlan
 from fedlabel.learning.training.statistics import (
+    MASS_GAIN,
     SMOOTHED_MASS_STD,
     RunningMeans,
     Statistics,
@@ -41,6 +42,8 @@ _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
 _GRADIENT_RECENCY_WEIGHT = 0.6
 _GRADIENT_PRIOR_PRECISION = 500
+_MAX_GRADIENT_MASS = 0.1
+"""Bounds the total weight of the labels in one gradient step, and so the norm of the step."""
 _MAX_LABEL_COUNT = 5000
 
 
@@ -107,6 +110,7 @@ class Optimizer:
         query: LabelQuery,
         total: np.ndarray,
         pool_count: float,
+        can_retire: bool,
     ) -> LearnerState:
         plan, embedding = self._create_plan(state, query), read_section(state, Embedding)
         opened = label_vectors.read_label_sum(plan, total)
@@ -122,7 +126,7 @@ class Optimizer:
             components = decode_components(
                 join_columns(components, added), statistics, embedding, pool_count, self.parameters
             )
-        schedule = self._advance_schedule(schedule, context, plan, opened)
+        schedule = self._advance_schedule(schedule, context, plan, opened, can_retire)
         return write_sections(components, statistics, schedule)
 
     def _create_plan(self, state: LearnerState, query: LabelQuery) -> StepPlan:
@@ -155,7 +159,12 @@ class Optimizer:
         return np.asarray(is_promoted & (len(classes) + np.cumsum(is_promoted) <= max_count))
 
     def _advance_schedule(
-        self, schedule: Schedule, context: RoundContext, plan: StepPlan, opened: LabelSum
+        self,
+        schedule: Schedule,
+        context: RoundContext,
+        plan: StepPlan,
+        opened: LabelSum,
+        can_retire: bool,
     ) -> Schedule:
         step_count, step_size = schedule.remaining_step_count - 1, schedule.step_size
         surge_count = opened.surge_count - 2 * plan.error_rate * context.new_label_estimate
@@ -165,10 +174,11 @@ class Optimizer:
             step_size = 1 / (step_count + 1)
         added_count = min(context.version - schedule.version, MAX_RETAINED_VERSIONS)
         ages = np.pad(schedule.ages, (0, added_count)) + np.float32(schedule.step_size)
+        is_retained = (ages <= self.parameters.retained_epoch_count) | (not can_retire)
         retention = math.exp(-plan.step_size / _ERROR_EPOCH_COUNT)
         return replace(
             schedule,
-            ages=ages[ages <= self.parameters.retained_epoch_count][-MAX_RETAINED_VERSIONS:],
+            ages=ages[is_retained][-MAX_RETAINED_VERSIONS:],
             error_counts=retention * schedule.error_counts + opened.error_counts,
             version=context.version,
             remaining_step_count=step_count,
@@ -195,6 +205,8 @@ def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> 
     hazards = zeros + plan.parameters.gradient_rate * plan.step_size
     step = update_means(empty, total, hazards, zeros + 1, zeros, _GRADIENT_RECENCY_WEIGHT)
     gains = step.precisions / (step.precisions + _GRADIENT_PRIOR_PRECISION)
+    # `update_means` divides by a smoothed mass, which lags behind that of a large import.
+    gains /= np.maximum(gains * step.values[-1] / (MASS_GAIN * _MAX_GRADIENT_MASS), 1)
     return replace(step, values=(old.values + gains * step.values).astype(np.float32))
 
 

@@ -29,18 +29,25 @@ MIN_SHARED_SCALE_COUNT = 256
 each would fill the principal subspace with the rarely active ones."""
 
 _MAGNITUDES = 8.0 ** np.arange(-16, 20) * 1.1
+_MAX_VALUE = float(np.finfo(np.float32).max)
 
 
 def create_logarithmic_edges(feature_count: int) -> np.ndarray:
-    """Return `[feature_count, edge_count]` bin edges for magnitudes from 4e-15 to 1e17."""
+    """Return `[feature_count, edge_count]` bin edges for magnitudes from 4e-15 to `_MAX_VALUE`."""
     # The last edge makes 72 bins, which `compute_histogram_vectors` can factor; 71 is prime.
-    edges = np.concatenate([-_MAGNITUDES[::-1], _MAGNITUDES, 8 * _MAGNITUDES[-1:]])
+    edges = np.concatenate([[-_MAX_VALUE], -_MAGNITUDES[-2::-1], _MAGNITUDES, [_MAX_VALUE]])
     return np.tile(edges, (feature_count, 1))
 
 
 def create_linear_edges(ranges: np.ndarray) -> np.ndarray:
-    """Return equally spaced bin edges for each `[lower, upper]` row of `ranges`."""
+    """Return equally spaced bin edges for each `[lower, upper]` row of `ranges`.
+
+    The outermost logarithmic bins span 21 decades, so a range within them is divided geometrically.
+    """
     edges: np.ndarray = np.linspace(ranges[:, 0], ranges[:, 1], LINEAR_BIN_COUNT + 1, axis=1)
+    is_outer = (ranges[:, 0] >= _MAGNITUDES[-1]) | (ranges[:, 1] <= -_MAGNITUDES[-2])
+    lower, upper = ranges[is_outer].T
+    edges[is_outer] = np.geomspace(lower, upper, LINEAR_BIN_COUNT + 1, axis=1)
     return edges
 
 
@@ -96,7 +103,7 @@ def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
     projection = create_initial_projection(size)
     return Embedding(
         centers=centers.astype(np.float32),
-        scales=scales.astype(np.float32),
+        scales=np.minimum(scales, _MAX_VALUE).astype(np.float32),
         projection=projection,
         offsets=np.zeros(projection.shape[1], np.float32),
         outlier_thresholds=OUTLIER_THRESHOLDS[: MAX_OUTLIER_COLUMNS // (2 * size) * 2],

@@ -13,9 +13,10 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Abort, Opening, Step
+from fedlabel.core.entries import Abort, Opening, Step, list_queries
 from fedlabel.core.federation import Federation
 from fedlabel.core.masks import open_sum
+from fedlabel.core.mechanisms.sums import SampleQuery
 from fedlabel.core.messages import (
     Proposal,
     Reply,
@@ -33,6 +34,7 @@ from fedlabel.learning.settings import get_versions
 from fedlabel.services.coordinator.exchange import Exchange
 from fedlabel.services.coordinator.rounds import (
     CURRENT_KEY,
+    VERSIONS_KEY,
     RoundRegistry,
     RoundSummary,
     StoredRound,
@@ -105,6 +107,7 @@ class RoundDriver:
         self.log = open_alliance_log(store)
         self._get_federation = get_federation
         self._link = link
+        self._store = store
         self._rounds = RoundRegistry(store)
         self._waiting_for: dict[str, str] = {}
         self._site_versions: dict[str, Versions | None] = {}
@@ -297,7 +300,7 @@ class RoundDriver:
             federation = state.get_federation()
             last = last or await self.log.read_record(state.next_index - 1)
             request = StepRequest(self._get_versions(), last)
-        if not self._should_abort(summary, state):
+        if not await self._should_abort(summary, state):
             replies = await self._run_exchange(stored, state, federation.site_names, request)
         if replies is None:
             return Proposal(codec.encode(planner.plan_abort(state)))
@@ -324,16 +327,30 @@ class RoundDriver:
             await self._monitor_round(stored, state, self._get_federation())
         return Proposal(codec.encode(planner.plan_abort(state))) if state.round else None
 
-    def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
-        """A round that has started to train is aborted only for a site that can never answer."""
+    async def _should_abort(self, summary: RoundSummary, state: PublicState) -> bool:
+        """Training or an encoder fit is interrupted only for a site that can never answer."""
         if state.round is None:
             return False
         evicted_sites, statuses = self._get_federation().evicted_sites, self._waiting_for.values()
         if "restored" in statuses or not self._waiting_for.keys().isdisjoint(evicted_sites):
             return True
-        is_rejected = any(status in _REJECTIONS for status in statuses)
-        can_abort = is_rejected or not state.round.has_label_step
-        return summary.is_abort_requested and can_abort
+        if any(status in _REJECTIONS for status in statuses):
+            return summary.is_abort_requested or await self._is_round_of_other_release()
+        if not summary.is_abort_requested or state.round.has_label_step:
+            return False
+        return not await self._has_unconfirmed_sample(state)
+
+    async def _is_round_of_other_release(self) -> bool:
+        """After an upgrade, sites cannot reproduce a step that the former learner planned."""
+        item = await self._store.get(VERSIONS_KEY)
+        return item is None or codec.decode(item.value, Versions) != self._get_versions()
+
+    async def _has_unconfirmed_sample(self, state: PublicState) -> bool:
+        """An abort voids the sums of the last two steps, for which the units have paid."""
+        records = await self.log.list_retained_records(state.next_index - 2, state.next_index)
+        steps = [item.entry.action for item in records if isinstance(item.entry.action, Step)]
+        queries = [query for step in steps for query in list_queries(step.query)]
+        return any(isinstance(query, SampleQuery) for query in queries)
 
     def _get_versions(self) -> Versions:
         return get_versions(self._get_federation())
@@ -364,9 +381,9 @@ class RoundDriver:
         """Return when the round must be aborted, and raise when its stored state changes."""
         while True:
             await asyncio.sleep(POLL_SECONDS)
-            if self._should_abort(stored.current.summary, state):
-                return
             with contextlib.suppress(UnavailableError):
+                if await self._should_abort(stored.current.summary, state):
+                    return
                 if (
                     await self._rounds.get_current() != stored
                     or await self.log.refresh() is not state
@@ -380,6 +397,8 @@ class RoundDriver:
         """An entry that ends the round publishes its version and summary in the same write."""
         writes: dict[str, bytes] = {}
         next_state, action = apply_proposal(state, proposal), proposal.entry.action
+        if proposal.entry.opening:
+            writes = {VERSIONS_KEY: codec.encode(self._get_versions())}
         if not isinstance(action, Step):
             is_aborted = isinstance(action, Abort)
             summary = summarize_round(stored.current.summary, state, next_state, is_aborted)
@@ -389,7 +408,7 @@ class RoundDriver:
         expected = {CURRENT_KEY: stored.revision}
         if await self.log.append(state, proposal, expected, writes, next_state) is None:
             raise _InterruptedError
-        if writes:
+        if CURRENT_KEY in writes:
             stored = StoredRound(replace(stored.current, summary=summary), self.log.revision)
         return stored, next_state
 

@@ -15,6 +15,8 @@ from fedlabel.storage.store.interface import ABSENT, Store, format_descending_ke
 
 CURRENT_KEY = "rounds/current"
 HISTORY_PREFIX = "rounds/history/"
+VERSIONS_KEY = "rounds/versions"
+"""The `Versions` of the coordinator that opened the last round."""
 _PAUSED_KEY = "rounds/paused"
 _REQUESTED_KEY = "rounds/requested"
 # Only recent ticks are remembered, so a clock that was wrong by a day cannot block later ticks.
@@ -46,7 +48,12 @@ def summarize_round(
     """Return `summary` after the entry that leads from `previous` to `ended`."""
     batch, is_published = ended.batch, ended.lineage.version > previous.lineage.version
     note = summary.note if is_aborted else None
-    if not (is_aborted or is_published):
+    if not (is_aborted or ended.lineage.version):
+        note = (
+            "No model was published, because the round found too few admitted uploads for a first "
+            "version. Saved labels wait for it."
+        )
+    elif not (is_aborted or is_published):
         reason = "not every site has finished its queue" if batch.is_late else "none was due"
         note = f"No model was published, because {reason}."
         if batch.is_timed and batch.next_test_time > ended.time:
@@ -138,7 +145,7 @@ class RoundRegistry:
         return [codec.decode(item.value, RoundSummary) for item in items], next_cursor
 
     async def request_abort(self, round_index: int) -> RoundSummary:
-        """Ask the driver to abort. A training sum that has started is completed first."""
+        """Ask the driver to abort. Training or an encoder fit that has started is completed."""
         while True:
             stored = await self.get_current()
             summary = await self.get_round(round_index)

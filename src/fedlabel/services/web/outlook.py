@@ -84,7 +84,8 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
     batch, budget, settings = state.batch, state.budget, get_batch_settings(state)
     limits = batching.compute_pick_limits(settings, batch, budget, state.time, True)
     has_unused_capacity = batch.is_timed and limits.max_count > 0
-    if has_unused_capacity and not state.assigned_estimate:
+    is_training_deferred = state.lineage.round_ranges and not state.lineage.version
+    if is_training_deferred or (has_unused_capacity and not state.assigned_estimate):
         return Outlook(
             "The pool has had no frames to select. New uploads enter it at "
             f"{_format_time(schedule.next_admission_at.timestamp())}.",

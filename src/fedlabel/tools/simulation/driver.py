@@ -62,7 +62,7 @@ class Simulation:
             output_directory,
             engine.map_sites(functools.partial(self._collect_site, engine)),
             self._round_seconds,
-            engine.sites[0].get_latest_version(),
+            engine.sites[0].get_latest_version() if self._version_rounds else 0,
             self._version_rounds,
         )
         busiest = max(range(len(engine.sites)), key=lambda index: len(result.sites[index].labels))
@@ -75,7 +75,8 @@ class Simulation:
             self._write_model(result.get_model_path(version), content)
         for site, handle in zip(self.scenario.sites, engine.sites, strict=True):
             path = output_directory / "site_models" / f"{site.name}.onnx".replace("/", "%2F")
-            self._write_model(path, handle.download_site_model())
+            if last:
+                self._write_model(path, handle.download_site_model())
         write_tables(result, self._truth.id_type)
         return result
 

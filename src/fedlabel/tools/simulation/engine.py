@@ -85,7 +85,7 @@ class SiteHandle(Protocol):
     def get_privacy(self) -> PrivacyReport: ...
 
     def get_latest_version(self) -> int:
-        """Return the latest version. Versions count from 1, which the first round publishes."""
+        """Return the latest version. Versions count from 1."""
 
     def download_model(self, version: int, with_threshold: bool = False) -> bytes:
         """Return `version` in ONNX format."""
