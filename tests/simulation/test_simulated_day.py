@@ -1,4 +1,4 @@
-"""One simulated day at the default privacy cap, checked against the scenario's files."""
+"""Two simulated days at the default privacy cap, checked against the scenario's files."""
 
 import pandas as pd
 import pytest
@@ -24,7 +24,7 @@ def run_day(directory, name, **options):
 def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("scenario")
     settings = SyntheticSettings(60_000, 30_000, feature_count=32, mean_clip_length=2)
-    generate_scenario(directory, settings, AllianceSettings(round_count=68, profile="sittings"))
+    generate_scenario(directory, settings, AllianceSettings(round_count=116, profile="sittings"))
     return directory
 
 
@@ -58,4 +58,4 @@ def test_default_strategy_beats_random(directory, default_run):
         evaluate_version(result, result.version_count, test_set).macro_average_precision
         for result in (default_run, run_day(directory, "random", strategy="random"))
     )
-    assert default_quality > random_quality + 0.1
+    assert default_quality > random_quality + 0.3
