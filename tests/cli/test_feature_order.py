@@ -1,12 +1,16 @@
 """Named feature columns mean the same at every site, and in `predict` and `evaluate`."""
 
+import inspect
 import json
+from types import SimpleNamespace
 
+import click
 import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from fedlabel.cli.labels import export_labels
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import read_frame_batches
@@ -90,3 +94,15 @@ def test_shared_file_records_only_valid_files(tmp_path):
     assert order.get_names() == ("b", "a", "c")
     with pytest.raises(InvalidInputError, match="lacks"):
         read_row(order, "c,a,renamed")
+
+
+def test_csv_export_keeps_the_order_of_declared_numbered_names(tmp_path):
+    names, row = ("f0", "f2", "f1"), {"frame_id": "x", "features": [1, 2, 3]}
+    client = SimpleNamespace(
+        get_session=lambda: {"feature_count": 3, "feature_names": names},
+        iterate_items=lambda path: iter([row]),
+    )
+    with click.Context(export_labels):
+        inspect.unwrap(export_labels.callback)(client, path := tmp_path / "export.csv")
+    (batch,) = FeatureOrder(names).read_batches(path, 3)
+    assert batch.features.tolist() == [row["features"]]

@@ -58,6 +58,9 @@ WRITERS = {
     "nodata-zero": create_nodata_writer(CELSIUS, "0"),
     "nodata-float-minimum": create_nodata_writer(CELSIUS, "-3.4028234663852886e+38"),
     "nodata-uint16": create_nodata_writer(CENTIKELVIN, "65535"),
+    "transparent-value-png": lambda path: Image.fromarray(
+        overwrite(CENTIKELVIN, np.s_[:6, :40], 29_000)
+    ).save(path, "PNG", transparency=29_000),
     "telemetry": create_tiff_writer(overwrite(CENTIKELVIN, np.s_[-2:], TELEMETRY)),
     "zero-rows": create_tiff_writer(overwrite(CENTIKELVIN, np.s_[:4], 0)),
     "dead-block-low": create_tiff_writer(overwrite(CENTIKELVIN, np.s_[4:6, 8:10], 0)),

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import PoolView
 from tests.support.cluster import FEATURE_COUNT
@@ -81,3 +82,17 @@ async def test_deadline_fixes_the_set_of_scored_shards(site: WorkerSite) -> None
     units = await list_units(await site.reference.scan(request))
     expected_units = units[is_scored[get_shards(units, len(shards))]]
     np.testing.assert_array_equal(await list_units(scan), expected_units)
+
+
+async def test_an_outage_does_not_erase_drift(site: WorkerSite) -> None:
+    await site.upload_batch(create_batch(0, group_count=10**9))
+    await site.upload_batch(recent := create_batch(1, group_count=10**9))
+    monitor = QualityMonitor(site.store, site.pools[0])
+    expected = (await monitor.refresh_report()).drift
+    assert expected.recent_unit_count == len(recent)
+    await site.upload_batch(create_batch(2, 100, group_count=10**9))
+    site.cluster.kill(site.workers[:2])
+    assert (await monitor.refresh_report()).drift == expected
+    for name in site.workers[:2]:
+        await site.restart_worker(name)
+    assert (await monitor.refresh_report()).drift.recent_unit_count == len(recent) + 100

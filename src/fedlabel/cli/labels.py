@@ -14,6 +14,7 @@ from fedlabel.cli.output import format_table, print_progress, print_result
 from fedlabel.cli.rows import print_ignored_columns, write_rows
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import NotFoundError
+from fedlabel.storage.tables.chunk import normalize_name
 
 _EXPORT_COLUMNS = {
     "frame_id": pa.string(),
@@ -58,14 +59,21 @@ def import_labels(client: Client, file: Path, replace: bool, confirm: bool) -> N
     print_result(result, text)
 
 
-def _create_export_table(items: list[JsonObject], feature_count: int, is_csv: bool) -> pa.Table:
+def _list_export_names(session: JsonObject) -> list[str]:
+    """Declared names are read in their declared order, also if they are f0, f1, f10, f2."""
+    names = [f"f{index}" for index in range(session["feature_count"])]
+    declared = list(map(normalize_name, session.get("feature_names", ())))
+    return declared if set(declared) == set(names) else names
+
+
+def _create_export_table(items: list[JsonObject], names: list[str], is_csv: bool) -> pa.Table:
     table = pa.Table.from_pylist(items, pa.schema(_EXPORT_COLUMNS))
     features = pa.array([item["features"] or None for item in items], pa.list_(pa.float32()))
     if not is_csv:
         return table.append_column("features", features)
     return pa.table(
         dict(zip(table.column_names, table.columns, strict=True))
-        | {f"f{index}": pc.list_element(features, index) for index in range(feature_count)}
+        | {name: pc.list_element(features, index) for index, name in enumerate(names)}
     )
 
 
@@ -74,7 +82,7 @@ def _create_export_table(items: list[JsonObject], feature_count: int, is_csv: bo
 @client_options()
 def export_labels(client: Client, output: Path) -> None:
     """Write the site's labels with their features to OUTPUT, a .csv or .parquet file."""
-    layout = client.get_session()["feature_count"], output.suffix.lower() == ".csv"
+    layout = _list_export_names(client.get_session()), output.suffix.lower() == ".csv"
     items = client.iterate_items("/v1/labeled-frames")
     row_count = featureless_count = 0
 

@@ -32,10 +32,10 @@ async def _find_recent_uploads(pool: Pool, sequence: int, target_count: float) -
     """
     # By bisection: the uploads from `low` on reach the target, and those from `high` on do not.
     low, high = 1, sequence + 1
-    low_count, high_count = await pool.count_units(PoolView(low, sequence)), 0
+    low_count, high_count = await pool.count_units(PoolView(low, sequence), is_complete=True), 0
     while high - low > 1:
         middle = (low + high) // 2
-        count = await pool.count_units(PoolView(middle, sequence))
+        count = await pool.count_units(PoolView(middle, sequence), is_complete=True)
         if count >= target_count:
             low, low_count = middle, count
         else:
@@ -46,7 +46,7 @@ async def _find_recent_uploads(pool: Pool, sequence: int, target_count: float) -
 
 async def measure_drift(pool: Pool, sequence: int) -> Drift | None:
     """Return `None` if the uploads up to `sequence` have too few units for a comparison."""
-    total_count = await pool.count_units(PoolView(1, sequence))
+    total_count = await pool.count_units(PoolView(1, sequence), is_complete=True)
     target_count = max(_MIN_UNIT_COUNT, _RECENT_SHARE * total_count)
     min_sequence, recent_count = await _find_recent_uploads(pool, sequence, target_count)
     recent = PoolView(min_sequence, sequence)
@@ -54,7 +54,9 @@ async def measure_drift(pool: Pool, sequence: int) -> Drift | None:
     if earlier_count < _MIN_UNIT_COUNT:
         return None
     samples = [
-        await pool.sample_features(view, min(1, _SAMPLE_UNIT_COUNT / count), salt=0)
+        await pool.sample_features(
+            view, min(1, _SAMPLE_UNIT_COUNT / count), salt=0, is_complete=True
+        )
         for view, count in (
             (recent, recent_count),
             (PoolView(1, recent.min_sequence - 1), earlier_count),

@@ -60,8 +60,10 @@ async def create_site_model(store: Store, pool: Pool, version: int) -> tuple[Cla
     """Return `version` refitted on the site's labels, and the threshold for that model."""
     shared = await ModelRegistry(store).get_classifier(version)
     items, view = await _list_labels(store, shared), PoolView(1, await pool.get_sequence())
-    sample_rate = POOL_SAMPLE_COUNT / max(POOL_SAMPLE_COUNT, await pool.count_units(view))
-    sample = await pool.sample_features(view, sample_rate, salt=0)
+    sample_rate = POOL_SAMPLE_COUNT / max(
+        POOL_SAMPLE_COUNT, await pool.count_units(view, is_complete=True)
+    )
+    sample = await pool.sample_features(view, sample_rate, salt=0, is_complete=True)
 
     def fit_model() -> tuple[Classifier, float]:
         classifier = fit_site_model(shared, *_stack_labels(items, shared.feature_count), sample)

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import NotFoundError
+from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import Assignment, list_recent_labels
@@ -82,7 +82,10 @@ class QualityMonitor:
         stored = await self._score_versions(_decode_report(item))
         drift, sequence = stored.report.drift, await self._pool.get_sequence()
         if sequence != stored.pool_sequence:
-            drift = await measure_drift(self._pool, sequence)
+            try:
+                drift = await measure_drift(self._pool, sequence)
+            except UnavailableError:  # A shard is unreachable. The next refresh tries again.
+                sequence = stored.pool_sequence
         warnings = list(filter(None, [stored.drop_warning, _describe_drift(drift)]))
         report = replace(stored.report, drift=drift, warnings=warnings)
         stored = replace(stored, report=report, pool_sequence=sequence)

@@ -39,6 +39,7 @@ class Session(msgspec.Struct, frozen=True, omit_defaults=True):
     extractor: ExtractorSettings | None = None
     image_directory: str | None = None
     """Only for an operator."""
+    feature_names: tuple[str, ...] = ()
 
 
 class AccountItem(msgspec.Struct, frozen=True):
@@ -111,6 +112,7 @@ class CommonApi:
             federation.feature_count,
             extractor=federation.extractor,
             image_directory=str(directory) if directory else None,
+            feature_names=federation.feature_names,
         )
 
     @endpoint("GET", "/v1/accounts", OPERATOR)

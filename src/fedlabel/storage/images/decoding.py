@@ -105,7 +105,11 @@ def _read_other_format(path: Path, header: bytes, accepts_palette: bool) -> tupl
         if image.format == "PNG" and header[-1] == 16 and len(image.getbands()) > 1:
             # Pillow keeps only the high byte of each sample.
             return _merge_channels(imagecodecs.png_decode(path.read_bytes())), orientation
-        return np.asarray(image) if image.mode == "I;16" else _convert_to_bytes(image), orientation
+        if image.mode != "I;16":
+            return _convert_to_bytes(image), orientation
+        samples = np.asarray(image)
+        is_missing = samples == image.info.get("transparency", -1)
+        return _merge_channels(np.atleast_3d(samples), is_missing), orientation
 
 
 def _get_camera_name(image: Image.Image) -> str:

@@ -78,9 +78,12 @@ class Pool(Protocol):
     async def get_sequence(self) -> int:
         """Return the sequence of the last committed upload, or 0."""
 
-    async def count_units(self, view: PoolView) -> int: ...
+    async def count_units(self, view: PoolView, *, is_complete: bool = False) -> int:
+        """With `is_complete`, this and `sample_features` raise instead of skipping a shard."""
 
-    async def sample_features(self, view: PoolView, sample_rate: float, salt: int) -> np.ndarray:
+    async def sample_features(
+        self, view: PoolView, sample_rate: float, salt: int, *, is_complete: bool = False
+    ) -> np.ndarray:
         """Return float32 raw features of one frame of each sampled unit.
 
         A unit is sampled if a hash of the unit and `salt`, scaled to [0, 1), is below

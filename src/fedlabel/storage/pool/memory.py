@@ -57,10 +57,12 @@ class MemoryPool:
     async def get_sequence(self) -> int:
         return self._sequence
 
-    async def count_units(self, view: PoolView) -> int:
+    async def count_units(self, view: PoolView, *, is_complete: bool = False) -> int:
         return lookup.count_units(self.segments, view)
 
-    async def sample_features(self, view: PoolView, sample_rate: float, salt: int) -> np.ndarray:
+    async def sample_features(
+        self, view: PoolView, sample_rate: float, salt: int, *, is_complete: bool = False
+    ) -> np.ndarray:
         return lookup.sample_features(self.segments, view, sample_rate, salt, self._feature_count)
 
     async def scan(self, request: ScanRequest) -> MemoryScan:

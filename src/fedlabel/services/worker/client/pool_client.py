@@ -79,12 +79,14 @@ class WorkerPool:
     async def get_sequence(self) -> int:
         return (await self._manifests.read()).sequence
 
-    async def count_units(self, view: PoolView) -> int:
-        return sum(await self._read_view(view, CountQuery(view), int))
+    async def count_units(self, view: PoolView, *, is_complete: bool = False) -> int:
+        return sum(await self._read_view(view, CountQuery(view), int, is_complete))
 
-    async def sample_features(self, view: PoolView, sample_rate: float, salt: int) -> np.ndarray:
+    async def sample_features(
+        self, view: PoolView, sample_rate: float, salt: int, *, is_complete: bool = False
+    ) -> np.ndarray:
         query = SampleQuery(view, sample_rate, salt, self._feature_count)
-        samples = await self._read_view(view, query, np.ndarray)
+        samples = await self._read_view(view, query, np.ndarray, is_complete)
         return np.concatenate([np.empty((0, self._feature_count), np.float32), *samples])
 
     async def scan(self, request: ScanRequest) -> Scan:
@@ -150,10 +152,14 @@ class WorkerPool:
             self._last_coverage,
         )
 
-    async def _read_view(self, view: PoolView, query: Query, result_type: type[T]) -> list[T]:
+    async def _read_view(
+        self, view: PoolView, query: Query, result_type: type[T], is_complete: bool
+    ) -> list[T]:
         manifest = await self._manifests.read_at_least(view.max_sequence)
         queries = dict.fromkeys(range(manifest.shard_count), query)
         read = ShardRead(manifest.shard_count, queries, result_type)
+        if is_complete:
+            return await self._reader.read_all_shards(manifest, read)
         return await self._reader.read_shards(manifest, read)
 
 
