@@ -2,6 +2,7 @@
 
 import datetime
 import functools
+import importlib.resources
 import zoneinfo
 from collections.abc import Sequence
 
@@ -22,9 +23,19 @@ _LONG_SLOT_SECONDS = 120.0
 """Other sites have long batches, so a slot can cover nearly every answer."""
 
 
+@functools.lru_cache(maxsize=64)
+def _load_time_zone(name: str) -> zoneinfo.ZoneInfo:
+    """Prefer the pinned `tzdata` package to the host's database, so that all plans are equal."""
+    package = importlib.resources.files("tzdata")
+    if name not in package.joinpath("zones").read_text().split():
+        return zoneinfo.ZoneInfo(name)
+    with package.joinpath(f"zoneinfo/{name}").open("rb") as file:
+        return zoneinfo.ZoneInfo.from_file(file, name)
+
+
 def get_time_zone(member: Member) -> zoneinfo.ZoneInfo:
     try:
-        return zoneinfo.ZoneInfo(member.time_zone)
+        return _load_time_zone(member.time_zone)
     except (KeyError, ValueError, OSError) as error:
         raise InvalidInputError(
             f"time_zone {member.time_zone!r} of site {member.name!r} is unknown; "
@@ -185,17 +196,25 @@ def _list_periods(member: Member, day: int) -> list[tuple[float, float, float]]:
     """Return the start, the duration and the share of a working day of each shift of a date."""
     date, zone = EPOCH_DATE + datetime.timedelta(day), get_time_zone(member)
 
-    def find_start(hour: float, time_zone: datetime.tzinfo) -> datetime.datetime:
+    def find_time(hour: float, time_zone: datetime.tzinfo) -> datetime.datetime:
         midnight = datetime.datetime.combine(date, datetime.time(), time_zone)
         return (midnight + datetime.timedelta(hours=hour)).astimezone(zone)
 
-    periods = [] if member.shifts else [(find_start(0, zone), 24.0, 1.0)]
+    def count_hours(start_hour: float, hours: float, time_zone: datetime.tzinfo) -> float:
+        start, end = (find_time(hour, time_zone) for hour in (start_hour, start_hour + hours))
+        return (end.timestamp() - start.timestamp()) / 3600
+
+    periods = [] if member.shifts else [(find_time(0, zone), count_hours(0, 24, zone), 1.0)]
     for shift in member.shifts:
         hour = shift.start_hour or shift.start_hour_utc or 0
-        start = find_start(hour, datetime.UTC if shift.start_hour is None else zone)
-        if shift.expert_count and WEEKDAYS[start.weekday()] in shift.weekdays:
-            weight = shift.expert_count * shift.duration_hours / _compute_expert_hours(member)
-            periods.append((start, shift.duration_hours, weight))
+        time_zone = datetime.UTC if shift.start_hour is None else zone
+        start, hours = find_time(hour, time_zone), shift.duration_hours
+        # A shift ends by the local clock, so the start of daylight saving time shortens it.
+        if (local_hours := count_hours(hour, hours, time_zone)) < hours - 0.01:
+            hours = local_hours
+        if shift.expert_count and hours > 0 and WEEKDAYS[start.weekday()] in shift.weekdays:
+            weight = shift.expert_count * hours / _compute_expert_hours(member)
+            periods.append((start, hours, weight))
     return [
         (start.timestamp(), hours * 3600, weight)
         for start, hours, weight in periods
