@@ -87,3 +87,10 @@ def test_retried_rounds_keep_the_cap_and_the_budget():
     assert 1 < result.epsilon_spent <= 8
     assert 1700 <= result.daily_assignment_counts[0] <= 2000
     assert result.version_count == 48
+
+
+def test_margin_strategy_leaves_the_holder_of_a_common_new_defect_punctual():
+    """LEAK-7: the random picks must avoid a defect that an unconfirmed component also picks."""
+    options = WorldOptions("sittings", round_count=90, defect_count=4000, strategy="margin")
+    result = audit_location(options, range(3, 4), 1)
+    assert (result.test_count, result.late_test_count, result.differing_trial_count) == (2, 0, 0)

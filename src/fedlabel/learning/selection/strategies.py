@@ -9,6 +9,7 @@ from fedlabel.learning.interface import LearnerSettings
 from fedlabel.learning.plugins import Factory, find_factory
 from fedlabel.learning.sections import join_columns
 from fedlabel.learning.selection.default_strategy import (
+    FILLER_STDS,
     DefaultStrategy,
     limit_by_class,
     score_by_component,
@@ -80,7 +81,10 @@ class MarginStrategy(RandomStrategy):
     ) -> list[np.ndarray]:
         frames = model.analyze_frames(features)
         projections = model.components.standardize_logits(self.transform_logits(frames.logits))
-        filler = score_normal_frames(model, frames) - np.log(sample_rates)
+        # An unconfirmed component may already take its class's whole limit.
+        is_claimed = (frames.projections[:, model.components.label_counts > 1] > FILLER_STDS).any(1)
+        filler = np.minimum(score_normal_frames(model, frames), np.where(is_claimed, 0, np.inf))
+        filler -= np.log(sample_rates)
         return [filler[:, None], score_by_component(frames, projections)]
 
     def allocate_picks(self, model: PublicModel, count: float, class_limit: float) -> np.ndarray:
