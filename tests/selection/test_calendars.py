@@ -1,3 +1,5 @@
+import importlib.resources
+import zoneinfo
 from datetime import UTC, date, datetime, timedelta
 
 import numpy as np
@@ -196,3 +198,53 @@ def test_declared_closure_leaves_the_other_sites_supplied(fields, site_index, da
 def test_closed_site_with_spare_capacity_costs_no_picks():
     federation = create_federation([6], 8, labels_per_expert=100, closed_weekdays=("sat", "sun"))
     assert forecast_cadence(add_closure(federation, 0, 7), MONDAY).budget_share >= 0.85
+
+
+@pytest.mark.parametrize(
+    ("shifts", "start_hour", "end_hour", "expected_days"),
+    [
+        ((Shift(start_hour=22),), 21, 29, 7 / 8),
+        ((Shift(start_hour=22),), 28, 29, 0),
+        ((), 23, 46, 1),
+        ((), 23, 70, 2),
+    ],
+)
+def test_start_of_daylight_saving_time_shortens_the_night(
+    shifts, start_hour, end_hour, expected_days
+):
+    """Hours count from 00:00 UTC on 27 March 2027. Berlin's clocks skip hour 25."""
+    member, offset = Member("a", "a", shifts=shifts, time_zone="Europe/Berlin"), 26 * 24
+    days = count_days(member, offset + start_hour, offset + end_hour)
+    assert days == pytest.approx(expected_days, abs=1e-6)
+
+
+def test_plan_ignores_the_time_zone_database_of_the_host(tmp_path):
+    """STALL-16: in this host's database, Almaty has the rules of Lima."""
+    (tmp_path / "Asia").mkdir()
+    rules = importlib.resources.files("tzdata").joinpath("zoneinfo/America/Lima").read_bytes()
+    (tmp_path / "Asia/Almaty").write_bytes(rules)
+    federation = create_federation([0], 8, time_zone="Asia/Almaty")
+    members = [replace(site, shifts=(Shift(start_hour=8),)) for site in federation.members]
+    zoneinfo.reset_tzpath([str(tmp_path)])
+    try:
+        deadline = batching.plan_deadline(replace(federation, members=tuple(members)), MONDAY)
+    finally:
+        zoneinfo.reset_tzpath()
+    assert deadline == MONDAY + 3600 * (16 - 5 + 4.5)
+
+
+@pytest.mark.parametrize(
+    ("opening_hour", "punctual_count", "expected_hour"),
+    [(12, 3, 71), (23, 3, 71), (12, 0, 71), (23, 0, 83)],
+)
+def test_late_batch_without_shifts_moves_to_local_midnight_and_then_to_noon(
+    opening_hour, punctual_count, expected_hour
+):
+    """Hours are in UTC, so Berlin's midnight is hour 23."""
+    members = tuple(Member(name, name, expert_count=8, time_zone="Europe/Berlin") for name in "abc")
+    federation = Federation(("a", "b"), 4, members)
+    batch = plan_batch(federation, MONDAY + 3600 * opening_hour)
+    batch = replace(batch, punctual_count=punctual_count)
+    test = batch.find_due_test(batch.deadline, True, federation.timing)
+    time = batching.plan_next_test(federation, batch, test, batch.deadline)
+    assert time == MONDAY + 3600 * expected_hour

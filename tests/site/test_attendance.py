@@ -1,8 +1,12 @@
 """The barrier's outcome follows the experts' attendance, and not the site's share of a defect."""
 
+import collections
 import itertools
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.barrier_model import run_week
 from fedlabel.core import codec
@@ -10,10 +14,16 @@ from fedlabel.core.batches import Batch, Release
 from fedlabel.core.federation import Federation, Member, Shift
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import Forecast
+from fedlabel.core.messages import FIRST_VERSIONS
 from fedlabel.core.state import PublicState
+from fedlabel.services.site.api.warnings import list_protocol_warnings
+from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
 from fedlabel.services.site.attendance import format_attendance_key
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.progress import create_release_writes, read_progress
+from fedlabel.services.site.reports import read_status
+from fedlabel.services.site.state import SiteState
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.protocol import MIDNIGHT
 
@@ -77,19 +87,20 @@ async def test_site_waits_while_its_experts_could_finish_only_some_planned_loads
     assert test.is_finished(progress, 18) == is_expected_to_finish
 
 
+def create_public_state(fields, release_time, deadline, forecast=(600, 60)):
+    members = tuple(Member(name, name, expert_count=8, **fields) for name in "abc")
+    releases = (Release(release_time, Forecast(*forecast, 0, 0)),)
+    batch = Batch(0, release_time, deadline, deadline, True, False, releases=releases)
+    return PublicState(federation=Federation(("a", "b"), 1, members), batch=batch)
+
+
 async def run_batch(fields, release_hour, test_hour, visits, forecast=(600, 60), legacy_hours=()):
     """Return whether a site of 8 experts with an empty queue passes the test at `test_hour`.
 
     `visits` maps an hour to the experts who then open the page. Hours count from `MIDNIGHT`.
     """
-    members = tuple(Member(name, name, expert_count=8, **fields) for name in "abc")
     release_time, test_time = (int(MIDNIGHT + HOUR * hour) for hour in (release_hour, test_hour))
-    releases = (Release(release_time, Forecast(*forecast, 0, 0)),)
-    batch = Batch(0, release_time, test_time, test_time, True, False, releases=releases)
-    public, store = (
-        PublicState(federation=Federation(("a", "b"), 1, members), batch=batch),
-        MemoryStore(),
-    )
+    public, store = create_public_state(fields, release_time, test_time, forecast), MemoryStore()
     await store.commit({}, await create_release_writes(store, public, "a", release_time))
     for time in (float(MIDNIGHT + HOUR * hour) for hour in legacy_hours):
         keys = [format_attendance_key(time, str(index)) for index in range(8)]
@@ -133,3 +144,108 @@ async def test_attendance_stored_by_an_earlier_release_counts():
     fields = {"shifts": (Shift(8, 8, 8),)}
     assert not await run_batch(fields, 8, 20, {9: range(6)})
     assert await run_batch(fields, 8, 20, {9: range(6)}, legacy_hours=[8])
+
+
+@pytest.mark.parametrize(
+    ("setting", "seed", "day_count"),
+    [
+        ("sick", 18, 2),
+        ("sick", 25, 2),
+        *[("default-calendar-12", seed, 7) for seed in range(3)],
+        pytest.param(
+            "on-call-sick-8",
+            3,
+            4,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="LEAK-7: attendance follows the backlog once the daily total is reached",
+            ),
+        ),
+    ],
+)
+def test_week_is_the_same_with_and_without_a_defect(setting, seed, day_count):
+    """LEAK-7: the measured slot decided `sick`, and a batch that splits a shift the next three."""
+    has_differed, *_ = run_week(setting, 68, seed, day_count)
+    assert not has_differed
+
+
+def test_full_team_across_midnight_is_never_late():
+    has_differed, test_count, late_count, *_ = run_week("sittings-night", 68, 0)
+    assert (has_differed, late_count) == (False, 0) and test_count >= 5
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="LEAK-7: a team that stops early counts as full",
+)
+async def test_team_that_stops_early_has_the_same_outcome_with_and_without_a_defect():
+    """All 8 experts come, and stop after 27 labels each. The site has 200 picks, or 240."""
+    public, outcomes = create_public_state({"shifts": (Shift(0, 8, 8),)}, MIDNIGHT, MIDNIGHT), set()
+    for pick_count in 200, 240:
+        store = await create_queue(public, pick_count)
+        await work_shift(store, MIDNIGHT, 27)
+        test = BarrierQuery(MIDNIGHT + 8 * HOUR, is_timed=True)
+        outcomes.add(test.is_finished(await read_progress(store, public, "a", test), 18))
+    assert len(outcomes) == 1
+
+
+async def create_queue(public, pick_count):
+    store = MemoryStore()
+    frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in range(pick_count)]
+    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
+    await create_assignments(store, picks)
+    await store.commit({}, await create_release_writes(store, public, "a", public.batch.opened_at))
+    return store
+
+
+async def work_shift(store, start_time, max_label_count):
+    """Let each of 8 experts claim every 30 seconds, for an hour or until `max_label_count`."""
+    queue, label_counts = LabelingQueue(store), collections.Counter()
+    for time, expert in itertools.product(range(start_time, start_time + HOUR, 30), "01234567"):
+        if label_counts[expert] < max_label_count and (claim := await queue.claim(expert, time)):
+            await queue.save_label(claim.assignment_id, expert, 0, now=time + 29)
+            label_counts[expert] += 1
+
+
+async def create_day_off():
+    """Return the store and state after a missed day, and a morning that has emptied the queue."""
+    opened_at = MIDNIGHT + 8 * HOUR
+    public = create_public_state({}, opened_at, opened_at + DAY)
+    store = await create_queue(public, 380)
+    release = Release(opened_at + DAY, Forecast(540, 0, 0, 0))
+    batch = replace(
+        public.batch,
+        is_late=True,
+        next_test_time=opened_at + 2 * DAY,
+        releases=(*public.batch.releases, release),
+    )
+    public = replace(
+        public, batch=batch, round_index=48, lineage=replace(public.lineage, version=1)
+    )
+    await store.commit({}, await create_release_writes(store, public, "a", release.time))
+    await work_shift(store, release.time, 100)
+    return store, public
+
+
+@pytest.mark.parametrize("hour", [33.5, 36, 44, 55])
+async def test_warning_after_a_day_off_predicts_the_next_test(hour):
+    """STALL-18: the warning must not clear while the next test would still fail."""
+    store, public = await create_day_off()
+    test = BarrierQuery(public.batch.next_test_time, is_timed=True)
+    is_late = not test.is_finished(await read_progress(store, public, "a", test), 18)
+    state = SiteState(public=public)
+    status = await read_status(store, "a", state, MIDNIGHT + HOUR * hour, FIRST_VERSIONS, None)
+    assert status.is_blocking_batch == is_late
+    (warning,) = list_protocol_warnings(status, Mock(queued_count=0, claimed_count=0))
+    assert "even with an empty queue" in warning and "cancel" not in warning
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="STALL-18: the declared capacity has to catch up"
+)
+async def test_team_that_empties_its_queue_after_a_day_off_passes_the_next_test():
+    store, public = await create_day_off()
+    test = BarrierQuery(public.batch.next_test_time, is_timed=True)
+    assert test.is_finished(await read_progress(store, public, "a", test), 18)

@@ -2,7 +2,6 @@
 
 import asyncio
 import heapq
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -26,20 +25,17 @@ RELEASES = (Release(MIDNIGHT, Forecast(45, 4, 0, 0)),)
 BATCH = Batch(0, MIDNIGHT, MIDNIGHT, MIDNIGHT, is_timed=True, is_closed=False, releases=RELEASES)
 
 
-@pytest.fixture(autouse=True, scope="module")
-def ignore_attendance():
-    """The attendance check reads no pick, and would hide the counts of reduced teams."""
-    with mock.patch("fedlabel.services.site.progress._lacks_attendance", return_value=False):
-        yield
-
-
 def create_public_state(fields):
     members = tuple(Member(name, name, shifts=(Shift(0, 8, 13),), **fields) for name in "abc")
     return PublicState(federation=Federation(("a", "b"), 1, members), batch=BATCH)
 
 
 async def create_queue(public, units):
+    """All 13 experts have answered an earlier release of the day, so the site is fully staffed."""
     store = MemoryStore()
+    await store.commit({}, await create_release_writes(store, public, "a", MIDNIGHT))
+    for index in range(13):
+        await LabelingQueue(store).claim(f"expert_{index}", MIDNIGHT)
     frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in units]
     picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
     await create_assignments(store, picks)
@@ -123,3 +119,21 @@ def test_experts_on_call_take_long_for_some_frames(share, usual, long, start_sec
     removed = round(share * (60 + 700 / len(start_seconds)))
     fields = {"expert_count": 13, "hourly_label_capacity": 240}
     check_removal(fields, [removed, *usual, *long], start_seconds, 5, range(0, 4800, 40))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-8: an open page serves the wait during a break"
+)
+async def test_expert_takes_a_break_before_the_last_pick():
+    """The expert answers 40 frames and leaves the page open. A 41st pick waits on it."""
+    public, counts = create_public_state({"expert_count": 13}), []
+    for pick_count in 41, 40:
+        queue = LabelingQueue(store := await create_queue(public, range(pick_count)))
+        for time in range(MIDNIGHT, MIDNIGHT + 40 * 30, 30):
+            claim = await queue.claim("expert_0", time)
+            await queue.save_label(claim.assignment_id, "expert_0", 0, now=time + 30)
+        for time in range(MIDNIGHT + 1200, MIDNIGHT + 9000, 60):
+            await queue.claim("expert_0", time, is_unattended=True)
+        open_count, count = await read_progress(store, public, "a", BarrierQuery(time, True))
+        counts.append(np.clip(0 if open_count else count, 1, MAX_WAIT))
+    assert abs(counts[0] - counts[1]) <= 1.001

@@ -51,11 +51,14 @@ class Batch(msgspec.Struct, frozen=True):
         """Unique for the latest release, since each release takes a round."""
         return self.first_round_index + len(self.releases) - 1
 
+    @property
+    def follows_late_batch(self) -> bool:
+        return self.punctual_count < _REPEAT_BATCH_COUNT
+
     def count_next_doublings(self, time: int) -> int:
         """Return the `doubling_count` of the batch that follows this closed one at `time`."""
         if self.failed_test_count:
-            is_repeated = self.punctual_count < _REPEAT_BATCH_COUNT
-            count = self.doubling_count + is_repeated * min(2, self.failed_test_count)
+            count = self.doubling_count + self.follows_late_batch * min(2, self.failed_test_count)
             return min(count, _MAX_DOUBLING_COUNT)
         has_recovered = self.punctual_count + 1 >= _RECOVERY_BATCH_COUNT
         has_recovered |= self.punctual_seconds + time - self.opened_at >= _RECOVERY_SECONDS

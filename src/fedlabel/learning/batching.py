@@ -14,7 +14,7 @@ from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation, Member
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.learning import pacing
-from fedlabel.learning.calendars import compute_working_days, get_daily_capacity
+from fedlabel.learning.calendars import compute_working_days, get_daily_capacity, get_time_zone
 from fedlabel.learning.capacity import (
     compute_capacities,
     compute_max_count,
@@ -50,6 +50,8 @@ _MAX_LENGTHENED_DAYS = 4
 _LATE_PICK_DAYS = 5
 _LATE_PICK_SHARE = 0.9
 """Of the usual picks. The rest lets a site with a small backlog catch up."""
+_MAX_ALIGNED_SECONDS = 2 * 3600
+"""A test this close to midnight counts as aligned with it."""
 _MAX_RETEST_DAYS = 4
 _MAX_RETEST_CLASS_SHARE = 0.02
 """The chance that one class decides a retest is its share of the work between two tests."""
@@ -213,7 +215,26 @@ def _find_retest_time(federation: Federation, batch: Batch, test_time: int) -> i
         if days < _LATE_PICK_DAYS:
             interval = min(interval, math.ceil(_LATE_PICK_DAYS - days))
         time = max(time, _find_end_time(federation, member, test_time, interval))
+    if test_time == batch.deadline:
+        time = _align_retest_time(federation, batch, time)
     return _add_grace(federation, time)
+
+
+def _align_retest_time(federation: Federation, batch: Batch, time: int) -> int:
+    """Postpone `time` to the local midnight of a site without shifts, or to noon if that failed.
+
+    Later batches keep that time of day. One that opens during a shift holds parts of two shifts,
+    in which some experts may have no sitting, so it would be late again and again.
+    """
+    member = next((site for site in federation.staffed_members if not site.shifts), None)
+    if member is None:
+        return time
+    zone, period = get_time_zone(member), federation.timing.round_seconds
+    local_time = datetime.datetime.fromtimestamp(time, zone)
+    seconds = local_time.hour * 3600 + local_time.minute * 60
+    if not _MAX_ALIGNED_SECONDS < seconds < SECONDS_PER_DAY - _MAX_ALIGNED_SECONDS:
+        return time + SECONDS_PER_DAY // 2 // period * period * batch.follows_late_batch
+    return time + math.ceil((SECONDS_PER_DAY - seconds) / period) * period % SECONDS_PER_DAY
 
 
 def find_delayed_deadline(

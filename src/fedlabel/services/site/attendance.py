@@ -114,21 +114,25 @@ async def is_understaffed(
         return False  # One account, as of a labeling program, can stand for any number of experts.
     attendance = _group_by_day(member, claim_times, int(min(time, loads[0, 0])), time)
     calendar = member if member.shifts else _infer_calendar(member, attendance)
-    spans = _compute_day_spans(calendar, loads[:, 0], time, attendance.bounds)[None]
-    if not (member.shifts or member.hourly_label_capacity):
-        spans = np.stack([*spans, _compute_arrival_spans(calendar, loads[:, 0], time, attendance)])
+    spans = _compute_day_spans(calendar, loads[:, 0], time, attendance.bounds)
     shares = _compute_day_shares(calendar, attendance, time, is_inferred=not member.shifts)
     daily_capacity = get_daily_capacity(member)
     # After a closure, the planned picks take several working days from the last release.
     totals = compute_working_days(calendar, loads[0, 0], loads[:, 0])
     planned_days = max(1, (max_counts / daily_capacity + totals - totals[-1]).max())
-    _repeat_counted_share(shares, calendar, attendance.bounds, last_count_time, planned_days)
-    attended_days = spans @ shares
+    is_counted, repeated_share = _find_counted_days(
+        shares, calendar, attendance.bounds, last_count_time, planned_days
+    )
+    attended_days = (spans @ np.where(is_counted, shares, repeated_share))[None]
+    if not (member.shifts or member.hourly_label_capacity):
+        arrival_days = _count_arrival_days(member, loads[:, 0], attendance)
+        arrival_days = np.where(is_counted, arrival_days, spans * repeated_share)
+        attended_days = np.vstack([attended_days, arrival_days.sum(axis=1)])
     min_counts = subtract_day_margin(_MIN_LOAD_SHARE * usual_counts)
     if np.any(min_counts > attended_days.max(axis=0) * daily_capacity):
         return False
     capacities = subtract_day_margin(attended_days * daily_capacity - wait_label_count)
-    return bool(np.any((max_counts > capacities) & ~np.isclose(attended_days, spans.sum(axis=-1))))
+    return bool(np.any((max_counts > capacities) & (attended_days < spans.sum(axis=1) - 1e-6)))
 
 
 async def _read_claim_times(store: Store) -> list[np.ndarray]:
@@ -193,24 +197,27 @@ def _compute_day_shares(
     return np.asarray(np.minimum(1, counts / np.maximum(1, due_counts)))
 
 
-def _repeat_counted_share(
+def _find_counted_days(
     shares: np.ndarray,
     member: Member,
     bounds: np.ndarray,
     last_count_time: int,
     planned_days: float,
-) -> None:
-    """Overwrite the `shares` of days whose attendance can follow the backlog."""
-    working_days = np.diff(compute_working_days(member, bounds[0], bounds))
-    indexes = np.flatnonzero((bounds[:-1] <= last_count_time) & (working_days > 0))[-1:]
-    is_counted = bounds[:-1] <= last_count_time
-    if not member.hourly_label_capacity:
+) -> tuple[np.ndarray, float]:
+    """Return which days' attendance cannot follow the backlog, and the share of the other days."""
+    if member.hourly_label_capacity:
+        is_counted = bounds[:-1] <= last_count_time
+        is_working = np.diff(compute_working_days(member, bounds[0], bounds)) > 0
+        indexes = np.flatnonzero(is_counted & is_working)[-1:]
+    else:
         elapsed_days = compute_working_days(member, last_count_time, bounds)
         is_counted = elapsed_days[:-1] < planned_days - _UNCOUNTED_DAYS
         indexes = np.flatnonzero(is_counted & (np.diff(elapsed_days) > 0))
-    if len(indexes):  # At least one expert counts, so that every batch ends.
-        due_count = count_due_experts(member, *bounds[indexes[-1] + np.arange(2)].tolist())
-        shares[~is_counted] = max(*shares[indexes], 1 / max(1, due_count))
+    if not len(indexes):
+        return np.ones_like(is_counted), 0
+    due_count = count_due_experts(member, *bounds[indexes[-1] + np.arange(2)].tolist())
+    # At least one expert counts, so that every batch ends.
+    return is_counted, max(*shares[indexes], 1 / max(1, due_count))
 
 
 def _compute_day_spans(
@@ -225,12 +232,11 @@ def _compute_day_spans(
     return np.asarray((spans > 0) * np.diff(bounds) if member.hourly_label_capacity else spans)
 
 
-def _compute_arrival_spans(
-    member: Member, start_times: np.ndarray, end_time: int, attendance: _Attendance
+def _count_arrival_days(
+    member: Member, start_times: np.ndarray, attendance: _Attendance
 ) -> np.ndarray:
-    """Like `_compute_day_spans`, if each expert does the whole day's work on arrival."""
-    bounds, offsets = attendance.bounds, np.sort(attendance.offsets)
-    times = np.append(start_times, end_time)[:, None] - bounds[:-1]
-    arrived_shares = offsets.searchsorted(times) / max(1, len(offsets))
-    working_days = np.diff(compute_working_days(member, bounds[0], bounds))
-    return np.asarray(np.maximum(0, arrived_shares[-1] - arrived_shares[:-1]) * working_days)
+    """Like `_compute_day_spans` times the attendance, if experts do a day's work on arrival."""
+    bounds, day_indexes, offsets = attendance
+    times = bounds[0] + SECONDS_PER_DAY * day_indexes + offsets
+    counts = [np.histogram(times[times >= start], bounds)[0] for start in start_times]
+    return np.asarray(np.minimum(1, np.array(counts) / member.expert_count))

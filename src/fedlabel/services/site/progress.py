@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.federation import Member, PrivacySettings
 from fedlabel.core.mechanisms.barrier import (
+    UNCOUNTED_SLOT_COUNT,
     BarrierQuery,
     QueueProgress,
     compute_wait_moments,
@@ -245,10 +246,19 @@ def _count_days(member: Member, wait: _Wait, time: float) -> float:
 
 
 async def _lacks_attendance(
-    store: Store, member: Member, wait: _Wait, answers: list[_AnswerTime], time: int
+    store: Store,
+    public: PublicState,
+    site_name: str,
+    wait: _Wait,
+    answers: list[_AnswerTime],
+    time: int,
 ) -> bool:
+    members = {site.name: site for site in public.get_federation().staffed_members}
+    if not (member := members.get(site_name)):
+        return False
     if not member.hourly_label_capacity:
-        wait_label_count = wait.max_count * wait.slot_seconds / compute_paced_slot_seconds(member)
+        # The measured slot follows the number of picks, so each slot counts as one label.
+        wait_label_count = wait.max_count + UNCOUNTED_SLOT_COUNT * count_present_experts(member)
         return await is_understaffed(store, member, time, wait.received_at, wait_label_count)
     # Experts who do not respond to releases reach their capacity only in a whole working day.
     is_on_call = _update_response_rate(member, wait, answers) >= _MIN_RESPONSE_RATE
@@ -260,8 +270,20 @@ async def _lacks_attendance(
     )
 
 
+async def is_waiting_for_attendance(
+    store: Store, public: PublicState, site_name: str, time: int
+) -> bool:
+    """Return whether attendance so far would fail a test at `time`, whatever the queue holds."""
+    wait, answers = await _read_wait(store)
+    return bool(wait and await _lacks_attendance(store, public, site_name, wait, answers, time))
+
+
 async def read_progress(
-    store: Store, public: PublicState, site_name: str, test: BarrierQuery
+    store: Store,
+    public: PublicState,
+    site_name: str,
+    test: BarrierQuery,
+    reads_attendance: bool = True,
 ) -> QueueProgress:
     batch = public.batch
     # A claim moves a pick from the first prefix to the second, so this order misses none.
@@ -277,8 +299,9 @@ async def read_progress(
         return QueueProgress(open_count, -math.inf)
     if wait.received_at <= test.test_time:
         open_count += sum(item.claimed_at + item.seconds > test.test_time for item in answers)
-    members = [site for site in public.get_federation().staffed_members if site.name == site_name]
-    if members and await _lacks_attendance(store, members[0], wait, answers, test.test_time):
+    if reads_attendance and await _lacks_attendance(
+        store, public, site_name, wait, answers, test.test_time
+    ):
         return QueueProgress(open_count, -math.inf)
     if (count := _count_slots(wait, test.test_time)) >= wait.max_count:
         return QueueProgress(open_count, math.inf)

@@ -9,7 +9,7 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.messages import Versions
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
-from fedlabel.services.site.progress import read_progress
+from fedlabel.services.site.progress import is_waiting_for_attendance, read_progress
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
@@ -49,6 +49,8 @@ class ParticipantStatus(msgspec.Struct, frozen=True):
     batch: BatchStatus | None
     is_blocking_batch: bool
     """The batch is late, and this site has not finished its queue and its wait."""
+    is_understaffed: bool = False
+    """The batch is late, and this site's attendance so far would fail the next test."""
 
 
 def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyReport:
@@ -80,14 +82,17 @@ async def read_status(
     last_refusal: str | None,
 ) -> ParticipantStatus:
     public, batch, is_blocking = state.public, describe_batch(state.public), False
+    is_understaffed = False
     # A punctual site is not to blame for the picks that have joined the late batch since.
     if batch and batch.is_late and not (public.batch.is_timed and state.ledger.has_passed_test):
         test = BarrierQuery(int(time), public.batch.is_timed)
         if (wait := state.ledger.get_wait(public)) is None:
             wait, _ = compute_wait_moments(public.get_federation().privacy)
-        is_blocking = not test.is_finished(
-            await read_progress(store, public, site_name, test), wait
+        is_understaffed = public.batch.is_timed and await is_waiting_for_attendance(
+            store, public, site_name, public.batch.next_test_time
         )
+        progress = await read_progress(store, public, site_name, test, reads_attendance=False)
+        is_blocking = is_understaffed or not test.is_finished(progress, wait)
     return ParticipantStatus(
         log_length=public.next_index,
         round_index=public.round_index if public.next_index else None,
@@ -100,4 +105,5 @@ async def read_status(
         versions=versions,
         batch=batch,
         is_blocking_batch=is_blocking,
+        is_understaffed=is_understaffed,
     )

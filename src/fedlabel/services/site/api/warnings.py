@@ -37,13 +37,21 @@ def list_link_warnings(uplink: Uplink) -> Iterator[str]:
 
 
 def list_protocol_warnings(protocol: ParticipantStatus, counts: LabelingCounts) -> Iterator[str]:
-    if protocol.is_blocking_batch:
+    if protocol.is_understaffed:
+        yield (
+            "Fewer experts than declared have opened the labeling page during this batch. So the "
+            "site stays unfinished, even with an empty queue, until the declared capacity of those "
+            "who came covers all planned frames. Otherwise the next model's time could show "
+            "whether this site holds a defect. Only this site sees this warning. Ask every expert "
+            "to open the page in each shift. After a missed day, this can take several working days."
+        )
+    has_frames = counts.queued_count or counts.claimed_count
+    if protocol.is_blocking_batch and (has_frames or not protocol.is_understaffed):
         yield (
             f"The alliance is waiting for this site's queue ({counts.queued_count:,} queued, "
             f"{counts.claimed_count:,} with experts), and publishes no model meanwhile. Only this "
             "site sees this warning. Ask your experts to finish, and to keep the labeling page "
-            "visible until the warning has gone. The site also waits if too few of its declared "
-            'experts have opened the page. "Open frames" or `fedlabel queue claims` shows '
+            'visible until the warning has gone. "Open frames" or `fedlabel queue claims` shows '
             "who holds a frame. If they cannot finish, cancel the unanswered frames on the "
             "dashboard or with `fedlabel queue cancel`."
         )
