@@ -3,7 +3,7 @@ import pytest
 from scipy import stats
 
 from fedlabel.tools.audit.endurance import audit_endurance
-from fedlabel.tools.audit.location import audit_location
+from fedlabel.tools.audit.location import MAX_RHO, audit_location
 from fedlabel.tools.audit.membership import (
     MembershipOptions,
     audit_membership,
@@ -94,3 +94,11 @@ def test_margin_strategy_leaves_the_holder_of_a_common_new_defect_punctual():
     options = WorldOptions("sittings", round_count=90, defect_count=4000, strategy="margin")
     result = audit_location(options, range(3, 4), 1)
     assert (result.test_count, result.late_test_count, result.differing_trial_count) == (2, 0, 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-12: frames carry their camera's offset"
+)
+def test_camera_offset_does_not_show_where_a_defect_is():
+    options = WorldOptions("equal", True, 40, 800, frames_per_site=3000, camera_offset=0.5)
+    assert audit_location(options, range(1), 1).max_rho < MAX_RHO

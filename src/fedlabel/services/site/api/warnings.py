@@ -43,7 +43,7 @@ def list_protocol_warnings(protocol: ParticipantStatus, counts: LabelingCounts) 
             "site stays unfinished, even with an empty queue, until the declared capacity of those "
             "who came covers all planned frames. Otherwise the next model's time could show "
             "whether this site holds a defect. Only this site sees this warning. Ask every expert "
-            "to open the page in each shift. After a missed day, this can take several working days."
+            "to open the page in each shift. After a missed day, this can take several days."
         )
     has_frames = counts.queued_count or counts.claimed_count
     if protocol.is_blocking_batch and (has_frames or not protocol.is_understaffed):
