@@ -171,9 +171,9 @@ def add_closure(federation, site_index, day_count):
 
 
 def plan_daily_picks(federation, batch):
-    """Return the batch with all of its releases, and the picks of each day until its deadline."""
-    counts = np.zeros((batch.deadline - MONDAY) // 86_400 + 1)
-    for time in range(batch.opened_at, batch.deadline, 1800):
+    """Return the batch with all of its releases, and the picks of each day until its next test."""
+    counts = np.zeros((batch.next_test_time - MONDAY) // 86_400 + 1)
+    for time in range(max(MONDAY, batch.opened_at), batch.next_test_time, 1800):
         bound = int(counts[day := (time - MONDAY) // 86_400])
         budget = Budget(day=time // 86_400, carried_bound=bound, upper_bound=bound)
         if count := batching.compute_pick_limits(federation, batch, budget, time, True).max_count:
@@ -248,3 +248,13 @@ def test_late_batch_without_shifts_moves_to_local_midnight_and_then_to_noon(
     test = batch.find_due_test(batch.deadline, True, federation.timing)
     time = batching.plan_next_test(federation, batch, test, batch.deadline)
     assert time == MONDAY + 3600 * expected_hour
+
+
+def test_batch_that_is_late_before_a_closure_leaves_the_other_sites_supplied():
+    federation = create_federation([6], 8, closed_weekdays=("sat", "sun"))
+    federation = add_closure(federation, 0, 21)
+    batch = plan_batch(federation, MONDAY - 3 * 86_400)
+    test = batch.find_due_test(batch.deadline, True, federation.timing)
+    next_time = batching.plan_next_test(federation, batch, test, batch.deadline)
+    _, counts = plan_daily_picks(federation, batch.apply_test(test, 1, next_time))
+    assert counts[:4].min() >= 1500

@@ -215,6 +215,8 @@ def _find_retest_time(federation: Federation, batch: Batch, test_time: int) -> i
         if days < _LATE_PICK_DAYS:
             interval = min(interval, math.ceil(_LATE_PICK_DAYS - days))
         time = max(time, _find_end_time(federation, member, test_time, interval))
+    if _count_missed_days(federation, test_time, time) > _MAX_SHORT_CLOSURE_DAYS:
+        return max(_add_grace(federation, time), plan_deadline(federation, test_time))
     if test_time == batch.deadline:
         time = _align_retest_time(federation, batch, time)
     return _add_grace(federation, time)
