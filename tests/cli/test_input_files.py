@@ -8,7 +8,7 @@ import pytest
 
 from fedlabel.cli import backup, ingest
 from fedlabel.cli.input_files import TABLE_SUFFIXES, find_files
-from fedlabel.cli.uploaders import TableUploader
+from fedlabel.cli.uploaders import ImageUploader, TableUploader
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.web.transport import create_file_body
 from fedlabel.storage.images.frames import ImageReader
@@ -88,6 +88,25 @@ def test_watch_sends_no_unfinished_line(tmp_path, monkeypatch):
     uploader = watch_directory(tmp_path, monkeypatch, upload_frames, 3)
     assert bodies == {"frame_id,f0\n1,54.3\n"}
     assert "no line ending" in uploader.failed_files[tmp_path / "a.csv"]
+
+
+def test_linked_image_directory_outside_the_root_is_named(tmp_path, capsys):
+    root, volume = tmp_path / "images", tmp_path / "volume"
+    for directory in (root, volume):
+        directory.mkdir()
+    (root / "pack").symlink_to(volume)
+    extractor = SimpleNamespace(feature_count=2, compute_features=lambda _: np.ones(2), settings=0)
+    options = SimpleNamespace(
+        create_site_reader=lambda *_: ImageReader(extractor, 1, root, root),
+        group_by=None,
+        image_root=None,
+    )
+    client = SimpleNamespace(
+        get_session=lambda: {"classes": [], "image_directory": str(root)},
+        upload_frames=lambda *_, **__: {},
+    )
+    list(ImageUploader(client, [root], options).upload_files([root / "pack/1.png"]))
+    assert f"links to {volume}" in capsys.readouterr().err
 
 
 def test_resumed_images_retire_their_directory_and_themselves(stopped_cluster, tmp_path):

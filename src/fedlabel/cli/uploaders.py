@@ -160,7 +160,18 @@ class ImageUploader(Uploader):
         self.failed_files |= reasons
         return list(reasons)
 
+    def _warn_of_linked_directories(self, paths: Sequence[Path]) -> None:
+        root = self._reader.root_directory
+        for directory in dict.fromkeys(path.absolute().parent for path in paths):
+            target = directory.resolve()
+            if root and directory.is_relative_to(root) and not target.is_relative_to(root):
+                print_progress(
+                    f"Warning: {directory} links to {target}, which is not in {root}. Its images "
+                    "get absolute ids, and experts will not see them."
+                )
+
     def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
+        self._warn_of_linked_directories(paths)
         if refused_paths := self._refuse_class_directories(paths):
             yield refused_paths
         paths, done_count = [path for path in paths if path not in self.failed_files], 0
