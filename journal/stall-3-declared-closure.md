@@ -12,6 +12,7 @@ one working day of every site. If it found one, the whole closure got one day's 
 deadline gives it up to five working days to catch up, and the others get picks in the meantime. From the second
 day on, only `max_exclusive_share` of them is reserved for one class, since no new model could use more.
 The first fix missed a batch that is already late when the closure begins. Its next test now leaves the same time.
+If the site is suspended or the closure is withdrawn, the test moves forward again.
 
 **Rejected.** Picking nothing at the closed site would show its defects, which vanish from those versions. Planning
 as if the site were open supplies only five days, and makes a batch late on purpose.

@@ -57,7 +57,10 @@ class Step(msgspec.Struct, frozen=True, tag="step"):
 
     query: StepQuery
     next_deadline: int = 0
-    """The next test of the barrier, if this step is a test or the last of a training round."""
+    """The next test of the barrier, if this step is a test or the last of its round.
+
+    With 0, an open batch keeps its time.
+    """
 
 
 class Commit(msgspec.Struct, frozen=True, tag="commit"):

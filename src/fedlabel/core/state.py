@@ -274,6 +274,8 @@ def _commit_round(state: PublicState) -> PublicState:
         lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
         state = replace(state, published_lineage=lineage, published_arrays={})
         state = replace(state, departed_sites=state.leaving_sites)
+    elif time := current.next_deadline:
+        batch = replace(batch, deadline=min(batch.deadline, time), next_test_time=time)
     if forecast := current.released:
         batch = replace(batch, releases=(*batch.releases, Release(current.time, forecast)))
         state = replace(state, assigned_estimate=state.assigned_estimate + forecast.pick_count)

@@ -176,6 +176,20 @@ def plan_deadline(federation: Federation, round_time: int, doubling_count: int =
     return _add_grace(federation, int(deadlines[index]))
 
 
+def plan_earlier_test(
+    federation: Federation, batch: Batch, round_time: int, has_leaving_site: bool
+) -> int:
+    """Return a new test time if the closure that `batch` spans has become irrelevant, or else 0."""
+    if not batch.is_timed or batch.next_test_time - round_time <= _WEEK_SECONDS:
+        return 0
+    missed_days = _count_missed_days(federation, batch.opened_at, batch.next_test_time)
+    if not has_leaving_site and (batch.is_late or missed_days):
+        return 0
+    calendars = _remove_closures(federation) if has_leaving_site else federation
+    time = plan_deadline(calendars, round_time, batch.doubling_count)
+    return time if time < batch.next_test_time else 0
+
+
 def _find_end_time(
     federation: Federation, member: Member, start_time: int, working_days: float
 ) -> int:

@@ -132,7 +132,15 @@ def _plan_step(state: PublicState) -> Step:
     context = create_context(state)
     if queries := get_learner(state.get_federation()).plan_queries(state.learner, context):
         return Step(QueryGroup(tuple(queries)) if len(queries) > 1 else queries[0])
-    next_deadline = _find_open_batch(state).deadline if state.batch.is_closed else 0
+    if state.batch.is_closed:
+        next_deadline = _find_open_batch(state).deadline
+    else:
+        next_deadline = batching.plan_earlier_test(
+            get_batch_settings(state),
+            state.batch,
+            state.get_round().time,
+            bool(state.leaving_sites),
+        )
     return Step(_plan_final_query(state, context), next_deadline)
 
 
