@@ -6,7 +6,7 @@
 |---|---|---|---|
 | `sick` | The attendance check charged the barrier's wait at the measured slot. That slot follows the gaps between an expert's claims, and only the holder had enough picks for a second turn: 2,376 s against 148 s. | Each slot counts as one label. | 3 of 30 before, 0 of 30 after |
 | Default calendar, in sittings, opening at noon | The batch holds parts of two shifts, in which some experts have no sitting. A full team's capacity is then random. | The site must also pass if only the experts who arrived during the batch count. A late batch then moves the deadlines to local midnight, or to noon if that fails too. | 2 of 12 before, 0 of 30 after |
-| `margin` | A component with a few labels took its class's whole limit. Until it was confirmed, the random picks took the class at its rate in the pool as well: up to 138 picks for a limit of 59. | The random picks avoid the direction of every component that gets picks. | See docs/audits.md |
+| `margin` | A component with a few labels took its class's whole limit. Until it was confirmed, the random picks took the class at its rate in the pool as well: up to 138 picks for a limit of 59. | The random picks avoid the direction of every component that gets picks. | 3 of 10 replays as recorded before, 0 of 12 new ones after |
 
 For `margin`, sampling the outliers' cluster at a lower rate was tried first, and left up to 130 picks.
 
