@@ -109,6 +109,17 @@ def test_linked_image_directory_outside_the_root_is_named(tmp_path, capsys):
     assert f"links to {volume}" in capsys.readouterr().err
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-44: the id is absolute")
+def test_image_behind_a_link_has_the_id_of_its_path_in_the_root(tmp_path):
+    root, volume = tmp_path / "images", tmp_path / "volume"
+    for directory in (root, volume):
+        directory.mkdir()
+    (root / "pack").symlink_to(volume)
+    extractor = SimpleNamespace(feature_count=2, compute_features=lambda _: np.ones(2))
+    batch, _ = ImageReader(extractor, 1, root, root).read_images([root / "pack/1.png"])
+    assert batch.frame_ids.to_pylist() == ["pack/1.png"]
+
+
 def test_resumed_images_retire_their_directory_and_themselves(stopped_cluster, tmp_path):
     extractor = SimpleNamespace(feature_count=2, compute_features=lambda path: np.ones(2))
     reader = ImageReader(extractor, 1, tmp_path / "pack-2", tmp_path)

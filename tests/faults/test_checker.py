@@ -3,6 +3,7 @@
 import copy
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -147,6 +148,15 @@ def test_an_alteration_is_reported(correct_run, expected_text):
     evidence, history = copy.deepcopy(correct_run)
     ALTERATIONS[expected_text](evidence.sites[SITE], history)
     assert any(expected_text in item.message for item in check_promises(evidence, history))
+
+
+def test_a_label_whose_budget_was_taken_away_is_reported(monkeypatch):
+    async def find_cancelled_batches(store, labels):
+        return np.array([item.round_index for item in labels], np.int64)
+
+    monkeypatch.setattr(label_sums, "find_cancelled_batches", find_cancelled_batches)
+    violations = runner.run_schedule(Schedule(0, {})).violations
+    assert any("less than the training budget" in text for text in violations)
 
 
 def test_a_failure_that_only_a_defect_would_cause_is_reported(monkeypatch):

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.contribution import sum_contributions
 from fedlabel.core.entries import Abort, StepQuery, list_queries, split_vector
@@ -23,8 +23,10 @@ from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotReco
 from fedlabel.tools.faults.evidence import Evidence, Transition
 from fedlabel.tools.faults.history import (
     Claim,
+    Command,
     Event,
     LabelSave,
+    SiteRestore,
     list_erased_assignments,
     select_events,
 )
@@ -67,16 +69,25 @@ class TrainingReplay:
         self._site_sums = defaultdict[int, list[np.ndarray]](list)
         self._active: dict[str, _ActiveLabel] = {}
         self._paid_ids: set[str] = set()
+        self._restored_sites = {item.site for item in select_events(history, SiteRestore)}
+        commands = select_events(history, Command)
+        self._has_cancellation = any(item.name == "queue cancel" for item in commands)
+        self._has_full_budget: dict[str, bool] = {}
+        """Of one site's labels, when each entered its first sum."""
 
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
-            self._active = {}
+            self._active, self._has_full_budget = {}, {}
             for generation in site.generations:
                 stored_ids = {
                     key for key in generation.assignments if (name, key) not in self._erased
                 }
                 for record in generation.records:
                     self._apply_record(name, record, stored_ids)
+            is_cancelled = any(item.state == "cancelled" for item in site.list_all_assignments())
+            if not (name in self._restored_sites or (self._has_cancellation and is_cancelled)):
+                for key in (key for key, is_full in self._has_full_budget.items() if not is_full):
+                    yield f"the label of {key} at {name} got less than the training budget"
         for item in self._transitions:
             index = item.entry.index - 1
             opened = _select_label_part(item.before.pending_query, item.entry.total)
@@ -99,7 +110,11 @@ class TrainingReplay:
             }
         for query, paid in record.list_paid_queries():
             if isinstance(query, LabelQuery):
-                corrected_ids = self._add_labels(paid.new_labels or LabelAccounts())
+                new_labels = paid.new_labels or LabelAccounts()
+                budget = compute_budgets(step.during.get_federation().privacy)[Purpose.TRAINING]
+                for key, row in _convert_accounts(new_labels).items():
+                    self._has_full_budget.setdefault(key, row.remaining_charge >= budget)
+                corrected_ids = self._add_labels(new_labels)
                 # Only the record tells from which step on a label was erased, or lost by a restore.
                 skipped_ids = self._active.keys() - stored_ids
                 skipped_ids -= set(map(format_assignment_id, paid.units.tolist()))
