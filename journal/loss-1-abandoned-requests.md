@@ -24,3 +24,5 @@ if a label is changed before it gets the import lock.
 closure is hidden, and that is delayed before the server reads it, looks like a new one.
 
 **Test.** `tests/web/test_write_order.py`: delayed copies, retries after a lost reply, and a resumed server.
+`tests/lifecycle/test_known_issues.py` shows the late import, as an expected failure. No further fix was
+tried. The late plain request has no test, because no server could tell it from a new one.

@@ -13,3 +13,6 @@ a newer answer without a class does not remove the older class from training, an
 restored has no version vector, so any backup counts as newer than the keys that it inherited.
 
 **Test.** `tests/backup/test_store_merge.py::test_newer_backup_over_an_older_one_restores_answers_models_and_approval`
+
+The first limit is open, and no fix was tried. `tests/backup/test_lost_answers.py` shows it, as an
+expected failure.

@@ -10,3 +10,6 @@ step, and is as new as the ledger replica. If the store was lost during a label 
 retired.
 
 **Test.** `tests/backup/test_store_merge.py::test_restore_of_an_intact_store_in_a_training_round_keeps_reviews_trainable`
+
+The case of the lost store is open, and no fix was tried. `tests/backup/test_lost_answers.py` shows it, as
+an expected failure.

@@ -110,6 +110,28 @@ def test_renewed_certificate_is_used_by_the_same_context(cluster):
     assert run_handshake(client, server).getpeercert()["serialNumber"] != previous_serial
 
 
+def is_accepted(client_context, server_context):
+    with contextlib.suppress(ssl.SSLError):
+        return bool(run_handshake(client_context, server_context))
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-14: roles are not checked")
+def test_store_member_refuses_a_worker_certificate(cluster):
+    member = cluster.configs[cluster.find_nodes(Role.SITE_STORE, "site_0")[0]]
+    client = create_client_context(cluster, cluster.configs["site_0-worker-0"].tls.identity_file)
+    assert not is_accepted(client, tls.create_internal_server_context(member.tls))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-14: renewal revokes nothing")
+def test_former_certificate_is_refused_after_renewal(cluster):
+    config = cluster.configs["site_0-server-0"]
+    former_client = create_client_context(cluster, config.tls.identity_file)
+    Organization(cluster.directory / "site_0").issue_identities([config])
+    server = tls.create_internal_server_context(cluster.configs["site_0-worker-0"].tls)
+    assert not is_accepted(former_client, server)
+
+
 def test_secrets_are_readable_only_by_their_owner(cluster):
     token = cluster.description.sites[0].operator_token.encode()
     secret_files = [

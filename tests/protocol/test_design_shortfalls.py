@@ -1,0 +1,89 @@
+"""Promises that the design does not keep. Each test asserts the promised behavior."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from fedlabel.errors import ConflictError
+from fedlabel.storage.pool.memory import MemoryScan
+from tests.support.protocol import (
+    SITE_NAMES,
+    create_alliance,
+    create_member,
+    list_assignments,
+)
+from tests.support.restores import create_backup, restore_backup
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_known_issue("DESIGN-1: a round continues without unscored shards")
+async def test_round_with_unscored_shards_releases_no_picks(monkeypatch):
+    alliance = create_alliance()
+    monkeypatch.setattr(MemoryScan, "coverage", 0.5)
+    assert not (await alliance.run_next_round()).releases_picks
+
+
+@mark_known_issue("DESIGN-2: a restore cancels the assigned frames")
+async def test_claimed_frame_can_be_labeled_after_a_restore_of_an_intact_store():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    assignment_id = (await site.queue.claim("expert")).assignment_id
+    await restore_backup(site, await create_backup(site), is_store_lost=False)
+    await alliance.driver.check_site("a")
+    with contextlib.suppress(ConflictError):
+        await site.queue.save_label(assignment_id, "expert", 1)
+    assert (await site.queue.get_assignment(assignment_id)).state == "labeled"
+
+
+@mark_known_issue("DESIGN-3: a pool below the noise of its count gets no picks")
+async def test_pool_of_30_frames_gets_picks():
+    alliance = create_alliance(frame_count=10)
+    for _ in range(3):
+        await alliance.run_next_round()
+    assert await list_assignments(alliance)
+
+
+@mark_known_issue("DESIGN-4: the default calendar gets about one model a day")
+async def test_finished_queues_are_trained_on_in_the_next_scheduled_round():
+    members = tuple(create_member(name, shifts=(), daily_label_capacity=500) for name in SITE_NAMES)
+    alliance = create_alliance(members, is_scheduled=True)
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 2
+
+
+@mark_known_issue("DESIGN-5: the noise of the private count takes a part of the budget")
+async def test_day_uses_95_percent_of_its_label_budget():
+    alliance = create_alliance(frame_count=5000, daily_label_budget=200)
+    for _ in range(48):
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    assert len(await list_assignments(alliance)) >= 190
+
+
+@mark_known_issue("DESIGN-6: the barrier waits for every open frame")
+async def test_one_open_frame_does_not_delay_the_model_of_all_other_labels():
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    await alliance.sites["a"].queue.claim("absent")
+    versions = []
+    for _ in range(3):
+        await alliance.finish_queues()
+        versions.append((await alliance.run_next_round()).model_version)
+    assert any(versions)
+
+
+@mark_known_issue("DESIGN-6: every sum needs every site")
+async def test_round_ends_while_one_of_four_sites_is_unreachable():
+    alliance = create_alliance(tuple(map(create_member, "abcd")))
+    alliance.cut_off("d")
+    task = asyncio.create_task(alliance.run_next_round())
+    done, _ = await asyncio.wait([task], timeout=2)
+    alliance.intercept = None
+    await task
+    assert done
