@@ -1,5 +1,8 @@
 """Saved labels enter the next version with their own frame, class and budget."""
 
+from types import SimpleNamespace
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -7,13 +10,22 @@ from msgspec.structs import replace
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.services.site.assignments import format_assignment_id, mark_labels_published
+from fedlabel.learning.settings import get_learner
+from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
+from fedlabel.services.site.assignments import (
+    advance_cutoff,
+    format_assignment_id,
+    mark_labels_published,
+)
 from fedlabel.services.site.cancellation import cancel_unanswered_picks
-from fedlabel.services.site.corrections import Correction, classify_training, correct_label
+from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.state import SiteState
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.audit.charges import ChargeReplay
+from fedlabel.tools.audit.site import audit_site
+from fedlabel.tools.simulation.in_process import derive_masking_key
 from tests.support.protocol import (
     create_alliance,
     create_member,
@@ -106,20 +118,99 @@ async def test_cancelling_one_frame_leaves_the_other_labels_their_budget():
     assert_full_budgets(alliance, site, labeled, await read_site_records(site))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-11: `training` ignores the round's cutoff"
-)
-async def test_correction_during_a_round_reports_full_only_if_the_round_trains_on_it():
+async def test_group_with_4096_features_takes_50_corrections_that_name_other_frames():
+    store = MemoryStore()
+    queue = LabelingQueue(store)
+    frames = [Frame(1, f"frame-{index}", np.full(4096, index, np.float32)) for index in range(51)]
+    await queue.import_labels([(frames[0], 0)])
+    for index, frame in enumerate(frames[1:], start=1):
+        correction = Correction(format_assignment_id(1), index % 2, "operator", 0, frame)
+        await queue.import_labels([], [correction])
+    (stored,) = await advance_cutoff(store, b"")
+    assert (len(stored.history), stored.frame.features[0]) == (50, 50)
+
+
+async def correct_through_api(site, assignment_id, label):
+    log = site.participant.log
+    services = SimpleNamespace(
+        store=site.store,
+        participant=site.participant,
+        clock=lambda: 0.0,
+        get_federation=log.state.public.get_federation,
+    )
+    body, account = CorrectionRequest(label), SimpleNamespace(name="operator")
+    with mock.patch(f"{CorrectionApi.__module__}.get_request_fence") as get_fence:
+        get_fence().is_repeat = False
+        return await CorrectionApi(services).correct_label(account, assignment_id, body)
+
+
+def get_trained_answer(site, unit):
+    """Return the class and the correction count with which `unit` is in the label sums."""
+    accounts = site.participant.log.state.ledger.labels
+    (row,), (is_active,) = accounts.find_rows(np.array([unit], np.uint64))
+    return (accounts.labels[row], accounts.correction_counts[row]) if is_active else None
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_correction_reports_full_only_if_no_round_trains_on_the_former_label(is_late):
     alliance, site, (item, *_) = await create_labeled_batch(is_scheduled=True)
-    task, log = await block_at_barrier(alliance), site.participant.log
-    correction = Correction(item.assignment_id, 1 - item.label, "operator", 0)
-    corrected = await correct_label(site.store, correction)
-    (training,) = await classify_training(site.store, [corrected], log.state.ledger.labels)
+    name = alliance.federation.classes[1 - item.label]
+    if not is_late:
+        result = await correct_through_api(site, item.assignment_id, name)
+    task = await block_at_barrier(alliance)
+    if is_late:
+        result = await correct_through_api(site, item.assignment_id, name)
     alliance.intercept = None
     await task
-    accounts = log.state.ledger.labels
-    (trained,) = accounts.get_values(accounts.labels, np.array([item.frame.unit], np.uint64))
-    assert (training == "full") == (trained == corrected.label)
+    expected = ("partial", item.label) if is_late else ("full", 1 - item.label)
+    assert (result.training, get_trained_answer(site, item.frame.unit)[0]) == expected
+
+
+async def test_round_trains_on_no_answer_that_was_saved_after_its_prepare_phase():
+    alliance, site, (item, *_) = await create_labeled_batch(is_scheduled=True)
+    task = await block_at_barrier(alliance)
+    for label in 1 - item.label, item.label, 1 - item.label, item.label:
+        await correct_label(site.store, Correction(item.assignment_id, label, "operator", 0))
+    await site.queue.import_labels([(Frame(1, "imported", np.ones(4, np.float32)), 0)])
+    assert (await correct_through_api(site, format_assignment_id(1), "defect")).training == "full"
+    alliance.intercept = None
+    await task
+    assert get_trained_answer(site, item.frame.unit) == (item.label, 0)
+    assert get_trained_answer(site, 1) is None
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    assert get_trained_answer(site, item.frame.unit) == (item.label, 4)
+    assert get_trained_answer(site, 1) == (1, 1)
+
+
+@pytest.mark.parametrize("is_trained_between", [False, True])
+async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
+    is_trained_between, monkeypatch
+):
+    alliance, site, _ = await create_labeled_batch()
+    first, second = (Frame(1, f"frame-{value}", np.full(4, value, np.float32)) for value in (7, 9))
+    learner_type, trained_values = type(get_learner(alliance.federation)), set()
+    compute_label_vectors = learner_type.compute_label_vectors
+
+    def record_features(self, state, query, batch):
+        trained_values.update(batch.features[:, 0].tolist())
+        return compute_label_vectors(self, state, query, batch)
+
+    monkeypatch.setattr(learner_type, "compute_label_vectors", record_features)
+    await site.queue.import_labels([(first, 1)])
+    if is_trained_between:
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    for frame, label in (first, 0), (second, 1):
+        correction = Correction(format_assignment_id(1), label, "operator", 0, frame)
+        await site.queue.import_labels([], [correction])
+    for _ in range(2):
+        trained_values.clear()
+        await alliance.run_next_round()
+        assert trained_values & {7, 9} == {9}
+        await alliance.finish_queues()
+        await site.participant.release_frames()
+    assert (await audit_site(site.store, [derive_masking_key("a")])).violations == []
 
 
 @pytest.mark.xfail(

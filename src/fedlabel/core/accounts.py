@@ -4,7 +4,7 @@ from typing import Self
 
 import msgspec
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple, force_setattr, replace
 
 
 class _Table(msgspec.Struct, frozen=True):
@@ -64,12 +64,19 @@ class LabelAccounts(_Table, frozen=True):
     labels: np.ndarray = np.zeros(0, np.int64)
     versions: np.ndarray = np.zeros(0, np.int64)
     """The model version that the label, or its last correction, entered."""
+    correction_counts: np.ndarray = np.zeros(0, np.int64)
+    """The corrections up to the label, which identify its frame. Earlier releases stored none."""
+
+    def __post_init__(self) -> None:
+        if not len(self.correction_counts):
+            force_setattr(self, "correction_counts", np.zeros(len(self.units), np.int64))
 
     def add_labels(self, new: "LabelAccounts") -> "LabelAccounts":
         """A corrected label keeps its charge and its limit."""
         table = self.add_rows(new)
         rows, _ = table.find_rows(new.units)
         table.labels[rows], table.versions[rows] = new.labels, new.versions
+        table.correction_counts[rows] = new.correction_counts
         return table
 
 

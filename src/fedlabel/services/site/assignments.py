@@ -83,6 +83,9 @@ class FormerAnswer(msgspec.Struct, frozen=True):
     replaced_at: float
     frame: Frame | None = None
     """Set if the correction also replaced the frame by another one of its group."""
+    import_id: int | None = None
+    saved_revision: int = 0
+    """The store revision of the answer, unless the import `import_id` saved it."""
 
 
 class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -117,13 +120,21 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
         """Whether a model version includes this label or a former one."""
         return self.get_earliest_version() is not None
 
-    def find_frame(self, label: int | None) -> Frame:
-        """Return the first frame that had `label`. No later correction changes the result."""
-        frame = first_frame = self.frame
-        for former in reversed(self.history):
-            frame = former.frame or frame
-            first_frame = frame if former.label == label else first_frame
-        return first_frame
+    def find_answer_index(self, label: int, correction_count: int) -> int | None:
+        """Return the index of the last answer with `label` up to `correction_count` corrections.
+
+        The current answer follows `history`. The fallback is the first answer with `label`.
+        """
+        labels = [*(former.label for former in self.history), self.label]
+        indexes = [index for index, other in enumerate(labels) if other == label]
+        earlier_indexes = (index for index in indexes if index <= correction_count)
+        return max(earlier_indexes, default=min(indexes, default=None))
+
+    def find_frame(self, label: int, correction_count: int) -> Frame:
+        """Return the frame of `find_answer_index`. No later correction changes the result."""
+        index = self.find_answer_index(label, correction_count)
+        later_answers = () if index is None else self.history[index:]
+        return next((former.frame for former in later_answers if former.frame), self.frame)
 
     def get_earliest_version(self) -> int | None:
         versions = [answer.first_model_version for answer in self.history]
@@ -178,8 +189,28 @@ def _create_index_entries(assignment: Assignment) -> dict[str, bytes]:
         return {DISCARDED_PREFIX + assignment_id: codec.encode(assignment_id)}
     is_trainable = len(assignment.frame.features) > 0 and not assignment.is_retired
     if assignment.first_model_version is None and is_trainable:
-        return {UNPUBLISHED_PREFIX + assignment_id: codec.encode(assignment)}
+        return {UNPUBLISHED_PREFIX + assignment_id: encode_unpublished_copy(assignment)}
     return {}
+
+
+def encode_unpublished_copy(assignment: Assignment) -> bytes:
+    """Omit the features of former frames, so that a record and its copy fit in one transaction."""
+    history = tuple(
+        replace(former, frame=replace(former.frame, features=former.frame.features[:0]))
+        if former.frame
+        else former
+        for former in assignment.history
+    )
+    return codec.encode(replace(assignment, history=history))
+
+
+def record_former_revision(old: Assignment, revision: int, new: Assignment) -> Assignment:
+    """If `new` corrects `old`, note in its history that `old` was stored at `revision`."""
+    if len(new.history) != len(old.history) + 1:
+        return new
+    saved_revision = revision if old.import_id is None else 0
+    former = replace(new.history[-1], import_id=old.import_id, saved_revision=saved_revision)
+    return replace(new, history=(*new.history[:-1], former))
 
 
 async def read_items(store: Store, keys: Sequence[str]) -> list[Item | None]:
@@ -215,19 +246,23 @@ def revert_import(assignment: Assignment) -> Assignment | None:
     )
 
 
+async def _read_commit_revisions(store: Store, import_ids: set[int | None]) -> dict[int, int]:
+    """Return the revision at which each of `import_ids` has committed, if it has."""
+    ids = list(filter(None, import_ids))
+    commits = await read_items(store, list(map(format_import_key, ids)))
+    return {import_id: item.revision for import_id, item in zip(ids, commits, strict=True) if item}
+
+
 async def resolve_imports(
     store: Store, records: Sequence[Assignment], before_revision: float = math.inf
 ) -> list[Assignment]:
     """Return `records` without the changes of imports that did not commit `before_revision`."""
-    import_ids = list({record.import_id for record in records if record.import_id})
-    commits = await read_items(store, list(map(format_import_key, import_ids)))
-    open_ids = {
-        import_id
-        for import_id, commit in zip(import_ids, commits, strict=True)
-        if commit is None or commit.revision >= before_revision
-    }
+    revisions = await _read_commit_revisions(store, {record.import_id for record in records})
     resolved = (
-        revert_import(record) if record.import_id in open_ids else record for record in records
+        revert_import(record)
+        if record.import_id and revisions.get(record.import_id, math.inf) >= before_revision
+        else record
+        for record in records
     )
     return list(filter(None, resolved))
 
@@ -258,6 +293,7 @@ async def _update_batch(
             old = codec.decode(item.value, Assignment) if item else None
             new = transform(assignment_id, old)
             if isinstance(new, Assignment):
+                new = record_former_revision(old, item.revision, new) if old and item else new
                 writes |= create_writes(old, new)
             elif new and old:
                 writes |= dict.fromkeys([key, *_create_index_entries(old)])
@@ -303,28 +339,55 @@ async def advance_cutoff(
     """
     cutoff_revision = await store.commit({}, {CUTOFF_KEY: value})
     assert cutoff_revision is not None
-    records = []
-    async for item in iterate_items(store, UNPUBLISHED_PREFIX):
-        record = codec.decode(item.value, Assignment)
-        # A correction or a rollback after the cutoff must not hide a label that precedes it.
-        if record.history and record.import_id is None:
-            is_late = item.revision >= min(cutoff_revision, import_revision)
-            records.append((is_late and revert_import(record)) or record)
-        elif item.revision < cutoff_revision or record.import_id is not None:
-            records.append(record)
+    labels, after = [], ""
+    while items := await store.list_items(UNPUBLISHED_PREFIX, after=after, limit=_PAGE_SIZE // 2):
+        labels += await select_cutoff_labels(store, items, cutoff_revision, import_revision)
+        after = items[-1].key
+    return labels
+
+
+async def select_cutoff_labels(
+    store: Store, items: Sequence[Item], cutoff_revision: float, import_revision: float
+) -> list[Assignment]:
+    """Return the unpublished labels that the copies in `items` had at the given revisions.
+
+    A correction or a rollback after the cutoff must not hide a label that precedes it.
+    """
+    records = [codec.decode(item.value, Assignment) for item in items]
+    limit = min(cutoff_revision, import_revision)
+    import_ids = {answer.import_id for record in records for answer in (record, *record.history)}
+    commit_revisions = await _read_commit_revisions(store, import_ids)
+
+    def select_answer(record: Assignment, revision: int) -> Assignment | None:
+        if record.import_id is not None:
+            is_late = record.import_id and commit_revisions.get(record.import_id, math.inf) >= limit
+        else:
+            is_late = revision >= (limit if record.history else cutoff_revision)
+        while is_late and record.history:
+            former = record.history[-1]
+            is_late = commit_revisions.get(former.import_id or 0, former.saved_revision) >= limit
+            record = revert_import(record) or record
+        return None if is_late else record
+
+    answers = map(select_answer, records, (item.revision for item in items))
     return [
         record
-        for record in await resolve_imports(store, records, min(cutoff_revision, import_revision))
-        if record.state == "labeled" and record.first_model_version is None
+        for record in answers
+        if record and record.state == "labeled" and record.first_model_version is None
     ]
 
 
-async def mark_labels_published(store: Store, labels: Mapping[int, int], version: int) -> None:
+async def mark_labels_published(
+    store: Store,
+    labels: Mapping[int, int],
+    version: int,
+    correction_counts: Mapping[int, int] | None = None,
+) -> None:
     """Record that `version` was trained on the class `labels[unit]` of each unit.
 
-    A label that was corrected after the cutoff stays unpublished.
+    `correction_counts` identifies each answer, and the default is the last one with that class. A
+    label that was corrected after the cutoff stays unpublished.
     """
-
     new_units = set()
 
     def set_version(_: str, old: Assignment | None) -> Assignment | None:
@@ -334,13 +397,14 @@ async def mark_labels_published(store: Store, labels: Mapping[int, int], version
             new_units.add(old.frame.unit)
         if old.first_model_version is not None:
             return None
-        label, history = labels[old.frame.unit], list(old.history)
-        if old.label == label:
+        unit, history = old.frame.unit, list(old.history)
+        count = correction_counts[unit] if correction_counts else len(history)
+        index = old.find_answer_index(labels[unit], count)
+        if index == len(history):
             return replace(old, first_model_version=version)
-        indexes = [index for index, former in enumerate(history) if former.label == label]
-        if not indexes or history[indexes[-1]].first_model_version is not None:
+        if index is None or history[index].first_model_version is not None:
             return None
-        history[indexes[-1]] = replace(history[indexes[-1]], first_model_version=version)
+        history[index] = replace(history[index], first_model_version=version)
         return replace(old, history=tuple(history))
 
     await update_assignments(store, list(map(format_assignment_id, labels)), set_version)

@@ -1,5 +1,6 @@
 """An operator's changes to saved answers. A corrected label enters the next training round."""
 
+import math
 from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
@@ -8,11 +9,14 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
     ASSIGNMENT_PREFIX,
+    CUTOFF_KEY,
     MISSING_MESSAGE,
+    UNPUBLISHED_PREFIX,
     WRITE_GUARDS,
     Assignment,
     FormerAnswer,
@@ -21,9 +25,13 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     iterate_assignments,
     read_assignments,
+    record_former_revision,
     resolve_imports,
+    select_cutoff_labels,
 )
 from fedlabel.services.site.cancellation import find_cancelled_batches
+from fedlabel.services.site.preparation import find_preparation_revision
+from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.text import TextColumn
@@ -61,6 +69,30 @@ def _classify_unit(assignment: Assignment, accounts: LabelAccounts, is_cancelled
         return "none" if assignment.was_published or is_cancelled else "full"
     has_budget = accounts.charges[row] < (1 - _MIN_USEFUL_SHARE) * accounts.limits[row]
     return "partial" if has_budget else "none"
+
+
+async def is_former_label_pending(
+    store: Store, state: SiteState, site_name: str, corrected: Assignment
+) -> bool:
+    """Return whether a round that is under way can train on a label that `corrected` replaces.
+
+    `state` must have been read after the correction was stored.
+    """
+    public, import_revision = state.public, state.import_revision
+    if public.round is None:
+        import_revision = await find_preparation_revision(store, public.next_index)
+    elif not (public.batch.is_closed or isinstance(public.pending_query, BarrierQuery)):
+        return False
+    elif site_name in public.leaving_sites:
+        import_revision = 0
+    item, cutoff = await store.get_many([UNPUBLISHED_PREFIX + corrected.assignment_id, CUTOFF_KEY])
+    has_label_step = public.round and public.round.has_label_step
+    cutoff_revision = math.inf
+    if cutoff and (has_label_step or cutoff.value == codec.encode(public.next_index)):
+        cutoff_revision = cutoff.revision
+    items = [item] if item else []
+    labels = await select_cutoff_labels(store, items, cutoff_revision, import_revision or math.inf)
+    return any(len(label.history) < len(corrected.history) for label in labels)
 
 
 def apply_correction(old: Assignment, correction: Correction) -> Assignment | None:
@@ -103,6 +135,7 @@ async def correct_label(store: Store, correction: Correction) -> Assignment:
         if not any(record is old for record in await resolve_imports(store, [old])):
             raise UnavailableError(f"an import is changing assignment {old.assignment_id}; retry")
         new = apply_correction(old, correction)
+        new = new and record_former_revision(old, item.revision, new)
         writes = create_writes(old, new) if new else {}
         if await store.commit({key: item.revision, **WRITE_GUARDS}, writes):
             return new or old

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import charge_to_rho
@@ -25,21 +26,23 @@ from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Item, Store
 
-Features = dict[tuple[int, int | None], np.ndarray]
-"""By unit and class, because a correction can bring another frame of the unit."""
+Features = dict[tuple[int, ...], np.ndarray]
+"""By unit, class and any corrections, because a correction can bring another frame of the unit."""
 
 
-def _list_keys(labels: LabelAccounts) -> list[tuple[int, int]]:
-    return list(zip(labels.units.tolist(), labels.labels.tolist(), strict=True))
+def _list_keys(labels: LabelAccounts) -> list[tuple[int, ...]]:
+    columns = labels.units.tolist(), labels.labels.tolist(), labels.correction_counts.tolist()
+    return [key if key[2] else key[:2] for key in zip(*columns, strict=True)]
 
 
 async def read_features(store: Store, labels: LabelAccounts, cached: Features) -> Features:
     keys = _list_keys(labels)
-    features: Features = {key: cached[key] for key in keys if key in cached}
-    missing = dict(key for key in keys if key not in cached)
-    for item in await read_assignments(store, list(map(format_assignment_id, missing))):
-        label = missing[item.frame.unit]
-        features[item.frame.unit, label] = item.find_frame(label).features
+    features = {key: cached[key] for key in keys if key in cached}
+    missing_rows = {key[0]: row for row, key in enumerate(keys) if key not in cached}
+    for item in await read_assignments(store, list(map(format_assignment_id, missing_rows))):
+        row = missing_rows[item.frame.unit]
+        frame = item.find_frame(labels.labels.item(row), labels.correction_counts.item(row))
+        features[keys[row]] = frame.features
     return features
 
 
@@ -110,13 +113,16 @@ class LabelReader:
         # A class that was installed during this round is in force from the next one.
         saved = [item for item in saved if (item.label or 0) < len(public.get_federation().classes)]
         saved.sort(key=lambda item: item.frame.unit)
-        for item in saved:
-            self._features[item.frame.unit, item.label] = item.find_frame(item.label).features
         labels = state.ledger.create_labels(
             public,
             units=np.array([item.frame.unit for item in saved], np.uint64),
             labels=np.array([item.label for item in saved], np.int64),
             is_unused=np.array([not item.was_published for item in saved], np.bool_),
         )
+        counts = np.array([len(item.history) for item in saved], np.int64)
+        labels = replace(labels, correction_counts=counts)
+        for key, item in zip(_list_keys(labels), saved, strict=True):
+            if len(item.frame.features):  # Only the record has the features of a former frame.
+                self._features[key] = item.frame.features
         batches = await find_cancelled_batches(self._store, saved)
         return state.ledger.share_training_budget(public, labels, batches)

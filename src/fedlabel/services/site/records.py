@@ -43,6 +43,7 @@ class SavedLabel(msgspec.Struct, frozen=True, array_like=True):
     is_unused: bool
     version_offset: int | None
     """1 if the backup's next version must include it, 2 if it follows a cutoff, else `None`."""
+    correction_count: int = 0
 
 
 class RestoreRecord(msgspec.Struct, frozen=True, tag="restore"):

@@ -20,6 +20,7 @@ from fedlabel.services.site.assignments import (
     UNPUBLISHED_PREFIX,
     Assignment,
     create_writes,
+    encode_unpublished_copy,
     resolve_imports,
     update_assignments,
 )
@@ -46,7 +47,7 @@ async def rebuild_indexes(store: Store) -> list[str]:
         for key, value in create_writes(None, codec.decode(item.value, Assignment)).items():
             old_value = stored.pop(key, None)
             if old_value and key.startswith(UNPUBLISHED_PREFIX):  # It may have an older encoding.
-                old_value = codec.encode(codec.decode(old_value, Assignment))
+                old_value = encode_unpublished_copy(codec.decode(old_value, Assignment))
             if key.startswith(_INDEX_PREFIXES) and old_value != value:
                 await store.commit({}, {key: value})
                 written_keys.append(key)
@@ -74,7 +75,13 @@ async def create_restore_record(
     await update_assignments(store, list(by_id), lambda assignment_id, _: by_id[assignment_id])
     indexed = await _read_unpublished(store)
     labels = [
-        SavedLabel(item.frame.unit, item.label, not item.was_published, offsets[item.frame.unit])
+        SavedLabel(
+            item.frame.unit,
+            item.label,
+            not item.was_published,
+            offsets[item.frame.unit],
+            len(item.history),
+        )
         for item in indexed
         if item.label is not None and item.first_model_version is None
     ]
@@ -149,7 +156,8 @@ async def publish_saved_labels(
         labels=np.array([item.label for item in saved], np.int64),
         is_unused=np.array([item.is_unused for item in saved], np.bool_),
     )
-    labels = replace(labels, versions=versions)
+    counts = np.array([item.correction_count for item in saved], np.int64)
+    labels = replace(labels, versions=versions, correction_counts=counts)
     for version in np.unique(versions[versions < next_version]).tolist():
         await publish_labels(store, labels, version)
     return labels

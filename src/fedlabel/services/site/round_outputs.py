@@ -25,7 +25,8 @@ async def publish_labels(store: Store, labels: LabelAccounts, version: int) -> N
     """Record `version` in the assignments of those of `labels` that entered it."""
     new = labels.select_rows(labels.versions == version)
     classes = dict(zip(new.units.tolist(), new.labels.tolist(), strict=True))
-    await mark_labels_published(store, classes, version)
+    counts = dict(zip(new.units.tolist(), new.correction_counts.tolist(), strict=True))
+    await mark_labels_published(store, classes, version, counts)
 
 
 async def write_round_outputs(

@@ -13,6 +13,7 @@ from fedlabel.services.site.corrections import (
     Training,
     classify_training,
     correct_label,
+    is_former_label_pending,
 )
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
@@ -38,6 +39,10 @@ _TRAINING_MESSAGES: dict[Training, str] = {
         "left. Published versions keep the former label's effect."
     ),
 }
+_LATE_MESSAGE = (
+    "A round had started before this correction. If it publishes a version, that version is "
+    "trained on the former label, and the corrected label gets the rest of the privacy budget."
+)
 
 
 class HistoryItem(msgspec.Struct, frozen=True):
@@ -100,6 +105,10 @@ class CorrectionApi(SiteApi):
         state = await services.participant.log.refresh()
         (training,) = await classify_training(services.store, [corrected], state.ledger.labels)
         message = _TRAINING_MESSAGES[training]
+        if training != "none" and await is_former_label_pending(
+            services.store, state, services.participant.name, corrected
+        ):
+            training, message = "partial", _LATE_MESSAGE
         if version := corrected.first_model_version:
             message = f"The label is unchanged. Model version {version} already includes it."
         detail = asdict(self._describe_detail(corrected))
