@@ -10,8 +10,10 @@ from msgspec.structs import replace
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
+from fedlabel.services.site.api.queue import CancellationRequest, QueueApi
 from fedlabel.services.site.assignments import (
     advance_cutoff,
     format_assignment_id,
@@ -30,8 +32,11 @@ from tests.support.protocol import (
     create_alliance,
     create_member,
     get_label_versions,
+    label_queue,
+    list_contributions,
     read_site_records,
 )
+from tests.support.restores import list_trained_units
 
 
 async def create_labeled_batch(**settings):
@@ -104,18 +109,100 @@ async def test_corrections_with_4096_features_are_imported_and_published():
     assert [(item.label, item.first_model_version) for item in stored] == [(2, 1)] * len(units)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LOSS-14: a cancelled batch shares one budget"
-)
-async def test_cancelling_one_frame_leaves_the_other_labels_their_budget():
-    alliance = create_alliance()
+async def cancel_through_api(alliance, site):
+    services = SimpleNamespace(
+        store=site.store, participant=site.participant, clock=lambda: alliance.time
+    )
+    body = CancellationRequest(site.participant.log.state.public.batch.first_round_index)
+    return (await QueueApi(services).cancel_picks(body)).pick_count
+
+
+async def read_norm_limits(alliance, site):
+    """Return the norm that each label could spend at first, in units of the training budget's."""
+    budget, limits = compute_budgets(alliance.federation.privacy)[Purpose.TRAINING], {}
+    for paid in list_contributions(await read_site_records(site), LabelQuery):
+        if new := paid.new_labels:
+            norms = np.sqrt((new.limits - new.charges) / budget)
+            limits = dict(zip(new.units.tolist(), norms, strict=True)) | limits
+    return limits
+
+
+async def test_cancellation_at_a_finished_site_costs_no_budget():
+    alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    labeled = (await alliance.finish_queues("ac"))["a"]
+    await run_until_late(alliance)
+    assert await cancel_through_api(alliance, site) == 0
+    await run_until_version(alliance, 2)
+    assert_full_budgets(alliance, site, labeled, await read_site_records(site))
+
+
+async def run_until_late(alliance):
+    while not alliance.driver.log.state.batch.is_late:
+        assert (await alliance.run_next_round()).model_version is None
+
+
+async def run_until_version(alliance, version):
+    while alliance.driver.log.state.lineage.version < version:
+        await alliance.finish_queues()
+        await alliance.run_next_round()
+
+
+@pytest.mark.parametrize(("is_scheduled", "frame_count"), [(False, 1), (True, 1), (True, 2)])
+async def test_cancelling_abandoned_frames_leaves_a_budget_that_ignores_the_batch_size(
+    is_scheduled, frame_count
+):
+    alliance = create_alliance(is_scheduled=is_scheduled)
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    claims = [await site.queue.claim(f"absent-{index}") for index in range(frame_count)]
+    labeled = (await alliance.finish_queues())["a"]
+    await run_until_late(alliance)
+    labeled += (await alliance.finish_queues())["a"]
+    assert await cancel_through_api(alliance, site) == frame_count
+    assert await cancel_through_api(alliance, site) == 0
+    await run_until_version(alliance, 2)
+    await site.queue.import_labels([(claims[0].frame, 1)])
+    await run_until_version(alliance, 3)
+    limits, expected = await read_norm_limits(alliance, site), 1 / (3 * frame_count + 1)
+    assert len(labeled) > 10
+    assert [limits[item.frame.unit] for item in labeled] == pytest.approx([expected] * len(labeled))
+    assert limits[claims[0].frame.unit] == pytest.approx(expected / 2)
+    trained_units = list_trained_units(await read_site_records(site))
+    assert trained_units >= {item.frame.unit for item in [*labeled, claims[0]]}
+
+
+@pytest.mark.parametrize("is_tested", [False, True])
+async def test_cancellation_before_the_wait_is_served_covers_any_change_of_the_labels(is_tested):
+    alliance = create_alliance(is_scheduled=True)
     site = alliance.sites["a"]
     await alliance.run_next_round()
     await site.queue.claim("absent")
-    labeled = (await alliance.finish_queues())["a"]
-    await cancel_unanswered_picks(site.store, alliance.driver.log.state)
+    if is_tested:
+        await run_until_late(alliance)
+    labeled = await label_queue(site)
+    assert await cancel_through_api(alliance, site) == 1
+    await run_until_version(alliance, 2)
+    limits = await read_norm_limits(alliance, site)
+    assert 0 < sum(limits[item.frame.unit] for item in labeled) <= 0.5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-14: cancelling queued frames costs the budget"
+)
+async def test_cancelling_queued_frames_leaves_the_labels_their_budget():
+    alliance = create_alliance()
+    site = alliance.sites["a"]
     await alliance.run_next_round()
-    assert_full_budgets(alliance, site, labeled, await read_site_records(site))
+    labeled = []
+    for _ in range(10):
+        claim = await site.queue.claim("expert")
+        labeled.append(await site.queue.save_label(claim.assignment_id, "expert", 0))
+    await cancel_through_api(alliance, site)
+    await run_until_version(alliance, 2)
+    limits = await read_norm_limits(alliance, site)
+    assert min(limits[item.frame.unit] for item in labeled) >= 0.25
 
 
 async def test_group_with_4096_features_takes_50_corrections_that_name_other_frames():

@@ -110,18 +110,20 @@ class Ledger(msgspec.Struct, frozen=True):
         return LabelAccounts(units, zeros, is_unused * limits, labels, versions)
 
     def share_training_budget(
-        self, public: PublicState, labels: LabelAccounts, batches: np.ndarray
+        self, public: PublicState, labels: LabelAccounts, batches: np.ndarray, divisors: np.ndarray
     ) -> LabelAccounts:
-        """Charge the labels of cancelled `batches` (else -1) for any change of their set.
+        """Charge the labels of cancelled `batches` (else -1) for a change of their set.
 
-        They then add up to half of the norm that the training budget allows, so two sets differ by
-        at most that budget. A label that comes after the batch's first sum gets nothing.
+        A label with a positive divisor keeps that fraction of the norm that the training budget
+        allows. The others add up to half of that norm, so any two sets differ by at most the
+        budget, and one that comes after the batch's first sum gets nothing.
         """
-        is_shared = batches >= public.batch.first_round_index
+        budget = _get_budget(public, Purpose.TRAINING)
+        is_shared = (batches >= public.batch.first_round_index) & (divisors == 0)
         is_shared &= not self.labels.find_rows(labels.units[is_shared])[1].any()
-        share = _get_budget(public, Purpose.TRAINING) // max(1, 2 * int(is_shared.sum())) ** 2
-        charges = np.maximum(0, labels.limits - is_shared * share)
-        return replace(labels, charges=(batches >= 0) * charges)
+        shares = is_shared * (budget // max(1, 2 * int(is_shared.sum())) ** 2)
+        shares += (divisors > 0) * (budget // np.maximum(1, divisors) ** 2)
+        return replace(labels, charges=(batches >= 0) * np.maximum(0, labels.limits - shares))
 
     def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
         """If the round that has just opened has a cohort, pin the uploads up to `sequence`."""

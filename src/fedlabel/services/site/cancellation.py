@@ -1,15 +1,17 @@
 """An operator's cancellation of unanswered picks, and the budget of the picks that were answered.
 
-Which picks the experts reached depends on the other units in the queue. So the labels of a
-cancelled batch share one budget, which covers any change of their set.
+Which picks the experts reached depends on the other units in the queue, so the labels of a
+cancelled batch get less budget. docs/privacy.md has the bounds.
 """
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.assignments import (
     CLAIM_PREFIX,
@@ -17,12 +19,20 @@ from fedlabel.services.site.assignments import (
     Assignment,
     update_assignments,
 )
-from fedlabel.services.site.progress import WAIT_KEY, list_indexed_ids
-from fedlabel.services.site.state import open_site_log
-from fedlabel.storage.store.interface import Store, iterate_items
+from fedlabel.services.site.progress import WAIT_KEY, list_indexed_ids, read_progress
+from fedlabel.services.site.state import SiteState, open_site_log
+from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
 
 _CANCELLATION_PREFIX = "labeling/cancellations/"
-"""For each batch with a cancellation, the first and the last round that it covers."""
+
+
+class _Cancellation(msgspec.Struct, frozen=True, array_like=True):
+    """It covers the picks of one batch's rounds."""
+
+    first_round_index: int
+    last_round_index: int
+    abandoned_units: list[int] | None = None
+    """The open frames, if the experts had emptied the queue and the site had served its wait."""
 
 
 async def list_unanswered_ids(store: Store) -> list[str]:
@@ -35,7 +45,22 @@ def _get_last_closed_round(public: PublicState) -> int:
     return public.round_index - (public.round is not None)
 
 
-async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
+async def has_served_wait(store: Store, state: SiteState, site_name: str, time: int) -> bool:
+    """Return whether only open frames could fail a test of the barrier at `time`.
+
+    It compares the wait that the release's tests compare, so each pick has already paid for it.
+    """
+    if not state.public.batch.is_timed:
+        return True
+    if (wait := state.ledger.get_wait(state.public)) is None:
+        return False
+    progress = await read_progress(store, state.public, site_name, BarrierQuery(time, True))
+    return progress.idle_slot_count >= wait
+
+
+async def cancel_unanswered_picks(
+    store: Store, public: PublicState, is_wait_served: bool = False
+) -> int:
     """Cancel the queued and claimed picks for good, and end the wait. Return their number."""
     rounds = public.batch.first_round_index, _get_last_closed_round(public)
 
@@ -44,10 +69,16 @@ async def cancel_unanswered_picks(store: Store, public: PublicState) -> int:
         is_open = old and old.state in ("queued", "claimed")
         return replace(old, state="cancelled") if old and is_covered and is_open else None
 
+    is_bounded = is_wait_served and not await store.count_keys(QUEUE_PREFIX)
     assignment_ids = await list_unanswered_ids(store)
     if not (assignment_ids or await store.get(WAIT_KEY)) or public.batch.is_closed:
         return 0
-    await store.commit({}, {f"{_CANCELLATION_PREFIX}{rounds[0]:012d}": codec.encode(rounds)})
+    key = f"{_CANCELLATION_PREFIX}{rounds[0]:012d}"
+    if not is_bounded:
+        await store.commit({}, {key: codec.encode(_Cancellation(*rounds))})
+    elif units := [int(assignment_id, 16) for assignment_id in assignment_ids]:
+        key += f"-{rounds[1]:012d}"  # A retry finds fewer open frames, and must keep the record.
+        await store.commit({key: ABSENT}, {key: codec.encode(_Cancellation(*rounds, units))})
     count = await update_assignments(store, assignment_ids, cancel_assignment)
     await store.commit({}, {WAIT_KEY: None})
     return count
@@ -61,16 +92,39 @@ async def record_failed_import(store: Store, records: Sequence[Assignment]) -> N
     if max(rounds, default=-1) >= first:
         # The whole batch, so that no pick sets the range.
         last = max(*rounds, _get_last_closed_round(public))
-        # This key precedes an operator's, which covers the whole batch and so must prevail.
         key = f"{_CANCELLATION_PREFIX}-{first:012d}-{last:012d}"
-        await store.commit({}, {key: codec.encode((first, last))})
+        await store.commit({}, {key: codec.encode(_Cancellation(first, last))})
+
+
+async def _list_cancellations(store: Store) -> list[_Cancellation]:
+    items = iterate_items(store, _CANCELLATION_PREFIX)
+    return [codec.decode(item.value, _Cancellation) async for item in items]
 
 
 async def find_cancelled_batches(store: Store, labels: Sequence[Assignment]) -> np.ndarray:
     """Return the first round of each label's batch if a cancellation covers it, or else -1."""
     round_indexes = np.array([item.round_index for item in labels], float)
     batches = np.full(len(labels), -1)
-    async for item in iterate_items(store, _CANCELLATION_PREFIX):
-        first, last = codec.decode(item.value, tuple[int, int])
+    for item in await _list_cancellations(store):
+        first, last = item.first_round_index, item.last_round_index
         batches[(first <= round_indexes) & (round_indexes <= last)] = first
     return batches
+
+
+async def find_norm_divisors(
+    store: Store, labels: Sequence[Assignment], batches: np.ndarray
+) -> np.ndarray:
+    """Return a positive divisor for each label whose batch has lost only abandoned frames, else 0.
+
+    `batches` is from `find_cancelled_batches`. With m such frames, one more pick changes its own
+    label and at most 2m others. Each of those has half of the norm in one of the two cases.
+    """
+    units = np.array([item.frame.unit for item in labels], np.uint64)
+    divisors, cancellations = np.zeros(len(labels), np.int64), await _list_cancellations(store)
+    for first in np.unique(batches[batches >= 0]).tolist():
+        lists = [item.abandoned_units for item in cancellations if item.first_round_index == first]
+        if lists and None not in lists:
+            abandoned = np.array(list({unit for part in lists for unit in part or ()}), np.uint64)
+            rows = batches == first
+            divisors[rows] = (3 * len(abandoned) + 1) * (1 + np.isin(units[rows], abandoned))
+    return divisors

@@ -29,7 +29,7 @@ from fedlabel.services.site.assignments import (
     resolve_imports,
     select_cutoff_labels,
 )
-from fedlabel.services.site.cancellation import find_cancelled_batches
+from fedlabel.services.site.cancellation import find_cancelled_batches, find_norm_divisors
 from fedlabel.services.site.preparation import find_preparation_revision
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
@@ -57,16 +57,20 @@ async def classify_training(
     store: Store, assignments: Sequence[Assignment], accounts: LabelAccounts
 ) -> list[Training]:
     """Return how much of its training budget each unit has left for a new label."""
-    pairs = zip(assignments, await find_cancelled_batches(store, assignments), strict=True)
-    return [_classify_unit(item, accounts, is_cancelled=batch >= 0) for item, batch in pairs]
+    batches = await find_cancelled_batches(store, assignments)
+    divisors = await find_norm_divisors(store, assignments, batches)
+    return [
+        _classify_unit(item, accounts, "full" if batch < 0 else "partial" if divisor else "none")
+        for item, batch, divisor in zip(assignments, batches, divisors, strict=True)
+    ]
 
 
-def _classify_unit(assignment: Assignment, accounts: LabelAccounts, is_cancelled: bool) -> Training:
+def _classify_unit(assignment: Assignment, accounts: LabelAccounts, initial: Training) -> Training:
     if assignment.is_retired or not len(assignment.frame.features):
         return "none"
     (row,), (is_active,) = accounts.find_rows(np.array([assignment.frame.unit], np.uint64))
     if not is_active:
-        return "none" if assignment.was_published or is_cancelled else "full"
+        return "none" if assignment.was_published else initial
     has_budget = accounts.charges[row] < (1 - _MIN_USEFUL_SHARE) * accounts.limits[row]
     return "partial" if has_budget else "none"
 

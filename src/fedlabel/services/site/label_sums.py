@@ -20,7 +20,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.cancellation import find_cancelled_batches
+from fedlabel.services.site.cancellation import find_cancelled_batches, find_norm_divisors
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.state import SiteState
@@ -125,4 +125,5 @@ class LabelReader:
             if len(item.frame.features):  # Only the record has the features of a former frame.
                 self._features[key] = item.frame.features
         batches = await find_cancelled_batches(self._store, saved)
-        return state.ledger.share_training_budget(public, labels, batches)
+        divisors = await find_norm_divisors(self._store, saved, batches)
+        return state.ledger.share_training_budget(public, labels, batches, divisors)

@@ -17,7 +17,11 @@ from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LearnerQuery
 from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment
-from fedlabel.services.site.cancellation import cancel_unanswered_picks, find_cancelled_batches
+from fedlabel.services.site.cancellation import (
+    cancel_unanswered_picks,
+    find_cancelled_batches,
+    has_served_wait,
+)
 from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.storage.pool.interface import Frame
@@ -100,28 +104,43 @@ class _PairedAlliance(StaffedAlliance):
                 ratio = await self._compare_answers(shadow, int(self.time) - age)
                 replay.probe_ratio = max(replay.probe_ratio, ratio)
 
-    async def _compare_answers(self, shadow: InProcessSite, time: int) -> float:
+    async def _compare_answers(
+        self, shadow: InProcessSite, time: int, ignores_open_frames: bool = False
+    ) -> float:
         public, chances = shadow.participant.log.state.public, []
         public = replace(public, batch=(batch := replace(public.batch, deadline=0)))
         privacy = self.federation.privacy
         wait = NormalDist(*compute_wait_moments(privacy, max(1, len(batch.releases))))
         for site in self.sites[_SITE_NAME], shadow:
             progress = await read_progress(site.store, public, _SITE_NAME, BarrierQuery(time, True))
-            chances.append(0 if progress.open_count else wait.cdf(progress.idle_slot_count))
+            is_open = progress.open_count and not ignores_open_frames
+            chances.append(0 if is_open else wait.cdf(progress.idle_slot_count))
         return compute_barrier_ratio(chances, privacy)
 
-    async def disturb_queue(self, site: InProcessSite, setting: Setting) -> None:
+    async def disturb_queues(self, setting: Setting) -> None:
         """Leave or answer an open frame, or cancel picks, in the same rounds at every copy."""
         leave, answer, cancel = np.random.default_rng([self.seed, 4, self.round_index]).random(3)
-        if answer < _RETURN_RATE and await site.store.get(CLAIM_PREFIX + "absent"):
-            claim = await site.queue.claim("absent")
-            assert claim
-            label = parse_label(claim.frame.frame_id)
-            await site.queue.save_label(claim.assignment_id, "absent", label, now=self.time)
-        if leave < setting.open_frame_rate:
-            await site.queue.claim("absent", self.time)
-        if cancel < setting.cancellation_rate:
-            await cancel_unanswered_picks(site.store, site.participant.log.state.public)
+        original, time = self.sites[_SITE_NAME], int(self.time)
+        for site in original, *self.replays:
+            if answer < _RETURN_RATE and await site.store.get(CLAIM_PREFIX + "absent"):
+                claim = await site.queue.claim("absent")
+                assert claim
+                label = parse_label(claim.frame.frame_id)
+                await site.queue.save_label(claim.assignment_id, "absent", label, now=self.time)
+            if leave < setting.open_frame_rate:
+                await site.queue.claim("absent", self.time)
+        if cancel >= setting.cancellation_rate:
+            return
+        # Like the result of a test, this one is shared, and its divergence is measured.
+        state = original.participant.log.state
+        is_wait_served = await has_served_wait(original.store, state, _SITE_NAME, time)
+        if state.ledger.get_wait(state.public) is not None:
+            for shadow, replay in self.replays.items():
+                replay.test_ratio += await self._compare_answers(
+                    shadow, time, ignores_open_frames=True
+                )
+        for site in original, *self.replays:
+            await cancel_unanswered_picks(site.store, state.public, is_wait_served)
 
     async def add_charges(self, start_index: int) -> None:
         """Add what the site's records from `start_index` on charge each unit for Gaussian sums."""
@@ -177,8 +196,7 @@ def _replay(
             start_index = site.participant.log.record_count
             summary = runner.run(alliance.run_round())
             runner.run(alliance.add_charges(start_index))
-            for copy in site, *alliance.replays:
-                runner.run(alliance.disturb_queue(copy, SETTINGS[options.setting]))
+            runner.run(alliance.disturb_queues(SETTINGS[options.setting]))
             alliance.work_period(summary)
             runner.run(alliance.probe_barrier())
         versions = runner.run(_read_label_versions(site))

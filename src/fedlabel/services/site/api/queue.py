@@ -8,7 +8,11 @@ import msgspec
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import QUEUE_PREFIX
-from fedlabel.services.site.cancellation import cancel_unanswered_picks, list_unanswered_ids
+from fedlabel.services.site.cancellation import (
+    cancel_unanswered_picks,
+    has_served_wait,
+    list_unanswered_ids,
+)
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoint
@@ -17,9 +21,10 @@ from fedlabel.services.web.outlook import Outlook
 _EXPOSURE = (
     "If a model is published right after the cancellation, the other members can infer that this "
     "site was the late one, and the missing labels can show which defects it holds. To keep the "
-    "privacy cap, the labels that this site has made since the last model then count for almost "
-    "nothing in the shared model. Cancelled frames are never assigned again. To avoid all of this, "
-    "let the experts finish, and import labels for the frames of absent experts."
+    "privacy cap, the labels that this site has made since the last model then count for less in "
+    "the shared model, and for almost nothing unless only open frames make the batch late. "
+    "Cancelled frames are never assigned again. To avoid all of this, let the experts finish, and "
+    "import labels for the frames of absent experts."
 )
 
 EmptyReason = Literal[
@@ -92,8 +97,12 @@ class QueueApi(SiteApi):
         index = await self._get_first_round_index()
         if body.first_round_index != index:
             raise ConflictError(f"the queue of round {body.first_round_index} is not open")
-        public = self._services.participant.log.state.public
-        return Cancellation(index, await cancel_unanswered_picks(self._services.store, public))
+        store, participant = self._services.store, self._services.participant
+        state, now = participant.log.state, int(self._services.clock())
+        is_wait_served = await has_served_wait(store, state, participant.name, now)
+        return Cancellation(
+            index, await cancel_unanswered_picks(store, state.public, is_wait_served)
+        )
 
     async def _get_first_round_index(self) -> int:
         batch = (await self._services.participant.get_status()).batch
