@@ -1,9 +1,15 @@
-# LOSS-11: a leaving site's labels of a new class never train (open)
+# LOSS-11: a leaving site's labels of a new class never trained
 
 An independent tester of deployments added a class during a leaving site's last round. The site acknowledged
-labels of that class. `LabelReader` defers them to the next round, in which the site is no member.
+labels of that class. `LabelReader` deferred them to the next round, in which the site was no member.
 
-No fix has been tried. A leaving site could refuse a class that the open round lacks.
+A label of a class that is not in force now registers that class in the site store (`pending_classes.py`). In
+the prepare phase, a site refuses a round that lacks a registered class, and a leaving site also stores the
+round's number of classes. It answers 409 to a label of a later class. Both write one record by comparison, so
+the order holds across servers with different files.
 
-Test: `test_leaving_site_trains_a_label_of_a_class_that_was_added_during_its_last_round` in
-`tests/site/test_label_budgets.py`.
+Cost: one store read in each prepare phase, and one for each label of a class that is not in force.
+
+Tests: `test_leaving_site_refuses_a_class_that_its_open_round_lacks` and
+`test_leaving_site_waits_for_a_class_that_only_its_other_server_has_installed` in
+`tests/site/test_pending_classes.py`.

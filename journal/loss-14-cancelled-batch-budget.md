@@ -1,8 +1,23 @@
-# LOSS-14: a cancellation leaves a batch's labels almost no weight (open)
+# LOSS-14: a cancellation leaves a batch's labels almost no weight (partly open)
 
-The manual recorded this limit: each of the n labels of a cancelled batch keeps 1/(2n)² of the training
-budget, and a later one nothing (`Ledger.share_training_budget`).
+The manual recorded this limit: each of the n labels of a cancelled batch kept 1/(2n) of the training budget's
+norm, and a later one nothing, even if one frame or none was cancelled.
 
-No fix has been tried. A bound that uses the queue's fixed order remains to be worked out.
+A cancellation now first runs the barrier's test without its check for open frames, against the release's own
+noisy wait. If that passes, only m abandoned frames are missing. Each label keeps 1/(3m + 1) of the norm, and a
+label that is imported later for one of those frames half of that. A finished site loses nothing.
+[The manual](../docs/privacy.md#which-labels-are-in-a-sum) has the argument and its conditions. The wait is now
+stored when it is drawn, which costs the first test of each release one store write.
 
-Test: `test_cancelling_one_frame_leaves_the_other_labels_their_budget` in `tests/site/test_label_budgets.py`.
+Still open: if frames are queued, or the wait or the attendance is incomplete, the former bound applies. A label
+that is imported later for such a pick is listed in a version without entering it. These attempts failed:
+
+- **A bound from the queue's order.** It holds only if the number of answers before the cancellation is
+  independent of one pick. A pick that takes an expert long displaces any number of later labels.
+- **A weight that depends on the number of cancelled frames.** One pick can change that number, and with it the
+  weight of every label. A noisy threshold on it needs the bound above.
+- **Full weight beside an abandoned frame.** One more pick changes which frame is abandoned, so the sums differ in
+  three labels, and one pick has the budget for one.
+
+Tests: those on cancellation in `tests/site/test_label_budgets.py`.
+`test_cancelling_queued_frames_leaves_the_labels_their_budget` is expected to fail.

@@ -1,5 +1,15 @@
 # STALL-20: conflicting new classes
 
-An independent tester of the operator's tools let two sites install different new classes. Each merged order is
-then refused by one site, and rounds wait with `unapproved_federation` (2 of 2 runs). `install_federation` compares
-with an installed file that never came into force, and labels hold class indexes. Open; no fix has been tried.
+An independent tester of the operator's tools let two sites install different new classes. Each merged order was
+then refused by one site, and rounds waited with `unapproved_federation` (2 of 2 runs). `install_federation`
+compared with an installed file that never came into force, and labels hold class indexes.
+
+`federation install --reorder-classes` now compares with the classes in force, which it reads from the log, and
+converts the labels of the others. It first blocks labels of those classes, also from requests that are under way.
+It then stores the new indexes as a plan, so that a repeat after a crash moves no label twice. A site whose file
+and labels disagree refuses rounds and such labels, and names the command.
+
+The conversion needs the running store, so it is an option of `install`. A test file with a class that moves
+must be replaced first.
+
+Tests: those on reordering in `tests/site/test_pending_classes.py`.

@@ -30,8 +30,6 @@ from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.simulation.in_process import derive_masking_key
 from tests.support.protocol import (
     create_alliance,
-    create_member,
-    get_label_versions,
     label_queue,
     list_contributions,
     read_site_records,
@@ -133,6 +131,7 @@ async def test_cancellation_at_a_finished_site_costs_no_budget():
     await alliance.run_next_round()
     labeled = (await alliance.finish_queues("ac"))["a"]
     await run_until_late(alliance)
+    labeled += (await alliance.finish_queues("a"))["a"]
     assert await cancel_through_api(alliance, site) == 0
     await run_until_version(alliance, 2)
     assert_full_budgets(alliance, site, labeled, await read_site_records(site))
@@ -223,6 +222,7 @@ async def correct_through_api(site, assignment_id, label):
         store=site.store,
         participant=site.participant,
         clock=lambda: 0.0,
+        guard_label=mock.AsyncMock(),
         get_federation=log.state.public.get_federation,
     )
     body, account = CorrectionRequest(label), SimpleNamespace(name="operator")
@@ -298,21 +298,3 @@ async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
         await alliance.finish_queues()
         await site.participant.release_frames()
     assert (await audit_site(site.store, [derive_masking_key("a")])).violations == []
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LOSS-11: the site leaves before the class is used"
-)
-async def test_leaving_site_trains_a_label_of_a_class_that_was_added_during_its_last_round():
-    alliance, site, (item, *_) = await create_labeled_batch(
-        members=tuple(map(create_member, "abcd"))
-    )
-    alliance.federation = replace(alliance.federation, members=alliance.federation.members[1:])
-    task = await block_at_barrier(alliance)
-    alliance.federation = replace(alliance.federation, classes=("normal", "defect", "swelling"))
-    await correct_label(site.store, Correction(item.assignment_id, 2, "operator", 0))
-    alliance.intercept = None
-    await task
-    await alliance.finish_queues("bcd")
-    await alliance.run_next_round()
-    assert await get_label_versions(site, [item]) != {None}

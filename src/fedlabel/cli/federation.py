@@ -269,11 +269,16 @@ def set_extractor(file: Path, feature_count: int, extractor: ExtractorSettings |
 @federation.command("install")
 @_file_argument
 @organization_option
-def install_file(file: Path, directory: Path) -> None:
+@click.option(
+    "--reorder-classes",
+    is_flag=True,
+    help="Accept another order of the classes that no round has used, and convert their labels.",
+)
+def install_file(file: Path, directory: Path, reorder_classes: bool) -> None:
     """Accept FILE for this organization. Running nodes apply it without a restart."""
     if (directory / "cluster.json").exists():
         directory /= "alliance"
     for member in read_federation(file).members:
         validate_new_calendar(member)
-    changes = install_federation(Organization(directory), file)
+    changes = install_federation(Organization(directory), file, reorder_classes)
     _print_summary(read_federation(file), changes)

@@ -256,13 +256,17 @@ class Federation(_Settings, frozen=True):
         """Return whether the fixed settings are kept. Classes may be renamed or appended."""
         if previous is None:
             return True
-        classes = tuple(self.former_class_names.get(name, name) for name in previous.classes)
         return (
-            self.classes[: len(classes)] in (classes, previous.classes)
+            self.starts_with_classes(previous.classes)
             and previous.extractor in (None, self.extractor)
             and previous.feature_names in ((), self.feature_names)
             and all(getattr(self, name) == getattr(previous, name) for name in FIXED_SETTINGS)
         )
+
+    def starts_with_classes(self, names: tuple[str, ...]) -> bool:
+        """Return whether `names`, which may be former names, keep their indexes."""
+        current_names = tuple(self.former_class_names.get(name, name) for name in names)
+        return self.classes[: len(names)] in (current_names, names)
 
     def select_active(self, leaving_members: tuple[Member, ...] = ()) -> "Federation":
         """Return the federation of a round: with `leaving_members`, and no suspended site."""

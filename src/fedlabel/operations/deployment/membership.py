@@ -1,5 +1,6 @@
 """How an organization reviews and installs a federation file."""
 
+import asyncio
 from pathlib import Path
 
 import msgspec
@@ -7,11 +8,16 @@ from msgspec.structs import replace
 
 from fedlabel.core.codec import compute_digest
 from fedlabel.core.federation import FIXED_SETTINGS, Federation, Member
-from fedlabel.errors import InvalidInputError
+from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.services.coordinator.driver import open_alliance_log
+from fedlabel.services.site.pending_classes import reorder_classes
+from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.node.config import NodeConfig, Role
 from fedlabel.storage.node.federation_file import read_federation
 from fedlabel.storage.node.files import write_file
 from fedlabel.storage.node.masking_keys import read_masking_keys
+from fedlabel.storage.store.etcd import open_store
 
 _FINGERPRINT_BYTES = 16
 
@@ -63,8 +69,29 @@ def _check_own_keys(organization: Organization, federation: Federation) -> None:
         )
 
 
-def install_federation(organization: Organization, path: Path) -> list[str]:
-    """Make `path` the organization's federation file, and return its changes to the previous."""
+async def _reorder_classes(config: NodeConfig, previous: Federation, new: Federation) -> None:
+    async with open_store(config) as store:
+        if config.site is None:
+            public = await open_alliance_log(store).refresh()
+        else:
+            state = await open_site_log(store).refresh()
+            public = state.public
+            if state.restore:
+                raise ConflictError("a restored site must rejoin before it can reorder classes")
+        fixed_classes = public.federation.classes if public.federation else previous.classes[:1]
+        if not new.starts_with_classes(fixed_classes):
+            raise InvalidInputError(f"the classes {list(fixed_classes)} must keep their order")
+        if config.site is not None:
+            await reorder_classes(store, public, previous, new)
+
+
+def install_federation(
+    organization: Organization, path: Path, reorders_classes: bool = False
+) -> list[str]:
+    """Make `path` the organization's federation file, and return its changes to the previous.
+
+    With `reorders_classes`, the classes that no round has used may change their indexes.
+    """
     federation = read_federation(path)
     _check_own_keys(organization, federation)
     # The organizations of a local cluster share one file.
@@ -73,11 +100,21 @@ def install_federation(organization: Organization, path: Path) -> list[str]:
         previous = read_federation(installed_file)
         changes = describe_changes(previous, federation)
         has_started = any(config.data_directory.exists() for config in organization.read_configs())
-        if has_started and not federation.can_replace(previous):
+        compared = previous.copy_classes(federation) if reorders_classes else previous
+        if has_started and not federation.can_replace(compared):
             raise InvalidInputError(
                 f"{', '.join(FIXED_SETTINGS)} and any feature_names or extractor are fixed once "
                 "the nodes have started, and classes can only be appended or renamed, "
-                f"but in {path}: {'; '.join(changes)}"
+                f"but in {path}: {'; '.join(changes)}. With --reorder-classes, classes that no "
+                "round has used can change their order"
             )
+        if has_started and reorders_classes:
+            if installed_file != organization.federation_file:
+                raise InvalidInputError("a local cluster's classes cannot be reordered")
+            configs = organization.read_configs()
+            config = next(
+                item for item in configs if item.role in (Role.SITE_SERVER, Role.COORDINATOR)
+            )
+            asyncio.run(_reorder_classes(config, previous, federation))
     write_file(installed_file, path.read_bytes())
     return changes

@@ -20,7 +20,7 @@ from fedlabel.services.site.assignments import (
     update_assignments,
 )
 from fedlabel.services.site.progress import WAIT_KEY, list_indexed_ids, read_progress
-from fedlabel.services.site.state import SiteState, open_site_log
+from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
 
 _CANCELLATION_PREFIX = "labeling/cancellations/"
@@ -45,17 +45,16 @@ def _get_last_closed_round(public: PublicState) -> int:
     return public.round_index - (public.round is not None)
 
 
-async def has_served_wait(store: Store, state: SiteState, site_name: str, time: int) -> bool:
+async def has_served_wait(
+    store: Store, public: PublicState, site_name: str, time: int, wait_slot_count: float
+) -> bool:
     """Return whether only open frames could fail a test of the barrier at `time`.
 
-    It compares the wait that the release's tests compare, so each pick has already paid for it.
+    `wait_slot_count` must be that of the release's tests, so that each pick has paid for it.
     """
-    if not state.public.batch.is_timed:
-        return True
-    if (wait := state.ledger.get_wait(state.public)) is None:
-        return False
-    progress = await read_progress(store, state.public, site_name, BarrierQuery(time, True))
-    return progress.idle_slot_count >= wait
+    test = BarrierQuery(time, public.batch.is_timed)
+    progress = await read_progress(store, public, site_name, test)
+    return test.is_finished(progress._replace(open_count=0), wait_slot_count)
 
 
 async def cancel_unanswered_picks(

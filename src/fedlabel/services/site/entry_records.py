@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.entries import Abort, LearnerStepQuery, QueryGroup, Step, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
@@ -28,7 +29,9 @@ from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
 from fedlabel.storage.pool.interface import Pool
-from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.interface import ABSENT, Store
+
+_DRAWN_WAIT_KEY = "labeling/drawn_waits"
 
 
 @dataclass(frozen=True)
@@ -112,13 +115,29 @@ class RecordBuilder:
             return await self.label_reader.compute_sum(state, query)
         if not isinstance(query, BarrierQuery):
             return await self.pool_reader.compute_sum(state, query)
-        batch, noise = state.public.batch, self._identity.noise
-        wait = state.ledger.get_wait(state.public)
-        if wait is None:
-            wait = draw_wait(noise, state.public.get_federation().privacy, len(batch.releases))
+        wait, noise = await self.read_or_draw_wait(state), self._identity.noise
         progress = await read_progress(self._store, state.public, self._identity.name, query)
         vector = query.compute_vector(progress, wait, noise)
         return ExactSum(vector, Contribution(wait_slot_count=wait, is_finished=not vector.any()))
+
+    async def read_or_draw_wait(self, state: SiteState) -> float:
+        """Return the latest release's only wait. A cancellation may need it before any test."""
+        if (wait := state.ledger.get_wait(state.public)) is not None:
+            return wait
+        batch, privacy = state.public.batch, state.public.get_federation().privacy
+        while True:
+            item = await self._store.get(_DRAWN_WAIT_KEY)
+            waits = dict(codec.decode(item.value, list[tuple[int, float]])) if item else {}
+            if batch.release_id in waits:
+                return waits[batch.release_id]
+            wait = draw_wait(self._identity.noise, privacy, len(batch.releases))
+            # A replica with a stale state must not replace the wait of a later release.
+            later = [pair for pair in waits.items() if pair[0] > batch.release_id]
+            writes = {_DRAWN_WAIT_KEY: codec.encode([*later, (batch.release_id, wait)])}
+            if await self._store.commit(
+                {_DRAWN_WAIT_KEY: item.revision if item else ABSENT}, writes
+            ):
+                return wait
 
     async def _compute_group_sum(self, state: SiteState, group: QueryGroup) -> ExactSum:
         sums = []

@@ -58,11 +58,16 @@ class RequestFence:
         self._scope_writes = {self._scope_key: b""}
         self._required_revision = request.revision
         self._applied_ids: list[str] = []
+        self._conditions: dict[str, int] = {}
         self._start_time = time.monotonic()
 
     def include_scope(self, scope: str) -> None:
         """Make this request's commit also refuse the earlier requests of `scope`."""
         self._scope_writes[_SCOPE_PREFIX + scope] = b""
+
+    def require_revision(self, key: str, revision: int) -> None:
+        """Make this request fail unless `key` still has `revision` at its commit."""
+        self._conditions[key] = revision
 
     async def read_scope(self) -> None:
         """Raise `StaleRevisionError` if the scope does not have the client's revision."""
@@ -89,6 +94,7 @@ class RequestFence:
             if not self._request.is_connected():
                 raise UnavailableError("the client closed the connection before the commit")
             comparisons = {self._scope_key: self.revision, ACCOUNTS_KEY: accounts_revision}
+            comparisons |= self._conditions
             fenced_writes = {**writes, **self._scope_writes}
             if is_commit_point and request_id and not self.is_repeat:
                 applied_ids = [*self._applied_ids, request_id][-_MAX_APPLIED_COUNT:]
@@ -99,12 +105,18 @@ class RequestFence:
                 self._required_revision = None
                 return revision
             self.is_commit_sent = False
+            await self._check_conditions()
             accounts_revision = await self._accounts.confirm_account(self._request.account)
             await self.read_scope()
             if self.revision != comparisons[self._scope_key]:
                 self._check_overtaken_request()
             elif accounts_revision == comparisons[ACCOUNTS_KEY]:
                 return None
+
+    async def _check_conditions(self) -> None:
+        for key, revision in self._conditions.items():
+            if (item := await self._store.get(key)) is None or item.revision != revision:
+                raise UnavailableError(f"{key} has changed during the request; retry")
 
     def _check_overtaken_request(self) -> None:
         is_old = time.monotonic() - self._start_time > _MAX_OVERTAKEN_SECONDS

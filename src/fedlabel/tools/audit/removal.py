@@ -133,12 +133,12 @@ class _PairedAlliance(StaffedAlliance):
             return
         # Like the result of a test, this one is shared, and its divergence is measured.
         state = original.participant.log.state
-        is_wait_served = await has_served_wait(original.store, state, _SITE_NAME, time)
-        if state.ledger.get_wait(state.public) is not None:
-            for shadow, replay in self.replays.items():
-                replay.test_ratio += await self._compare_answers(
-                    shadow, time, ignores_open_frames=True
-                )
+        if not state.public.batch.releases:
+            return
+        wait = await original.participant.builder.read_or_draw_wait(state)
+        is_wait_served = await has_served_wait(original.store, state.public, _SITE_NAME, time, wait)
+        for shadow, replay in self.replays.items():
+            replay.test_ratio += await self._compare_answers(shadow, time, ignores_open_frames=True)
         for site in original, *self.replays:
             await cancel_unanswered_picks(site.store, state.public, is_wait_served)
 

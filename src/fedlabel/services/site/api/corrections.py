@@ -96,11 +96,13 @@ class CorrectionApi(SiteApi):
     ) -> CorrectionResult:
         """Replace any answer by a class, and keep the former answer. A repeat changes nothing."""
         services = self._services
-        label = services.get_federation().get_class_index(body.label)
+        federation = services.get_federation()
+        label = federation.get_class_index(body.label)
         correction = Correction(assignment_id, label, account.name, services.clock())
         if get_request_fence().is_repeat:
             corrected = await services.queue.confirm_assignment(assignment_id)
         else:
+            await services.guard_label(federation, label)
             corrected = await correct_label(services.store, correction)
         state = await services.participant.log.refresh()
         (training,) = await classify_training(services.store, [corrected], state.ledger.labels)

@@ -57,6 +57,7 @@ class LabelApi:
         self._queue = services.queue
         self._store = services.store
         self._clock = services.clock
+        self._guard_label = services.guard_label
         self._get_federation = services.get_federation
 
     @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT)
@@ -85,6 +86,7 @@ class LabelApi:
             raise InvalidInputError('a note is stored only with "other_defect": true')
         else:
             label = None if body.label is None else federation.get_class_index(body.label)
+            await self._guard_label(federation, label)
             saved = await self._queue.save_label(assignment_id, expert, label, body.replace, now)
         return describe_assignment(saved, federation.classes)
 

@@ -99,7 +99,10 @@ class QueueApi(SiteApi):
             raise ConflictError(f"the queue of round {body.first_round_index} is not open")
         store, participant = self._services.store, self._services.participant
         state, now = participant.log.state, int(self._services.clock())
-        is_wait_served = await has_served_wait(store, state, participant.name, now)
+        wait = (
+            await participant.builder.read_or_draw_wait(state) if state.public.batch.releases else 0
+        )
+        is_wait_served = await has_served_wait(store, state.public, participant.name, now, wait)
         return Cancellation(
             index, await cancel_unanswered_picks(store, state.public, is_wait_served)
         )

@@ -12,6 +12,7 @@ from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
+from fedlabel.services.site.pending_classes import guard_label
 from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.rollback import GuardedStore
 from fedlabel.services.site.uplink import Uplink
@@ -60,6 +61,10 @@ class SiteServices:
         logged = (await self.participant.log.refresh()).public.federation
         classes = self.get_federation().classes
         return classes + (logged.classes[len(classes) :] if logged else ())
+
+    async def guard_label(self, federation: Federation, label: int | None) -> None:
+        """Call it before the current request stores class indexes up to `label`."""
+        await guard_label(self.store, self.participant.log.state.public, federation, label)
 
     def get_schedule(self) -> Schedule:
         state, is_paused = self.participant.log.state.public, self.uplink.are_rounds_paused
