@@ -355,7 +355,8 @@ async def select_cutoff_labels(
     """
     records = [codec.decode(item.value, Assignment) for item in items]
     limit = min(cutoff_revision, import_revision)
-    import_ids = {answer.import_id for record in records for answer in (record, *record.history)}
+    import_ids = {record.import_id for record in records}
+    import_ids |= {former.import_id for record in records for former in record.history}
     commit_revisions = await _read_commit_revisions(store, import_ids)
 
     def select_answer(record: Assignment, revision: int) -> Assignment | None:
