@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
@@ -79,10 +80,16 @@ async def read_training_labels(store):
     return {item.frame.unit: item.label for item in await advance_cutoff(store, b"")}
 
 
+def list_former_answers(assignment):
+    """Import ids and revisions differ between stores."""
+    return [replace(item, import_id=None, saved_revision=0) for item in assignment.history]
+
+
 async def observe_site(store, queue):
     labels, _ = await queue.list_labels()
     rows = [
-        (item.frame.unit, item.label, item.first_model_version, item.history) for item in labels
+        (item.frame.unit, item.label, item.first_model_version, list_former_answers(item))
+        for item in labels
     ]
     return rows, await queue.get_counts(), await read_training_labels(store)
 

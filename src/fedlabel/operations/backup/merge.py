@@ -26,7 +26,13 @@ from fedlabel.storage.store.log import HEAD_KEY
 
 VERSION_VECTOR_KEY = "restore/version_vector"
 """The `VersionVector` of the copies that the last restore merged."""
-_MERGED_PREFIXES = ("models/", "labeling/published/", "labeling/cancellations/", *REGISTRY_PREFIXES)
+_MERGED_PREFIXES = (
+    "models/",
+    "labeling/published/",
+    "labeling/cancellations/",
+    "labeling/pending_classes/",
+    *REGISTRY_PREFIXES,
+)
 """Records that are valid with either copy's log."""
 _MODEL_ARRAY_PREFIX = "models/arrays/"
 _ARCHIVED_REVISION = 1

@@ -157,6 +157,7 @@ async def read_label_file(
         rule=await asyncio.to_thread(order.create_rule, accepts_new_names=accepts_new_names),
         limits=TableLimits(MAX_LABEL_FILE_ROW_COUNT, MAX_LABEL_FILE_BYTES),
     )
+    await services.guard_label(federation, int(labels.max(initial=0)))
     return await asyncio.to_thread(order.align_batch, batch), labels.tolist()
 
 
