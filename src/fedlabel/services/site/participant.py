@@ -31,6 +31,7 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.label_publication import LabelPublisher, exclude_deferred_labels
+from fedlabel.services.site.pending_classes import prepare_classes
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import WAIT_KEY, create_release_writes
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
@@ -230,11 +231,14 @@ class Participant:
         if isinstance(caught_up, str):
             return replace(reply, status=caught_up)
         public, opening = caught_up.public, request.opening
-        federation = public.resolve_roster(opening)[0] if opening else public.get_federation()
+        federation, leaving_sites = (
+            public.resolve_roster(opening) if opening else (public.get_federation(), ())
+        )
         is_member = self.name in federation.site_names
         require(is_member, "this site is not in the round's roster", "unapproved_federation")
         if opening:
             validate_opening(public, opening, local, self.name, self._identity.is_simulation)
+            await prepare_classes(self._store, federation, self.name in leaving_sites)
             if opening.is_timed(federation):
                 preparer, get_period = self.builder.preparer, federation.timing.get_admission_period
                 # This site alone would admit the uploads of the period that has just ended.
