@@ -135,11 +135,12 @@ class _PairedAlliance(StaffedAlliance):
         state = original.participant.log.state
         if not state.public.batch.releases:
             return
-        wait = await original.participant.builder.read_or_draw_wait(state)
+        copies = original, *self.replays  # All must draw, or their noise would no longer be equal.
+        wait, *_ = [await site.participant.builder.read_or_draw_wait(state) for site in copies]
         is_wait_served = await has_served_wait(original.store, state.public, _SITE_NAME, time, wait)
         for shadow, replay in self.replays.items():
             replay.test_ratio += await self._compare_answers(shadow, time, ignores_open_frames=True)
-        for site in original, *self.replays:
+        for site in copies:
             await cancel_unanswered_picks(site.store, state.public, is_wait_served)
 
     async def add_charges(self, start_index: int) -> None:
