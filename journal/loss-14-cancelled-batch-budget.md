@@ -9,6 +9,9 @@ label that is imported later for one of those frames half of that. A finished si
 [The manual](../docs/privacy.md#which-labels-are-in-a-sum) has the argument and its conditions. The wait is now
 stored when it is drawn, which costs the first test of each release one store write.
 
+Cost in privacy: a cancellation is now one more test that relies on the barrier's conditions. In 30 paired replays
+that cancelled at the closest time, the sums stayed within 26% of their charges, and 3 tests exceeded theirs.
+
 Still open: if frames are queued, or the wait or the attendance is incomplete, the former bound applies. A label
 that is imported later for such a pick is listed in a version without entering it. These attempts failed:
 
