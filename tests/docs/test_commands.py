@@ -34,7 +34,7 @@ SIZE_OPTIONS = {
     "audit endurance": "--days 1",
     "audit membership": "--trials 10 --rounds 3 --processes 2",
     "audit timing": "--trials 10",
-    "benchmark round": "--frames 30000 --rounds 2 --sites 3 --workers 2",
+    "benchmark round": "--frames 30000 --rounds 2 --warmup-rounds 1 --sites 3 --workers 2",
     "demo": "--sites 3 --rounds 2",
     "faults run": "--faults 1 --experts 6 --max-hold-factor 1",
     "faults simulate": "--schedules 2 --processes 1",
