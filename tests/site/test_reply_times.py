@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -139,6 +140,30 @@ def test_overrunning_site_does_not_lengthen_later_rounds(run):
     for round_index in range(1, 6):
         alliance.sites["a"].participant._backoff.record_reply(round_index, is_overrun=True)
     assert run(measure_round()) < 1.5 * expected_seconds
+
+
+def test_standby_repeats_no_held_request_and_replaces_a_dead_coordinator(run):
+    alliance, standby_times = create_held_alliance(), []
+
+    async def call_as_standby(site_name, request):
+        standby_times.append(asyncio.get_running_loop().time())
+        return await alliance.sites[site_name].participant.handle(request)
+
+    async def run_rounds():
+        standby = alliance.create_driver(SimpleNamespace(call=call_as_standby))
+        standby_task = asyncio.create_task(standby.serve())
+        await run_training_round(alliance)
+        primary_task = asyncio.create_task(run_training_round(alliance))
+        while not ((current := alliance.driver.log.state.round) and current.has_label_step):
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(8)
+        assert not standby_times
+        assert primary_task.cancel()
+        await asyncio.sleep(4)
+        standby_task.cancel()
+        assert standby_times
+
+    run(run_rounds())
 
 
 @pytest.mark.parametrize("has_background_task", [True, False])

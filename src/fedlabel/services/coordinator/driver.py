@@ -41,6 +41,11 @@ from fedlabel.services.coordinator.rounds import (
     summarize_round,
 )
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
+from fedlabel.services.protocol.holds import (
+    MAX_BACKOFF_FACTOR,
+    get_reply_interval,
+    has_planned_holds,
+)
 from fedlabel.services.protocol.models import create_lineage_writes
 from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.store.interface import ABSENT, Store
@@ -51,6 +56,9 @@ IDLE_POLL_SECONDS = 0.5
 TAKEOVER_SECONDS = 1.0
 _LONG_HOLD_SECONDS = 2.0
 """Added to it, since a held reply is no stall. Very short rounds have shorter holds."""
+_HEARTBEAT_KEY = "rounds/heartbeat"
+"""Rewritten while a driver awaits held replies, so that the standby does not repeat the request."""
+_HEARTBEAT_SECONDS = 1.0
 DELIVERY_WAIT_SECONDS = 3.0
 _REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_sum")
 """Statuses with which a site will never answer the pending step."""
@@ -137,7 +145,7 @@ class RoundDriver:
     async def serve(self) -> None:
         """Drive rounds when woken, and take over any round that has stalled."""
         loop = asyncio.get_running_loop()
-        position, progress_time, is_idle = (ABSENT, 0), loop.time(), False
+        position, progress_time, is_idle = (ABSENT, 0, ABSENT), loop.time(), False
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(IDLE_POLL_SECONDS if is_idle else POLL_SECONDS):
@@ -151,7 +159,8 @@ class RoundDriver:
                 is_idle = not stored or stored.current.summary.is_delivered
                 if not is_idle or revision != position[0]:
                     await self.log.refresh()
-                last_position, position = position, (revision, self.log.state.next_index)
+                heartbeat = ABSENT if is_idle else await self._read_heartbeat_revision()
+                last_position, position = position, (revision, self.log.state.next_index, heartbeat)
                 if position != last_position or is_idle:
                     progress_time = loop.time()
             except UnavailableError as error:
@@ -234,6 +243,23 @@ class RoundDriver:
         if not stored or stored.current.summary.is_delivered:
             return None
         return stored, await self.log.refresh()
+
+    async def _read_heartbeat_revision(self) -> int:
+        is_held = has_planned_holds(self._get_federation().timing)
+        item = await self._store.get(_HEARTBEAT_KEY) if is_held else None
+        return item.revision if item else ABSENT
+
+    async def _send_heartbeats(self, state: PublicState, request: Request) -> None:
+        """Stop after the longest hold, or while a site fails: the standby may reach it."""
+        timing = self._get_federation().timing
+        if not has_planned_holds(timing):
+            return
+        hold_seconds = get_reply_interval(timing, state, request, MAX_BACKOFF_FACTOR)
+        for _ in range(int(hold_seconds / _HEARTBEAT_SECONDS)):
+            await asyncio.sleep(_HEARTBEAT_SECONDS)
+            if not select_stalls(self._waiting_for):
+                with contextlib.suppress(UnavailableError):
+                    await self._store.commit({}, {_HEARTBEAT_KEY: b""})
 
     def _is_stalled(self, idle_seconds: float) -> bool:
         timing = self._get_federation().timing
@@ -368,12 +394,14 @@ class RoundDriver:
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
         task = asyncio.create_task(exchange.collect_replies())
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
+        heartbeats = asyncio.create_task(self._send_heartbeats(state, request))
         try:
             await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
             return monitor.result() if monitor.done() else task.result()
         finally:
             task.cancel()
             monitor.cancel()
+            heartbeats.cancel()
 
     async def _monitor_round(
         self, stored: StoredRound, state: PublicState, federation: Federation
