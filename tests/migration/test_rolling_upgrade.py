@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import signal
 import time
 import tomllib
 
@@ -57,6 +58,18 @@ class OldCluster:
         self.cluster = LocalCluster(directory)
         cleanup.callback(self.cluster.stop)
 
+    def hold_round(self, is_round_open):
+        """Without reply holds, the round could end before the first site is killed."""
+        names = self.cluster.find_nodes(Role.SITE_SERVER, self.ORDER[0])
+        for name in names:
+            self.cluster.send_signal(name, signal.SIGSTOP)
+        time.sleep(1)
+        if is_round_open():
+            return True
+        for name in names:
+            self.cluster.send_signal(name, signal.SIGCONT)
+        return False
+
     def upgrade_nodes(self, site, names):
         self.cluster.kill(names)
         self.cluster.start(names)
@@ -92,6 +105,9 @@ class OldDeployment:
             self._stacks[site] = cleanup.enter_context(contextlib.ExitStack())
             self._start_nodes(site, program)
         self.cluster = self._describe_as_cluster()
+
+    def hold_round(self, is_round_open):
+        return True
 
     def upgrade_nodes(self, site, names):
         self._stacks[site].close()
@@ -184,8 +200,12 @@ def upgrade_organizations(old, testbed):
         workload.are_claims_paused = True
     wait_until(lambda: all(workload.fetch_queued_count() for workload in sites.values()), 200)
     client = old.cluster.create_site_client("site_0")
-    wait_until(lambda: not client.get_status()["protocol"]["is_round_open"])
-    wait_until(lambda: client.get_status()["protocol"]["is_round_open"])
+
+    def is_round_open():
+        return client.get_status()["protocol"]["is_round_open"]
+
+    wait_until(lambda: not is_round_open())
+    wait_until(lambda: is_round_open() and old.hold_round(is_round_open))
     for index, site in enumerate(old.ORDER, start=1):
         old.upgrade_nodes(site, testbed.list_nodes(site))
         if workload := sites.get(site):
