@@ -72,7 +72,12 @@ async def _copy_site(
                 "rolled back"
             )
         hash_counts = tuple((index, count_hashes(manifest.shards[index])) for index in lost_indexes)
-        copied_names = manifest.locate_files().keys() & storage.list_names()
+        copied_names = {
+            name
+            for index in lost_indexes
+            for name in manifest.list_file_names(manifest.shards[index].segments)
+            if await _copy_file(links, storage, name, [])
+        }
         for index in lost_indexes:
             manifest = manifest.replace_segments(index, manifest.shards[index].segments, [])
         if lost_indexes or is_rolled_back:

@@ -69,6 +69,9 @@ class Exchange:
         reply = await self._link.call(site_name, request)
         if reply.versions != request.versions:  # Release 0.1.0 does not compare them.
             reply = replace(reply, status="version_mismatch")
+        is_ahead = reply.status == "behind" and reply.next_index > self._state.next_index
+        if is_ahead and (await self._log.refresh()).next_index >= reply.next_index:
+            return reply  # The site would take an outdated snapshot for a rollback of this store.
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):
             replies = dict(self._replies)
             if reply.status == "restored":
