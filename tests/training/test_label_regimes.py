@@ -30,6 +30,17 @@ def test_more_labels_do_not_hurt_even_after_the_defects_are_used_up(daily_precis
     assert np.all(daily_precisions > np.maximum.accumulate(daily_precisions) - 0.03)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten(seed):
+    features, labels = draw_defects(8000, 48, class_count=2, defect_rate=0.0015, severity=7)
+    run, curve = LearnerRun(features, labels, seed, label_error_rate=0), []
+    run.save_labels(np.flatnonzero(labels))
+    for _ in range(14):
+        run.run_round(300)
+        curve.append(measure_precisions(run, labels).mean())
+    assert curve[-1] > max(*curve, 0.9) - 0.05
+
+
 def test_48_versions_a_day_are_as_good_as_three(daily_precisions):
     assert np.all(measure_curve(42, [48] * 3) > daily_precisions[:3] - 0.03)
 

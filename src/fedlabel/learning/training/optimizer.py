@@ -38,6 +38,9 @@ MAX_ERROR_RATE = 0.2
 _ERROR_EPOCH_COUNT = 3.0
 _CANDIDATE_PRIOR_MASS = 13.0
 """Noise hides about this many labels, so a candidate takes every sum."""
+_EVIDENT_CONFIDENCE = 0.3
+_MIN_PRIOR_SHARE = 0.1
+"""Of that mass, at that confidence. Otherwise sums without labels replace a direction by noise."""
 _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
 _GRADIENT_RECENCY_WEIGHT = 0.6
@@ -213,13 +216,17 @@ def _add_gradient_step(old: RunningMeans, plan: StepPlan, total: np.ndarray) -> 
 def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Statistics:
     components, step_size, rates, *_, parameters = plan
     is_candidate = ~components.is_confirmed
-    retentions = np.exp(-parameters.candidate_decay * step_size * is_candidate)
+    # Until a class has a confirmed component, its candidate holds all that is known about it.
+    is_known = np.isin(components.classes, components.classes[components.is_confirmed])
+    prior_shares = np.clip(1 - components.confidences / _EVIDENT_CONFIDENCE, _MIN_PRIOR_SHARE, 1)
+    decays = parameters.candidate_decay * is_candidate * np.where(is_known, 1, prior_shares)
+    retentions = np.exp(-decays * step_size)
     positives = update_means(
         old.positives,
         opened.positives,
         rates * step_size,
         retentions,
-        _CANDIDATE_PRIOR_MASS * is_candidate,
+        _CANDIDATE_PRIOR_MASS * is_candidate * prior_shares,
         parameters.recency_weight,
     )
     # Hard negatives lie along the component because they were chosen by it. The rest is signal.
