@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import shutil
 import signal
 import socket
@@ -287,6 +288,19 @@ async def test_a_flipped_bit_is_never_returned_and_its_member_is_replaced(member
     members.wait_for_log(0, "caught up and became a voting member")
     await members.assert_replicated("label")
     assert "differs" not in members.read_log(1) + members.read_log(2)
+
+
+async def test_an_intact_member_does_not_yield_to_two_equally_corrupt_ones(members):
+    await members.write_key("label", b"class 1")
+    await members.assert_replicated("label")
+    await asyncio.sleep(0.5)
+    members.kill(0, 1, 2)
+    for index in (1, 2):  # As after one of them has copied the other.
+        flip_stored_bit(members, index, b"class 1")
+    members.start(0, 1, 2)
+    wait_until(lambda: re.search("only intact|will be replaced", members.read_log(0)))
+    assert "will be replaced" not in members.read_log(0)
+    assert (await retry_call(members.store.get, "label")).value == b"class 1"
 
 
 async def test_a_value_without_a_checksum_is_read_and_repaired(members):

@@ -7,13 +7,16 @@ import msgspec
 
 from fedlabel.errors import UnavailableError
 from fedlabel.storage.node.config import NodeConfig, StoreMember
-from fedlabel.storage.store.etcd import EtcdStore
+from fedlabel.storage.store.checksums import remove_checksum
+from fedlabel.storage.store.etcd import RESERVED_PREFIX, EtcdStore
 from fedlabel.storage.store.gateway import Gateway
 
 _INTERVAL_SECONDS = 600.0
 _RETRY_SECONDS = 5.0
 _HASH_TIMEOUT_SECONDS = 120.0
 _MIN_MISMATCH_COUNT = 2
+_MIN_PEER_COUNT = 2
+_PAGE_SIZE = 64
 
 logger = logging.getLogger(__name__)
 
@@ -23,6 +26,30 @@ class _DatabaseHash(msgspec.Struct, frozen=True):
 
     hash: int = 0
     compact_revision: int = 0
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class _Page(msgspec.Struct):
+    kvs: tuple[_KeyValue, ...] = ()
+
+
+async def _has_corrupt_value(gateway: Gateway, member: StoreMember) -> bool:
+    url, start = member.client_address.url, b"\0"
+    while True:
+        request = {"key": start, "range_end": RESERVED_PREFIX, "limit": _PAGE_SIZE}
+        body = await gateway.call_member(url, "/v3/kv/range", request, _HASH_TIMEOUT_SECONDS)
+        if not (pairs := msgspec.json.decode(body, type=_Page).kvs):
+            return False
+        try:
+            for pair in pairs:
+                remove_checksum(pair.key, pair.value)
+        except UnavailableError:
+            return True
+        start = pairs[-1].key + b"\0"
 
 
 async def _is_outvoted(config: NodeConfig, gateway: Gateway) -> bool:
@@ -40,7 +67,12 @@ async def _is_outvoted(config: NodeConfig, gateway: Gateway) -> bool:
     own, *others = hashes = await asyncio.gather(*map(fetch_hash, members))
     if len({item.compact_revision for item in hashes}) > 1:
         raise UnavailableError("the members have applied different compactions")
-    return len(others) > 1 and len(set(others)) == 1 and own != others[0]
+    if len(others) < _MIN_PEER_COUNT or len(set(others)) > 1 or own == others[0]:
+        return False
+    if await _has_corrupt_value(gateway, members[1]):  # A new member copies its leader's damage.
+        logger.error("the other members have a corrupt value; this may be the only intact copy")
+        return False
+    return True
 
 
 async def wait_for_divergence(config: NodeConfig, gateway: Gateway) -> None:
