@@ -35,8 +35,11 @@ CLAIM_PREFIX = "labeling/claims/"
 UNPUBLISHED_PREFIX = "labeling/unpublished/"
 """Copies of the labeled assignments that no model version includes yet."""
 _PUBLISHED_PREFIX = "labeling/published/"
-"""For each model version, newest first, a uniform sample of the units whose label entered it."""
-_MAX_PUBLISHED_SAMPLE_COUNT = 2000
+"""For each model version, newest first, the units whose label entered it, also newest first."""
+_MAX_PUBLISHED_SAMPLE_COUNT = 10_000
+"""The highest `limit` of `list_recent_labels`."""
+_LEGACY_SAMPLE_COUNT = 2000
+"""Earlier releases listed at most this many units for a version."""
 DISCARDED_PREFIX = "labeling/discarded/"
 REVIEW_PREFIX = "labeling/reviews/"
 IMPORT_COMMIT_PREFIX = "labeling/imports/"
@@ -389,14 +392,9 @@ async def mark_labels_published(
     `correction_counts` identifies each answer, and the default is the last one with that class. A
     label that was corrected after the cutoff stays unpublished.
     """
-    new_units = set()
 
     def set_version(_: str, old: Assignment | None) -> Assignment | None:
-        if old is None or old.is_retired:
-            return None
-        if old.first_model_version in (None, version):
-            new_units.add(old.frame.unit)
-        if old.first_model_version is not None:
+        if old is None or old.is_retired or old.first_model_version is not None:
             return None
         unit, history = old.frame.unit, list(old.history)
         count = correction_counts[unit] if correction_counts else len(history)
@@ -408,24 +406,57 @@ async def mark_labels_published(
         history[index] = replace(history[index], first_model_version=version)
         return replace(old, history=tuple(history))
 
+    if labels:
+        await _record_published_units(store, labels, version)
     await update_assignments(store, list(map(format_assignment_id, labels)), set_version)
-    if new_units:
-        sample = codec.encode(sorted(new_units)[:_MAX_PUBLISHED_SAMPLE_COUNT])
-        await store.commit({}, {format_descending_key(_PUBLISHED_PREFIX, version): sample})
+
+
+async def _list_unpublished_units(store: Store) -> list[int]:
+    """Return the units with an unpublished label, newest first."""
+    items = iterate_items(store, UNPUBLISHED_PREFIX)
+    keys = sorted([(-item.revision, item.key) async for item in items])
+    return [int(key.removeprefix(UNPUBLISHED_PREFIX), 16) for _, key in keys]
+
+
+async def _record_published_units(store: Store, labels: Mapping[int, int], version: int) -> None:
+    """Call it before marking `labels`, which deletes the keys that give their order."""
+    units = [unit for unit in await _list_unpublished_units(store) if unit in labels]
+    item = await store.get(key := format_descending_key(_PUBLISHED_PREFIX, version))
+    stored = codec.decode(item.value, list[int]) if item else []
+    merged = list(dict.fromkeys([*stored, *units, *labels]))[:_MAX_PUBLISHED_SAMPLE_COUNT]
+    if merged != stored:
+        await store.commit({}, {key: codec.encode(merged)})
+
+
+async def _iterate_recent_assignments(store: Store) -> AsyncIterator[Assignment]:
+    """Yield assignments from the newest label back in time. A unit can occur more than once."""
+
+    async def iterate_units() -> AsyncIterator[list[int]]:
+        yield await _list_unpublished_units(store)
+        async for item in iterate_items(store, _PUBLISHED_PREFIX):
+            yield codec.decode(item.value, list[int])
+
+    has_unlisted_labels = False
+    async for units in iterate_units():
+        has_unlisted_labels |= len(units) == _LEGACY_SAMPLE_COUNT
+        for start in range(0, len(units), _PAGE_SIZE):  # Decoding blocks the event loop.
+            assignment_ids = list(map(format_assignment_id, units[start : start + _PAGE_SIZE]))
+            for assignment in await read_assignments(store, assignment_ids):
+                yield assignment
+    if has_unlisted_labels:
+        async for assignment in iterate_assignments(store, ""):
+            yield assignment
 
 
 async def list_recent_labels(store: Store, limit: int) -> list[Assignment]:
     """Return up to `limit` labels with features, from the unpublished ones back in time."""
-    items = await store.list_items(UNPUBLISHED_PREFIX, limit=_MAX_PUBLISHED_SAMPLE_COUNT)
-    assignment_ids = [item.key.removeprefix(UNPUBLISHED_PREFIX) for item in items]
-    async for item in iterate_items(store, _PUBLISHED_PREFIX):
-        assignment_ids += map(format_assignment_id, codec.decode(item.value, list[int]))
-        if len(assignment_ids) >= limit:
+    found: dict[str, Assignment] = {}
+    async for item in _iterate_recent_assignments(store):
+        if item.state == "labeled" and len(item.frame.features):
+            found[item.assignment_id] = item
+        if len(found) >= limit:
             break
-    assignment_ids, found = list(dict.fromkeys(assignment_ids[:limit])), []
-    for start in range(0, len(assignment_ids), _PAGE_SIZE):  # Decoding blocks the event loop.
-        found += await read_assignments(store, assignment_ids[start : start + _PAGE_SIZE])
-    return [item for item in found if item.state == "labeled" and len(item.frame.features)]
+    return list(found.values())
 
 
 async def create_assignments(store: Store, assignments: Sequence[Assignment]) -> int:
