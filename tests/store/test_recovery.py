@@ -131,6 +131,21 @@ async def test_two_lost_disks_need_the_operator(members):
     wait_until(lambda: not members.list_previous_copies(0))
 
 
+async def test_override_waits_for_members_that_start_later(members):
+    await members.write_key("acknowledged")
+    await members.assert_replicated("acknowledged")
+    members.kill(0, 1, 2)
+    members.erase_disk(1)
+    members.erase_disk(2)
+    (override_path := members.configs[0].data_directory / OVERRIDE_FILE_NAME).touch()
+    members.start(0, wait=False)
+    members.wait_for_log(0, "not starting etcd")
+    members.start(1, 2, wait=False)
+    members.wait_for_log(0, "rebuild the cluster")
+    await members.assert_replicated("acknowledged")
+    assert not override_path.exists()
+
+
 @pytest.fixture
 def intercept_etcd(tmp_path, monkeypatch):
     """Request it before `members`, whose processes keep the environment of their first start."""

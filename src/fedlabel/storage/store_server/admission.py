@@ -77,8 +77,10 @@ def choose_action_with_override(own: MemberStatus, peers: PeerStatuses) -> Actio
     """Return how to start after the operator has accepted a possible loss of writes."""
     if own.position is None:
         return None
-    is_only_copy = all(peer and peer.position is None for peer in peers.values())
-    return Action.FORCE_NEW_CLUSTER if is_only_copy else Action.RESTART
+    if any(peer and peer.position is not None for peer in peers.values()):
+        return Action.RESTART
+    # A restart could form no quorum yet, and the silent members may turn out to be empty.
+    return Action.FORCE_NEW_CLUSTER if all(peers.values()) else None
 
 
 def explain_refusal(own: MemberStatus, peers: PeerStatuses) -> str:

@@ -98,8 +98,9 @@ class _Supervisor:
                 peers = await self._fetch_peer_statuses()
                 action = admission.choose_action_without_quorum(own, peers)
                 if override_path.exists():
-                    override_path.unlink()
                     action = admission.choose_action_with_override(own, peers)
+                    if action or own.position is None:
+                        override_path.unlink()
                 if action:
                     return action
                 if time.monotonic() > log_time:
