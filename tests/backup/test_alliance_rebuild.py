@@ -24,7 +24,10 @@ from tests.support.protocol import (
 
 
 async def read_checkpoints(alliance):
-    return [await read_checkpoint(site.store, name) for name, site in alliance.sites.items()]
+    return [
+        await read_checkpoint(site.store, name, alliance.federation)
+        for name, site in alliance.sites.items()
+    ]
 
 
 async def replace_store(alliance, checkpoints):
@@ -151,3 +154,13 @@ async def test_incomplete_foreign_or_forked_checkpoints_are_refused():
     forked = replace(last, state=replace(last.state, head_digest=b"fork"))
     with pytest.raises(ConflictError, match="of c differs"):
         await rebuild_alliance_store(MemoryStore(), federation, [*others, forked])
+
+
+async def test_checkpoints_are_accepted_after_all_sites_rotate_their_keys():
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    members = [replace(create_member(name * 2), name=name) for name in alliance.sites]
+    alliance.federation = replace(alliance.federation, members=tuple(members))
+    checkpoints = await read_checkpoints(alliance)
+    state = await rebuild_alliance_store(MemoryStore(), alliance.federation, checkpoints)
+    assert state.head_digest == checkpoints[0].state.head_digest

@@ -37,13 +37,15 @@ _TAIL_RECORD_COUNT = MAX_MISSING_ENTRY_COUNT + 2
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    """The end of one site's log. It holds only values that the coordinator has sent."""
+    """The end of one site's log. It holds only values that the coordinator knows."""
 
     site: str
     state: PublicState
     last_entries: list[Proposal]
     lineages: list[Lineage]
     format_version: Literal[3] = 3
+    masking_keys: tuple[str, ...] = ()
+    """Those of the installed federation file. The log has rotated keys only after a round."""
 
 
 def read_checkpoint_file(path: Path) -> Checkpoint:
@@ -55,7 +57,9 @@ def read_checkpoint_file(path: Path) -> Checkpoint:
     return replace(old, state=convert_public_state(old.state), last_entries=[])
 
 
-async def read_checkpoint(store: Store, site: str) -> Checkpoint:
+async def read_checkpoint(
+    store: Store, site: str, federation: Federation | None = None
+) -> Checkpoint:
     log = open_site_log(store)
     state = (await log.refresh()).public
     if log.state.is_upgrading:
@@ -66,7 +70,8 @@ async def read_checkpoint(store: Store, site: str) -> Checkpoint:
     entries = [record.proposal for record in records if isinstance(record, EntryRecord)]
     # A site can serve a version before it has stored the entry that publishes it.
     lineages = await ModelRegistry(store).list_lineages(state.lineage.version + 1)
-    return Checkpoint(site, state, entries, lineages)
+    keys = tuple(member.masking_key for member in federation.members) if federation else ()
+    return Checkpoint(site, state, entries, lineages, masking_keys=keys)
 
 
 async def rebuild_alliance_store(
@@ -103,8 +108,13 @@ def _check_roster(
     if state.federation is None:
         raise ConflictError("no site has a log entry, so there is nothing to rebuild")
     keys = {member.masking_key for member in federation.members}
-    if keys.isdisjoint(member.masking_key for member in state.federation.members):
-        raise InvalidInputError("the checkpoints belong to another federation")
+    logged_keys = {member.masking_key for member in state.federation.members}
+    latest = next(item for item in checkpoints if item.state is state)
+    if keys.isdisjoint(logged_keys.union(latest.masking_keys)):
+        raise InvalidInputError(
+            f"the checkpoint of {latest.site} belongs to another federation; if all keys were "
+            "rotated, install the current federation file there and export it again"
+        )
     required = set(state.federation.site_names) - set(state.departed_sites)
     required.update(federation.select_active().site_names)
     if missing := required - {*federation.evicted_sites, *(item.site for item in checkpoints)}:
