@@ -10,9 +10,11 @@ import pytest
 import urllib3
 
 from fedlabel.client import Client
+from fedlabel.core.ledger import Ledger
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.deployment.organization import Organization, get_server_urls
+from fedlabel.services.worker.ledger_replica import LedgerFiles, LedgerReplica
 from tests.support.cluster import wait_until
 from tests.support.commands import (
     invoke_command,
@@ -97,6 +99,17 @@ def test_worker_remove_can_be_repeated_and_leaves_no_file(site):
             site.wait_until_replicated()
     assert "a-worker-0" not in site.list_worker_directories()
     assert site.list_workers() == [site.list_worker_directories()] * 2
+
+
+def test_worker_remove_keeps_the_only_ledger_replica(site):
+    def open_ledger_files(name):
+        return LedgerFiles(site.directory / "nodes" / name / "data")
+
+    site.run_command("worker add")
+    open_ledger_files("a-worker-1").write_replica(LedgerReplica(Ledger(), (7, 1), (0, 0)))
+    site.run_command("worker remove a-worker-1")
+    for name in site.list_worker_directories():
+        assert [replica.position for replica in open_ledger_files(name).read_replicas()] == [(7, 1)]
 
 
 def test_replacing_the_stored_operator_token_never_locks_out_the_directory(site):

@@ -1,5 +1,6 @@
 """`fedlabel worker`."""
 
+import asyncio
 import time
 from pathlib import Path
 
@@ -53,5 +54,6 @@ def remove_worker(name: str, directory: Path) -> None:
     workers.drain_worker(organization, name)
     with StoredCredentials(directory).create_client() as client:
         _wait_until_drained(client, name)
+    asyncio.run(workers.transfer_ledger(organization, name))
     workers.delete_worker(organization, name)
     print_result({"name": name}, f"Removed worker {name}.")

@@ -14,6 +14,8 @@ from fedlabel.operations.deployment.organization import Organization
 from fedlabel.operations.deployment.processes import stop_nodes
 from fedlabel.operations.deployment.systemd import write_units
 from fedlabel.operations.deployment.topology import LOOPBACK_HOST, check_worker_count
+from fedlabel.services.site.ledger_replication import transfer_replica
+from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.storage.node.config import Address, NodeConfig, Peer, Role
 from fedlabel.storage.node.files import write_toml
 from fedlabel.storage.node.worker_list import WorkerList, get_worker_list_file, watch_workers
@@ -91,6 +93,12 @@ def drain_worker(organization: Organization, name: str) -> None:
                 f"run `fedlabel worker add` before removing {name}"
             )
         write_toml(get_worker_list_file(server), WorkerList(remaining, removed))
+
+
+async def transfer_ledger(organization: Organization, name: str) -> None:
+    """Keep the ledger replica of the worker `name`. Servers write one only during a round."""
+    async with open_worker_links(_read_server(organization)) as links:
+        await transfer_replica(links, name)
 
 
 def delete_worker(organization: Organization, name: str) -> None:

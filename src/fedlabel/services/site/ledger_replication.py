@@ -16,7 +16,11 @@ from fedlabel.errors import UnavailableError
 from fedlabel.services.site.state import SiteState
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
-from fedlabel.services.worker.ledger_replica import LEDGER_WRITE_PATH, LedgerReplica
+from fedlabel.services.worker.ledger_replica import (
+    LEDGER_READ_PATH,
+    LEDGER_WRITE_PATH,
+    LedgerReplica,
+)
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.store.interface import Store
 
@@ -33,6 +37,26 @@ def get_label_bounds(public: PublicState) -> tuple[int, int]:
 def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerReplica:
     position = state.public.next_index, (opening or state.public).round_index
     return LedgerReplica(state.ledger, position, get_label_bounds(state.public))
+
+
+async def transfer_replica(links: WorkerLinks, removed_worker: str) -> None:
+    """Copy the newest reachable replica to the listed workers. Raise if none of them stores it."""
+    workers, replicas = links.list_worker_names(), list[LedgerReplica]()
+    for worker in {removed_worker, *workers}:
+        with contextlib.suppress(UnavailableError):
+            replicas += await links.call(
+                worker, LEDGER_READ_PATH, None, list[LedgerReplica], _WRITE_TIMEOUT_SECONDS
+            )
+    if not replicas:
+        return
+    newest = max(replicas, key=lambda replica: replica.position)
+    writes = [
+        links.call(worker, LEDGER_WRITE_PATH, newest, int, _WRITE_TIMEOUT_SECONDS)
+        for worker in workers[:_MAX_WORKER_COUNT]
+    ]
+    results = await asyncio.gather(*writes, return_exceptions=True)
+    if not any(isinstance(result, int) for result in results):
+        raise UnavailableError(f"no remaining worker stored the ledger replica: {results[0]}")
 
 
 class LedgerReplicator:
