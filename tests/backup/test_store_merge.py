@@ -4,6 +4,7 @@ import contextlib
 import itertools
 
 import numpy as np
+import pytest
 
 from fedlabel.core import codec
 from fedlabel.core.mechanisms.sums import LabelQuery
@@ -17,6 +18,7 @@ from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_hel
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import iterate_items
+from fedlabel.storage.store.memory import MemoryStore
 from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import create_alliance, has_query
 from tests.support.restores import (
@@ -135,3 +137,31 @@ async def test_restore_of_an_intact_store_in_a_training_round_keeps_reviews_trai
     await observer.run_rounds(1)
     assert claim.frame.unit in list_trained_units(observer.answers["a"])
     await observer.check_spend(site)
+
+
+@pytest.mark.parametrize("idle_write_count", [0, 200])
+@pytest.mark.parametrize("is_changed_later", [False, True])
+async def test_restore_over_a_rolled_back_store_keeps_the_latest_approval_and_test_file(
+    idle_write_count, is_changed_later
+):
+    async def write_settings(store, number):
+        await ModelRegistry(store).save_approval(Approval(1, "operator", number, number / 10))
+        await write_test_file(store, row_count=number)
+
+    async def write_heartbeats(store, count):
+        for _ in range(count):
+            await store.commit({}, {"heartbeat": b""})
+
+    _, _, site, _ = await start_alliance()
+    await write_settings(site.store, 1)
+    store = MemoryStore(await create_backup(site))
+    await write_heartbeats(site.store, 50)
+    await write_settings(site.store, 2)
+    if is_changed_later:
+        await write_settings(store, 3)
+    await write_heartbeats(store, idle_write_count)
+    await restore_store(store, await create_backup(site), pool_sequence=1)
+    models, expected = ModelRegistry(store), 3 if is_changed_later else 2
+    assert (await models.get_approval()).threshold == expected / 10
+    assert (await models.get_version_approval(1)).threshold == expected / 10
+    assert len((await read_held_out(store)).units) == expected

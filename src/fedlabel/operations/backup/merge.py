@@ -1,10 +1,11 @@
 """Compares two copies of a site store, record by record, and selects the newer one of each."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.services.protocol.models import decode_approval_time
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
     ASSIGNMENT_PREFIX,
@@ -15,6 +16,7 @@ from fedlabel.services.site.assignments import (
 )
 from fedlabel.services.site.held_out import (
     HELD_OUT_KEY,
+    decode_write_time,
     read_held_out,
     remove_held_out_rows,
     write_held_out,
@@ -59,6 +61,8 @@ class WriteHistory:
 
     def has_newer_write(self, key: str, other: "WriteHistory", wins_conflict: bool) -> bool:
         """Return `wins_conflict` if both copies have written `key` since they diverged."""
+        if self._has_later_revision(key, other):
+            return True
         if other._includes_writes(self._get_key_vector(key)):
             return False
         return wins_conflict or self._includes_writes(other._get_key_vector(key))
@@ -70,6 +74,14 @@ class WriteHistory:
             for generation, revision in other._vector.items():
                 vector[generation] = max(revision, vector.get(generation, 0))
         return codec.encode(sorted(vector.items()))
+
+    def _has_later_revision(self, key: str, other: "WriteHistory") -> bool:
+        """A rolled-back store reuses revisions, so its vector can cover a write that it lost."""
+        revision, other_revision = self.revisions.get(key, 0), other.revisions.get(key, 0)
+        is_comparable = self.generation == other.generation and other_revision != _ARCHIVED_REVISION
+        return is_comparable and revision > max(
+            other_revision, self.revisions.get(GENERATION_KEY, 0)
+        )
 
     def _includes_writes(self, vector: VersionVector) -> bool:
         return all(self._vector.get(key, 0) >= revision for key, revision in vector.items())
@@ -122,18 +134,25 @@ class StoreMerger:
         for prefix in _MERGED_PREFIXES:
             async for item in iterate_items(self._source, prefix):
                 is_expired = _MODEL_ARRAY_PREFIX <= item.key < first_array_key
-                if not is_expired and await self._is_record_newer(item.key):
+                if not is_expired and await self._is_record_newer(item, decode_approval_time):
                     await self._target.commit({}, {item.key: item.value})
-        if await self._source.get(HELD_OUT_KEY) and await self._is_record_newer(HELD_OUT_KEY):
-            await write_held_out(self._target, await read_held_out(self._source))
+        test_file = await self._source.get(HELD_OUT_KEY)
+        if test_file and await self._is_record_newer(test_file, decode_write_time):
+            held_out = await read_held_out(self._source)
+            await write_held_out(self._target, held_out, decode_write_time(test_file))
             units = (await list_erased_units(self._target)).tolist()
             erased = await read_assignments(self._source, list(map(format_assignment_id, units)))
             await remove_held_out_rows(self._target, [item.frame for item in erased])
 
-    async def _is_record_newer(self, key: str) -> bool:
-        is_missing = await self._target.get(key) is None
-        return is_missing or self._source_history.has_newer_write(
-            key, self._target_history, self._is_source_later
+    async def _is_record_newer(self, source: Item, decode_time: Callable[[Item], float]) -> bool:
+        """Revisions cannot order the writes before and after a rollback, so known times decide."""
+        if (target := await self._target.get(source.key)) is None:
+            return True
+        source_time, target_time = decode_time(source), decode_time(target)
+        if source_time and target_time and source_time != target_time:
+            return source_time > target_time
+        return self._source_history.has_newer_write(
+            source.key, self._target_history, self._is_source_later
         )
 
     def _is_assignment_newer(self, source: Assignment, target: Assignment) -> bool:

@@ -6,13 +6,14 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.storage.store.blobs import Blob, read_blob, write_blob
-from fedlabel.storage.store.interface import ABSENT, Store, format_descending_key
+from fedlabel.storage.store.interface import ABSENT, Item, Store, format_descending_key
 
 _LINEAGE_PREFIX = "models/lineage/"
 _CLASSIFIER_PREFIX = "models/classifiers/"
@@ -69,6 +70,12 @@ def _extract_arrays(classifier: Classifier) -> tuple[Any, dict[str, bytes]]:
     return msgspec.to_builtins(classifier, builtin_types=[bytes], enc_hook=reference_array), arrays
 
 
+def decode_approval_time(item: Item) -> float:
+    """Return 0 if `item` is not an approval."""
+    is_approval = item.key == _APPROVAL_KEY or item.key.startswith(VERSION_APPROVAL_PREFIX)
+    return codec.decode(item.value, Approval).approved_at if is_approval else 0.0
+
+
 def create_lineage_writes(lineage: Lineage) -> dict[str, bytes]:
     """Return the writes that publish `lineage.version`."""
     return {format_descending_key(_LINEAGE_PREFIX, lineage.version): codec.encode(lineage)}
@@ -123,11 +130,14 @@ class ModelRegistry:
             item = await self._store.get(_APPROVAL_KEY)
             # An approval from store format 3 or earlier has no key of its version yet.
             approvals = [codec.decode(item.value, Approval), approval] if item else [approval]
+            # A restore orders approvals by time, so a clock that steps back must not reorder them.
+            approved_at = max(entry.approved_at for entry in approvals)
+            approvals[-1] = replace(approval, approved_at=approved_at)
             writes = {
                 format_descending_key(VERSION_APPROVAL_PREFIX, entry.version): codec.encode(entry)
                 for entry in approvals
             }
-            writes[_APPROVAL_KEY] = codec.encode(approval)
+            writes[_APPROVAL_KEY] = codec.encode(approvals[-1])
             if await self._store.commit({_APPROVAL_KEY: item.revision if item else ABSENT}, writes):
                 return
 

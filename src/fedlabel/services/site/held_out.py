@@ -1,5 +1,7 @@
 """The site's optional test file. It is only scored, and never trained on."""
 
+import math
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -34,20 +36,32 @@ class HeldOutSet(msgspec.Struct, frozen=True):
         return np.asarray(mask | np.isin(hash_vectors(self.features), fingerprints))
 
 
+class _StoredFile(Blob, frozen=True):
+    written_at: float = 0.0
+    """The Unix time at which an operator set the file, or 0 if it is unknown. Erasures keep it."""
+
+
+def decode_write_time(item: Item | None) -> float:
+    return codec.decode(item.value, _StoredFile).written_at if item else 0.0
+
+
 async def _read_value(store: Store, item: Item | None) -> HeldOutSet:
     if item is None:
         return HeldOutSet()
     return codec.decode(await read_blob(store, codec.decode(item.value, Blob)), HeldOutSet)
 
 
-async def _replace_value(store: Store, item: Item | None, held_out: HeldOutSet) -> Blob:
+async def _replace_value(
+    store: Store, item: Item | None, held_out: HeldOutSet, written_at: float
+) -> Blob:
     blob = await write_blob(store, _CHUNK_PREFIX, codec.encode(held_out))
     expected = {HELD_OUT_KEY: item.revision if item else ABSENT}
     if blob.chunk_prefix:  # An erasure may delete chunks that nothing refers to yet.
         chunks = await store.list_items(blob.chunk_prefix)
         expected |= {chunk.key: chunk.revision for chunk in chunks}
         await read_blob(store, blob)
-    if not await store.commit(expected, {HELD_OUT_KEY: codec.encode(blob)}):
+    stored = _StoredFile(blob.inline, blob.chunk_prefix, blob.byte_count, written_at)
+    if not await store.commit(expected, {HELD_OUT_KEY: codec.encode(stored)}):
         raise UnavailableError("the test file was changed concurrently; retry")
     return blob
 
@@ -56,11 +70,15 @@ async def read_held_out(store: Store) -> HeldOutSet:
     return await _read_value(store, await store.get(HELD_OUT_KEY))
 
 
-async def write_held_out(store: Store, held_out: HeldOutSet) -> None:
-    """Replace the test file, without the rows of erased units."""
+async def write_held_out(
+    store: Store, held_out: HeldOutSet, written_at: float | None = None
+) -> None:
+    """Replace the test file, without the rows of erased units. A restore passes `written_at`."""
     item = await store.get(HELD_OUT_KEY)
+    if written_at is None:
+        written_at = max(time.time(), math.nextafter(decode_write_time(item), math.inf))
     is_kept = ~held_out.mask_units(await list_erased_units(store), await read_frame_index(store))
-    blob = await _replace_value(store, item, held_out.select_rows(is_kept))
+    blob = await _replace_value(store, item, held_out.select_rows(is_kept), written_at)
     old_prefix = codec.decode(item.value, Blob).chunk_prefix if item else ""
     if old_prefix not in ("", blob.chunk_prefix):
         await _delete_unused_chunks(store, old_prefix)
@@ -82,5 +100,6 @@ async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
     is_kept = ~held_out.mask_units(np.array([frame.unit for frame in frames], np.uint64), index)
     blob = codec.decode(item.value, Blob) if item else Blob()
     if not all(is_kept):
-        blob = await _replace_value(store, item, held_out.select_rows(is_kept))
+        kept_rows = held_out.select_rows(is_kept)
+        blob = await _replace_value(store, item, kept_rows, decode_write_time(item))
     await delete_chunks(store, _CHUNK_PREFIX, blob.chunk_prefix)
