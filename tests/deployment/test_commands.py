@@ -63,6 +63,7 @@ def test_single_host_site_exposes_only_its_servers():
         ("federation add-site federation.toml a/a.member.toml", "already has"),
         ("federation remove-site federation.toml a", "number of sites"),
         ("federation remove-site federation.toml z", "not a member"),
+        ("federation remove-site federation.toml z --evict", "not a member"),
         (
             "federation create small.toml a/a.member.toml b/b.member.toml c/c.member.toml "
             "--coordinator alliance/coordinator.toml --classes normal,defect --feature-count 8 "
@@ -83,6 +84,11 @@ def test_mistake_is_refused_and_changes_no_file(line, expected_message):
     with pytest.raises(InvalidInputError, match=expected_message):
         invoke_command(line)
     assert read_files() == expected_files
+
+
+def test_site_that_the_file_no_longer_lists_can_be_evicted():
+    invoke_command("federation remove-site federation.toml z --evict --already-removed")
+    assert read_federation(Path("federation.toml")).evicted_sites == ("z",)
 
 
 def test_install_refuses_other_keys_under_the_own_name():

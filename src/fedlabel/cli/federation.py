@@ -192,9 +192,16 @@ def add_site(file: Path, member_file: Path) -> None:
     is_flag=True,
     help="Skip the site's last training round. Only for a site that will never reconnect.",
 )
-def remove_site(file: Path, name: str, evict: bool) -> None:
+@click.option(
+    "--already-removed",
+    is_flag=True,
+    help="With --evict: accept a NAME that FILE no longer lists, but that rounds still wait for.",
+)
+def remove_site(file: Path, name: str, evict: bool, already_removed: bool) -> None:
     """Remove a site from FILE. It leaves after one last round that trains on its labels."""
-    settings = federation_edits.remove_member(read_federation(file), name, is_evicted=evict)
+    settings = federation_edits.remove_member(
+        read_federation(file), name, is_evicted=evict, was_removed=already_removed
+    )
     exposure = (_EVICTION_EXPOSURE if evict else _LEAVE_EXPOSURE).format(name=name)
     _save_federation(file, settings, exposure)
 

@@ -56,9 +56,16 @@ def add_member(federation: Federation, member: Member) -> Federation:
     return replace(federation, members=(*federation.members, member))
 
 
-def remove_member(federation: Federation, name: str, *, is_evicted: bool) -> Federation:
-    """Eviction also accepts a site that was removed earlier and missed its last round."""
+def remove_member(
+    federation: Federation, name: str, *, is_evicted: bool, was_removed: bool = False
+) -> Federation:
+    """`was_removed` evicts a site that missed its last round, and that the file no longer lists."""
     if is_evicted:
+        if not was_removed and name not in federation.site_names + federation.evicted_sites:
+            raise InvalidInputError(
+                f"site {name!r} is not a member; choose one of {', '.join(federation.site_names)}, "
+                "or add --already-removed for a site that an earlier file removed"
+            )
         evicted_sites = tuple(dict.fromkeys([*federation.evicted_sites, name]))
     else:
         federation.get_member(name)
