@@ -17,3 +17,5 @@ pending one cannot be opened without that site, and not every site has verified 
 **Tests.** `test_abort_during_an_encoder_fit_repeats_no_sum` in `tests/protocol/test_rounds.py`, and
 `test_retry_of_an_aborted_fit_plans_only_sums_that_its_units_can_pay` in
 `tests/training/test_unusable_sums.py`.
+The expected failure `test_retry_of_an_aborted_fit_repeats_no_opened_sum`, in the same file, shows the open
+part. In that case the retry used 6% more of the statistics budget than an uninterrupted fit, and AP was 1.00.

@@ -15,7 +15,10 @@ went from 0.21 to 0.04 on `shuttle`, from 0.21 to 0.09 on `shuttle_rare`, and fr
 `shuttle` at 0.21.
 
 **Still open.** `shuttle_rare` still falls by 0.09, and its confirmed classes also vary between versions.
-`fashion` and the fall after an upgrade from 0.2.0 were not measured again. No test shows this part yet.
+`fashion` and the fall after an upgrade from 0.2.0 were not measured again. The expected failure
+`test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak` shows such a fall on synthetic data: with
+four classes of about 24 units and correct labels, mean AP went from 0.94 to 0.87 with one seed, and from 0.96
+to 0.83 with another. Its cause is not diagnosed.
 
 **Test.** `test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten` in
 `tests/training/test_label_regimes.py`.

@@ -41,6 +41,21 @@ def test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten(see
     assert curve[-1] > max(*curve, 0.9) - 0.05
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-9: with rare classes, a later version can be much worse than an earlier one",
+)
+def test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak():
+    features, labels = draw_defects(6000, 9, class_count=5, defect_rate=0.004, severity=5)
+    for seed in range(3):
+        run, curve = LearnerRun(features, labels, seed, label_error_rate=0), []
+        for _ in range(18):
+            run.run_round(300)
+            curve.append(measure_precisions(run, labels).mean())
+            assert curve[-1] > max(curve) - 0.05
+
+
 def test_48_versions_a_day_are_as_good_as_three(daily_precisions):
     assert np.all(measure_curve(42, [48] * 3) > daily_precisions[:3] - 0.03)
 

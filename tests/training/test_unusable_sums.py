@@ -118,6 +118,22 @@ def test_retry_of_an_aborted_fit_plans_only_sums_that_its_units_can_pay():
     assert run.site.public.cohorts.charges.max() < 0.9 * budget
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-7: an abort that cannot wait, as for an eviction, repeats sums of the fit",
+)
+def test_retry_of_an_aborted_fit_repeats_no_opened_sum():
+    run = create_run(3000, 32)
+    run.run_round(42, 3000)
+    expected_steps = list_fit_steps(run)
+    run = create_run(3000, 32)
+    run.run_round(42, 3000, max_step_count=1 + expected_steps.index("final_covariance"))
+    opened_steps = list_fit_steps(run)
+    run.run_round(42, 3000)
+    assert opened_steps + list_fit_steps(run) == expected_steps
+
+
 def test_state_without_the_newer_fit_fields_continues_its_fit():
     run = create_run(12_000, 32)
     run.run_round(42, 12_000, max_step_count=6)
