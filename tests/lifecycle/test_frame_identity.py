@@ -92,6 +92,49 @@ def test_pick_whose_upload_was_lost_keeps_its_unit(running_cluster, client, tmp_
     assert client.get_assignment(pick.assignment_id)["state"] == "labeled"
 
 
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_renamed_rows_label_their_uploaded_groups(running_cluster, client, tmp_path, is_expired):
+    path, features = tmp_path / "rows.csv", create_features(104 + is_expired, 2)
+    groups = [f"g{is_expired}", f"h{is_expired}"]
+    client.upload_frames(write_table(path, features, frame_id=groups, group_id=groups))
+    if is_expired:
+        asyncio.run(expire_pool(get_server_config(running_cluster)))
+
+    def import_labels(prefix, labels, **options):
+        frame_ids = [prefix + group_id for group_id in groups]
+        write_table(path, features, frame_id=frame_ids, group_id=groups, label=labels)
+        return client.import_labels(path, **options)
+
+    assert import_labels("export/", ["normal", "hot_spot"])["imported_count"] == 2
+    assert [client.find_label(group_id=name)["label"] for name in groups] == ["normal", "hot_spot"]
+    with pytest.raises(ConflictError, match="stored answers"):
+        import_labels("", ["normal"] * 2)
+    assert import_labels("other/", ["normal"] * 2, replace=True)["replaced_count"] == 1
+
+
+def test_copy_of_another_uploaded_group_stands_for_no_group(client, tmp_path):
+    path, features = tmp_path / "rows.csv", create_features(106, 2)
+    client.upload_frames(write_table(path, features, frame_id=["i0", "j0"], group_id=["i", "j"]))
+    write_table(path, features[:1], frame_id=["j1"], group_id=["j"], label=["normal"])
+    assert client.import_labels(path)["imported_count"] == 0
+
+
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_erasure_removes_frames_imported_under_another_group(client, tmp_path, is_upload):
+    path, features = tmp_path / "rows.csv", create_features(107 + is_upload, 2)
+    first_group, second_group = f"k{is_upload}", f"l{is_upload}"
+    frame_ids = [f"{first_group}-0", f"{first_group}-1"]
+    columns = {"frame_id": frame_ids[:1], "group_id": [first_group], "label": ["normal"]}
+    client.import_labels(write_table(path, features[:1], **columns))
+    columns = {"frame_id": frame_ids, "group_id": [second_group] * 2}
+    if is_upload:
+        client.upload_frames(write_table(path, features, **columns))
+    else:
+        client.import_labels(write_table(path, features, label=["normal"] * 2, **columns))
+    client.start_erasure(group_id=second_group)
+    assert not [item for item in client.list_labels() if item["frame_id"] in frame_ids]
+
+
 @dataclasses.dataclass
 class ReferenceGroup:
     """The expected state of a group whose files all have the same `FRAME_COUNT` frames."""

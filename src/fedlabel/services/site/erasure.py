@@ -176,7 +176,7 @@ class Eraser:
         return pool_frames + [assignment.frame for assignment in assignments]
 
     async def _list_linked_units(self, units: Sequence[int], frames: Sequence[Frame]) -> list[int]:
-        """Return the unerased units of the frames of `units` that were imported without a group."""
+        """Return the other unerased units in which frames of `units` were imported."""
         links = await read_group_links(self._store)
         linked = links[np.isin(links[:, 0], np.array(units, np.uint64)), 1]
         # Earlier releases stored no link, and kept such a frame in both units.

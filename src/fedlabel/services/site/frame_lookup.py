@@ -26,6 +26,7 @@ from fedlabel.storage.tables.frames import FrameBatch
 
 _BACKFILL_KEY = "frame_registry/backfill"
 _BACKFILL_FRAME_COUNT = 5000
+_UNIT_PAGE_SIZE = 2000
 
 
 class BatchHashes(NamedTuple):
@@ -48,6 +49,8 @@ class FrameLookup(NamedTuple):
     uploaded_fingerprints: set[int]
     stored_units: set[int]
     erased_units: set[int]
+    expired_units: set[int]
+    """Uploaded units of renamed rows that have no frame left in the pool, and no import."""
 
 
 def hash_batch(batch: FrameBatch) -> BatchHashes:
@@ -59,6 +62,38 @@ def hash_batch(batch: FrameBatch) -> BatchHashes:
     return BatchHashes(frame_ids, vectors, units)
 
 
+def list_matching_frames(hashes: BatchHashes, frames: Sequence[Frame]) -> list[Frame]:
+    """Return the `frames` that have the unit and the features of a row, whatever its id."""
+    frames = [frame for frame in frames if len(frame.features)]
+    if not (frames and len(hashes.vectors)):
+        return []
+    rows = set(zip(hashes.units.tolist(), hashes.vectors.tolist(), strict=True))
+    vectors = hash_vectors(np.stack([frame.features for frame in frames])).tolist()
+    return [frame for frame, key in zip(frames, vectors, strict=True) if (frame.unit, key) in rows]
+
+
+async def _find_originals(
+    pool: WorkerPool, hashes: BatchHashes, units: np.ndarray
+) -> tuple[list[Frame], set[int]]:
+    """Return the pool frames of `units` that match a row, and the `units` without any frame."""
+    originals, empty_units = [], set(units.tolist())
+    for start in range(0, len(units), _UNIT_PAGE_SIZE):
+        frames = await pool.list_unit_frames(units[start : start + _UNIT_PAGE_SIZE])
+        originals += await asyncio.to_thread(list_matching_frames, hashes, frames)
+        empty_units -= {frame.unit for frame in frames}
+    return originals, empty_units
+
+
+def _list_renamed_units(
+    hashes: BatchHashes, uploaded: np.ndarray, stored_units: np.ndarray
+) -> np.ndarray:
+    """Return the `stored_units` of the rows whose vector is in `uploaded`, but not their id."""
+    if not len(hashes.vectors):
+        return NO_HASHES
+    is_renamed = np.isin(hashes.vectors, uploaded) & ~np.isin(hashes.frame_ids, uploaded)
+    return np.intersect1d(hashes.units[is_renamed], stored_units)
+
+
 async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> FrameLookup:
     """The probe comes first, so an uploaded id without a frame has expired or was erased."""
     hashes, frame_ids = await asyncio.to_thread(hash_batch, batch), batch.frame_ids.to_pylist()
@@ -66,8 +101,12 @@ async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> F
     result = await pool.probe_hashes(probe)
     uploaded = set(probe.fingerprints[result.is_known].tolist())
     frames = await pool.find_frames(frame_ids)
-    indices, units = (await read_frame_index(store)).find_units(probe.fingerprints)
-    indexed = dict(zip(probe.fingerprints[indices].tolist(), units.tolist(), strict=True))
+    stored_units = probe.units[result.unit_sequences > 0]
+    renamed_units = _list_renamed_units(hashes, probe.fingerprints[result.is_known], stored_units)
+    originals, empty_units = await _find_originals(pool, hashes, renamed_units)
+    frames += originals
+    index = await read_frame_index(store)
+    indexed = _find_indexed_units(index, probe)
     pool_units = {frame.frame_id: frame.unit for frame in frames}
     rows = list(zip(frame_ids, hashes.frame_ids.tolist(), strict=True))
     # A restore can keep an assignment whose upload it has lost, so any id may have one.
@@ -85,9 +124,17 @@ async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> F
     frames += [
         item.frame for item in assignments if pool_units.get(item.frame.frame_id) != item.frame.unit
     ]
-    stored_units = set(probe.units[result.unit_sequences > 0].tolist())
     erased_units = set((await list_erased_units(store)).tolist())
-    return FrameLookup(hashes, frames, indexed, uploaded, stored_units, erased_units)
+    imported_units = np.intersect1d(renamed_units, index.units).tolist()
+    expired_units = empty_units.difference(erased_units, imported_units)
+    return FrameLookup(
+        hashes, frames, indexed, uploaded, set(stored_units.tolist()), erased_units, expired_units
+    )
+
+
+def _find_indexed_units(index: FrameIndex, probe: Probe) -> dict[int, int]:
+    indices, units = index.find_units(probe.fingerprints)
+    return dict(zip(probe.fingerprints[indices].tolist(), units.tolist(), strict=True))
 
 
 async def is_lookup_current(pool: WorkerPool, lookup: FrameLookup) -> bool:
@@ -97,12 +144,16 @@ async def is_lookup_current(pool: WorkerPool, lookup: FrameLookup) -> bool:
 
 
 def list_group_links(lookup: FrameLookup, new_index: FrameIndex) -> np.ndarray:
-    """Pair each `group_id` of the file with those of its frames that are their own units."""
+    """Pair each `group_id` of the file with the other units that its frames belong to."""
     frame_ids, _, groups = lookup.hashes
-    own_units = [key for key, unit in lookup.indexed_units.items() if key == unit]
-    own_units += new_index.units[new_index.units == new_index.fingerprints].tolist()
-    is_linked = (groups != frame_ids) & np.isin(frame_ids, np.array(own_units, np.uint64))
-    return np.stack([groups[is_linked], frame_ids[is_linked]], axis=1)
+    units = dict(zip(new_index.fingerprints.tolist(), new_index.units.tolist(), strict=True))
+    units |= lookup.indexed_units
+    links = [
+        (group, units[key])
+        for key, group in zip(frame_ids.tolist(), groups.tolist(), strict=True)
+        if group not in (key, units.get(key, group))
+    ]
+    return np.array(links, np.uint64).reshape(-1, 2)
 
 
 async def backfill_frame_index(store: Store) -> None:

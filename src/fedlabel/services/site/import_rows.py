@@ -57,6 +57,7 @@ class _RowResolver:
                 "no longer holds it. Give it the group_id of its upload, or remove its row"
             )
         is_repeated = vector_hash in lookup.uploaded_fingerprints and not is_uploaded
+        is_repeated &= unit not in lookup.expired_units  # Its original cannot be looked up.
         if original_unit == unit or (original_unit is None and not is_repeated):
             if unit != file_unit:
                 sibling = self._frames_by_unit.get(unit)

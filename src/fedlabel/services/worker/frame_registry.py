@@ -64,6 +64,7 @@ async def read_frame_index(store: Store) -> FrameIndex:
 
 async def add_group_links(store: Store, links: np.ndarray) -> None:
     """Each row of `links` has a group's hash and the unit of an imported frame of that group."""
+    links = np.unique(links, axis=0)
     for start in range(0, len(links), _MAX_LINK_COUNT):
         part = links[start : start + _MAX_LINK_COUNT]
         key = _LINK_PREFIX + codec.compute_digest(part).hex()

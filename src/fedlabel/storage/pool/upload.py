@@ -119,8 +119,11 @@ class Upload:
         self._row_units[id_rows] = id_units
         moved_rows = np.flatnonzero(self._row_units != file_units)
         links = np.stack([file_units[moved_rows], self._row_units[moved_rows]], axis=1)
-        self.group_links = links[index.find_units(links[:, 1])[0]]
-        """The file's unit and the stored unit of each frame that was imported without a group."""
+        is_linked = np.isin(moved_rows, id_rows) & (links[:, 0] != frame_hashes[moved_rows])
+        # A copy, such as a shutter frame, links no group: only an original that is its own unit.
+        is_linked[index.find_units(links[:, 1])[0]] = True
+        self.group_links = links[is_linked]
+        """The file's unit and the stored unit of each frame that was imported in another unit."""
         self._dropped_rows = np.union1d(
             np.setdiff1d(vector_rows, id_rows), moved_rows[np.isin(links[:, 0], erased_units)]
         )

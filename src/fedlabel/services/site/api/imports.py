@@ -23,6 +23,7 @@ from fedlabel.services.site.frame_lookup import (
     backfill_frame_index,
     is_lookup_current,
     list_group_links,
+    list_matching_frames,
     look_up_frames,
 )
 from fedlabel.services.site.import_guard import check_against_model
@@ -93,10 +94,12 @@ class ImportApi(SiteApi):
         revision = await read_index_revision(services.store)
         lookup = await look_up_frames(services.store, services.pool, batch)
         rows, index = await asyncio.to_thread(select_unit_labels, batch, labels, lookup, classes)
-        is_current = functools.partial(is_lookup_current, services.pool, lookup)
-        source = ImportSource(frame_ids, index, revision, is_current)
         rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
         stored = await read_assignments(services.store, list(rows_by_id))
+        known_frames = [*lookup.frames, *(item.frame for item in stored)]
+        frame_ids |= {frame.frame_id for frame in list_matching_frames(lookup.hashes, known_frames)}
+        is_current = functools.partial(is_lookup_current, services.pool, lookup)
+        source = ImportSource(frame_ids, index, revision, is_current)
         changed = [
             (item, *rows_by_id[item.assignment_id])
             for item in stored

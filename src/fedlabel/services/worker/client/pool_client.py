@@ -22,7 +22,14 @@ from fedlabel.services.worker.client.status import PoolStatus, describe_pool
 from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import ManifestStore, Precondition
-from fedlabel.services.worker.messages import CountQuery, DefectQuery, FindQuery, Query, SampleQuery
+from fedlabel.services.worker.messages import (
+    CountQuery,
+    DefectQuery,
+    FindQuery,
+    Query,
+    SampleQuery,
+    UnitFramesQuery,
+)
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.transport import BulkSender, create_session
 from fedlabel.storage.node.config import NodeConfig
@@ -108,11 +115,11 @@ class WorkerPool:
 
     async def find_frames(self, frame_ids: Sequence[str]) -> list[Frame]:
         """Return the stored frames among `frame_ids`. Every shard must be reachable."""
-        manifest = await self._manifests.read()
-        queries = dict.fromkeys(range(manifest.shard_count), FindQuery(list(frame_ids)))
-        read = ShardRead(manifest.shard_count, queries, list[Frame])
-        results = await self._reader.read_all_shards(manifest, read)
-        return [frame for frames in results for frame in frames]
+        return await self._read_frames(FindQuery(list(frame_ids)))
+
+    async def list_unit_frames(self, units: np.ndarray) -> list[Frame]:
+        """Return the stored frames of `units`. Every shard must be reachable."""
+        return await self._read_frames(UnitFramesQuery(units)) if len(units) else []
 
     async def find_defects(
         self, encoder: Encoder, classifier: Classifier, limit: int
@@ -151,6 +158,13 @@ class WorkerPool:
             self._links.get_required_copy_count(),
             self._last_coverage,
         )
+
+    async def _read_frames(self, query: Query) -> list[Frame]:
+        manifest = await self._manifests.read()
+        queries = dict.fromkeys(range(manifest.shard_count), query)
+        read = ShardRead(manifest.shard_count, queries, list[Frame])
+        results = await self._reader.read_all_shards(manifest, read)
+        return [frame for frames in results for frame in frames]
 
     async def _read_view(
         self, view: PoolView, query: Query, result_type: type[T], is_complete: bool
