@@ -2,18 +2,24 @@
 
 import asyncio
 import dataclasses
+import itertools
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
 from fedlabel.services.worker.client.pool_client import open_worker_pool
+from fedlabel.services.worker.frame_registry import add_index_part
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool.frame_index import build_index
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.cluster import FEATURE_COUNT
 from tests.support.sites import OperatedSite
 from tests.support.worker_site import wait_until_true
@@ -222,3 +228,36 @@ def test_any_order_of_operations_matches_the_reference_model(running_cluster, cl
     assert {(group.unit_count, group.is_erased) for group in groups} == {
         (count, is_erased) for count in (1, FRAME_COUNT) for is_erased in (False, True)
     }
+
+
+def test_import_succeeds_while_unrelated_frames_are_indexed(running_cluster, client, tmp_path):
+    columns = {"frame_id": ["m0"], "label": ["normal"]}
+    path = write_table(tmp_path / "labels.csv", create_features(109, 1), **columns)
+
+    async def import_with_contention():
+        async with open_store(get_server_config(running_cluster)) as store:
+            task = asyncio.create_task(asyncio.to_thread(client.import_labels, path))
+            for unit in itertools.takewhile(lambda _: not task.done(), range(1, 2001)):
+                await add_index_part(store, build_index([Frame(unit, f"n{unit}", np.zeros(0))]))
+            assert task.done()
+            return await task
+
+    assert asyncio.run(import_with_contention())["imported_count"] == 1
+
+
+def test_lookup_is_stale_once_a_frame_of_its_file_is_imported(running_cluster, client, tmp_path):
+    features, config = create_features(110, 1), get_server_config(running_cluster)
+    batch = FrameBatch(frame_ids=pa.array(["o0"]), features=features.astype(np.float32))
+    path = write_table(tmp_path / "labels.csv", features, frame_id=["o0"], label=["normal"])
+
+    async def check_lookup():
+        async with (
+            open_store(config) as store,
+            open_worker_pool(config, store, FEATURE_COUNT) as pool,
+        ):
+            lookup = await look_up_frames(store, pool, batch)
+            assert await is_lookup_current(store, pool, lookup)
+            await asyncio.to_thread(client.import_labels, path)
+            assert not await is_lookup_current(store, pool, lookup)
+
+    asyncio.run(check_lookup())

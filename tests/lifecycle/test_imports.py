@@ -221,7 +221,7 @@ async def test_correction_to_normal_replaces_an_answer_between_commit_and_comple
     await create_assignments(store, [Assignment(pick_id, picked, "queued", 0, 0)])
     await queue.claim("expert")
     first = Frame(0, "first", np.ones(2, np.float32))
-    source = imports.ImportSource({"first", picked.frame_id}, EMPTY_INDEX, 0, None)
+    source = imports.ImportSource({"first", picked.frame_id}, EMPTY_INDEX, None)
 
     async def answer_after_commit():
         if await store.count_keys(IMPORT_COMMIT_PREFIX):

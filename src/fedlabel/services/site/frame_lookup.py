@@ -137,9 +137,12 @@ def _find_indexed_units(index: FrameIndex, probe: Probe) -> dict[int, int]:
     return dict(zip(probe.fingerprints[indices].tolist(), units.tolist(), strict=True))
 
 
-async def is_lookup_current(pool: WorkerPool, lookup: FrameLookup) -> bool:
-    """Return whether no upload has added an id or a vector of the file since `lookup`."""
-    result = await pool.probe_hashes(lookup.hashes.create_probe())
+async def is_lookup_current(store: Store, pool: WorkerPool, lookup: FrameLookup) -> bool:
+    """Return whether no id or vector of the file was uploaded or indexed since `lookup`."""
+    probe = lookup.hashes.create_probe()
+    if _find_indexed_units(await read_frame_index(store), probe) != lookup.indexed_units:
+        return False
+    result = await pool.probe_hashes(probe)
     return int(result.is_known.sum()) == len(lookup.uploaded_fingerprints)
 
 

@@ -48,7 +48,6 @@ from fedlabel.services.worker.frame_registry import (
     VERSION_KEY,
     delete_part_chunks,
     format_part_key,
-    read_index_revision,
     write_part_chunks,
 )
 from fedlabel.storage.pool.frame_index import FrameIndex
@@ -88,15 +87,14 @@ class _PickLabel(NamedTuple):
 
 
 class StaleLookupError(UnavailableError):
-    """An upload or another import has added frames since the file's rows were resolved."""
+    """An upload or another import has added frames of the file since its rows were resolved."""
 
 
 class ImportSource(NamedTuple):
-    """The file of an import, as it was resolved at `index_revision` of the frame registry."""
+    """The file of an import. `is_current` checks its resolved rows, under the import lock."""
 
     frame_ids: Collection[str]
     new_index: FrameIndex
-    index_revision: int
     is_current: Callable[[], Awaitable[bool]]
 
 
@@ -231,11 +229,10 @@ class LabelImporter:
         """Block uploads of the new frames, and return the writes that commit their index."""
         if not len(source.new_index.units):
             return {}
-        if await read_index_revision(self._store) == source.index_revision:
-            value = await write_part_chunks(self._store, str(import_id), source.new_index)
-            await self._write_fenced(lock, {PENDING_INDEX_KEY: value, VERSION_KEY: b""})
-            if await source.is_current():
-                return {format_part_key(str(import_id)): value, **_INDEX_RELEASE_WRITES}
+        value = await write_part_chunks(self._store, str(import_id), source.new_index)
+        await self._write_fenced(lock, {PENDING_INDEX_KEY: value, VERSION_KEY: b""})
+        if await source.is_current():
+            return {format_part_key(str(import_id)): value, **_INDEX_RELEASE_WRITES}
         raise StaleLookupError("the import conflicted with uploads or other imports; retry it")
 
     async def _complete_import(self, import_id: int, lock: Item) -> None:

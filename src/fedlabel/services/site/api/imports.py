@@ -39,7 +39,7 @@ from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
 from fedlabel.services.web.fencing import get_request_fence
-from fedlabel.services.worker.frame_registry import add_group_links, read_index_revision
+from fedlabel.services.worker.frame_registry import add_group_links
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
@@ -91,15 +91,14 @@ class ImportApi(SiteApi):
         services = self._services
         classes, frame_ids = services.get_federation().classes, set(batch.frame_ids.to_pylist())
         check_guards(*await services.store.get_many(list(WRITE_GUARDS)))
-        revision = await read_index_revision(services.store)
         lookup = await look_up_frames(services.store, services.pool, batch)
         rows, index = await asyncio.to_thread(select_unit_labels, batch, labels, lookup, classes)
         rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
         stored = await read_assignments(services.store, list(rows_by_id))
         known_frames = [*lookup.frames, *(item.frame for item in stored)]
         frame_ids |= {frame.frame_id for frame in list_matching_frames(lookup.hashes, known_frames)}
-        is_current = functools.partial(is_lookup_current, services.pool, lookup)
-        source = ImportSource(frame_ids, index, revision, is_current)
+        is_current = functools.partial(is_lookup_current, services.store, services.pool, lookup)
+        source = ImportSource(frame_ids, index, is_current)
         changed = [
             (item, *rows_by_id[item.assignment_id])
             for item in stored
