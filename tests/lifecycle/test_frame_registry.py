@@ -5,6 +5,7 @@ import pytest
 
 from fedlabel.services.site.assignments import iterate_assignments
 from fedlabel.services.site.frame_lookup import backfill_frame_index
+from fedlabel.services.worker.client.upload_index import IndexCache
 from fedlabel.services.worker.frame_registry import (
     add_group_links,
     add_index_part,
@@ -47,6 +48,7 @@ async def test_restore_keeps_the_registry_of_the_copy_with_the_older_log():
     await add_group_links(site.store, np.array([[9, 7]], np.uint64))
     await restore_backup(site, new_backup, is_store_lost=False, replica=observer.replicas["a"])
     assert (await read_frame_index(site.store)).units.tolist() == [7, 7]
+    assert (await IndexCache(site.store).read_snapshot()).index.units.tolist() == [7, 7]
     assert (await read_group_links(site.store)).tolist() == [[9, 7]]
 
 

@@ -22,7 +22,7 @@ from fedlabel.services.site.held_out import (
     write_held_out,
 )
 from fedlabel.services.worker.erased_units import list_erased_units
-from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES
+from fedlabel.services.worker.frame_registry import REGISTRY_PREFIXES, VERSION_KEY
 from fedlabel.storage.store.interface import Item, Store, iterate_items
 from fedlabel.storage.store.log import HEAD_KEY
 
@@ -136,6 +136,8 @@ class StoreMerger:
                 is_expired = _MODEL_ARRAY_PREFIX <= item.key < first_array_key
                 if not is_expired and await self._is_record_newer(item, decode_approval_time):
                     await self._target.commit({}, {item.key: item.value})
+        if await self._source.get(VERSION_KEY):  # Without it, uploads take the registry for empty.
+            await self._target.commit({}, {VERSION_KEY: b""})
         test_file = await self._source.get(HELD_OUT_KEY)
         if test_file and await self._is_record_newer(test_file, decode_write_time):
             held_out = await read_held_out(self._source)
