@@ -11,7 +11,7 @@ Found by a review of the documented exceptions. It is open, and no fix was tried
 
 **A leaver's labels.** They stay in the model only through the running means, so that was checked once in
 process. One of four sites imported the only 300 defect labels, and left after version 2. The others kept
-labeling normal frames. Held-out AP was 0.56 at version 2, and 1.00 at versions 14 and 26. Retirement after
-20,000 later labels was not measured.
+labeling normal frames. Held-out AP was 0.56 at version 2, and 1.00 at versions 14 and 26. Without the import,
+it was 0.40 and 0.61 there. Retirement after 20,000 later labels was not measured.
 
 **Test.** `tests/backup/test_lost_answers.py` shows the first two cases, as expected failures.

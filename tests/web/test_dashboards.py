@@ -150,6 +150,7 @@ def test_an_empty_queue_under_manual_rounds_names_an_unfinished_site_as_the_caus
     site = cluster.description.get_site("site_0")
     open_page(page, site.urls[0], site.expert_tokens[0])
     expect(page.locator("#empty-reason")).to_have_text("Not every site has finished its frames.")
+    expect(page.locator("#empty-forecast")).to_contain_text("each may add frames")
     check_layout(page, "manual-late", "#empty-queue > *")
 
 

@@ -48,6 +48,7 @@ def _describe_quality(quality: JsonObject) -> str | None:
 def _format_site(status: JsonObject) -> list[str]:
     pool, protocol, privacy = status["pool"], status["protocol"], status["privacy"]
     counts, uploads, quality = status["labeling"], status["uploads"], status["quality"]
+    coverage = f"{protocol['coverage']:.0%} of the shards in the last scan"
     summary = [
         ("Site", status["site"]),
         ("Queue", f"{counts['queued_count']:,} queued, {counts['claimed_count']:,} with experts"),
@@ -58,7 +59,7 @@ def _format_site(status: JsonObject) -> list[str]:
         ("Next admission", status["schedule"]["next_admission_at"] or "the next manual round"),
         ("Pool", f"{pool['frame_count']:,} frames, {pool['byte_count'] / 1e6:,.1f} MB a replica"),
         ("Shards", "{shard_count}, {under_replicated_shard_count} under-replicated".format(**pool)),
-        ("Coverage", f"{protocol['coverage']:.0%} of the shards in the last scan"),
+        ("Coverage", coverage if protocol.get("has_coverage", True) else None),
         ("Round", protocol["round_index"]),
         ("Next round", describe_schedule(status["schedule"])),
         ("Model version", _format_model_version(protocol["model_version"])),

@@ -230,6 +230,23 @@ class Selector:
         return float(counts[np.argmax(class_limits >= 0.95 * is_learning * class_limits.max())])
 
 
+def is_pool_used_up(state: LearnerState) -> bool:
+    """Return whether the last calibration planned every remaining unit, and found only a few.
+
+    Group 0 makes up for what the others lack. Another learner's `state` gives `False`.
+    """
+    if "Selection.groups.thresholds" not in state:
+        return False
+    groups = read_section(state, Selection).groups
+    takes_all_units = groups.thresholds[:1].tolist() == [0]
+    return takes_all_units and bool(groups.pick_counts.sum() < MIN_FIRST_UNIT_COUNT)
+
+
+def has_counted_admission(state: LearnerState, admission_round_index: int) -> bool:
+    """Return whether the default learner has calibrated on the uploads of that admission."""
+    return read_section(state, Selection).round_index >= admission_round_index
+
+
 def _read_model(state: LearnerState) -> PublicModel:
     selection = read_section(state, Selection)
     return PublicModel(

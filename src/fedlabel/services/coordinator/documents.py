@@ -36,6 +36,7 @@ class Round(msgspec.Struct, frozen=True):
     finished_at: datetime | None
     model_version: int | None
     releases_picks: bool
+    is_pool_used_up: bool
     budget_day: date | None
     budget_upper_bound: int | None
     note: str | None

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, NotFoundError
+from fedlabel.learning.selection.selector import is_pool_used_up
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.storage.store.interface import ABSENT, Store, format_descending_key
 
@@ -34,6 +35,8 @@ class RoundSummary(msgspec.Struct, frozen=True):
     model_version: int | None = None
     """The version that this round published, if any."""
     releases_picks: bool = False
+    is_pool_used_up: bool = False
+    """By the last noisy count, few or no frames were left to pick."""
     budget_day: int | None = None
     budget_upper_bound: int | None = None
     note: str | None = None
@@ -65,6 +68,7 @@ def summarize_round(
         finished_at=ended.time,
         model_version=ended.lineage.version if is_published else None,
         releases_picks=len(batch.releases) > len(previous.batch.releases) * (not is_published),
+        is_pool_used_up=is_pool_used_up(ended.learner),
         budget_day=ended.budget.day,
         budget_upper_bound=ended.budget.upper_bound,
         note=note,

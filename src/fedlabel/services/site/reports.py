@@ -51,6 +51,8 @@ class ParticipantStatus(msgspec.Struct, frozen=True):
     """The batch is late, and this site has not finished its queue and its wait."""
     is_understaffed: bool = False
     """The batch is late, and this site's attendance so far would fail the next test."""
+    has_coverage: bool = True
+    """False until a round has selected frames or missed a shard. `coverage` is 1 until then."""
 
 
 def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyReport:
@@ -106,4 +108,5 @@ async def read_status(
         batch=batch,
         is_blocking_batch=is_blocking,
         is_understaffed=is_understaffed,
+        has_coverage=public.assigned_estimate > 0 or state.coverage < 1,
     )

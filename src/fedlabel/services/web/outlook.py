@@ -17,10 +17,14 @@ from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.state import PublicState
 from fedlabel.learning import batching, pacing
 from fedlabel.learning.planner import get_batch_settings
+from fedlabel.learning.selection.selector import has_counted_admission, is_pool_used_up
 from fedlabel.services.web.documents import Schedule
 
 _SEARCH_STEP_SECONDS = 1800
 _SEARCH_DAYS = 8
+_CLOSED_NOTE = f"The sites' calendars allow no new frames within {_SEARCH_DAYS} days."
+_MODEL_CONDITION = "if every site has finished its frames by then."
+_USED_UP_NOTE = "The pool had few or no frames left at the last selection."
 _LATE_ADVICE = (
     "The model is late, because at least one site had not finished its frames at the last check. "
     "Only that site's dashboard shows a warning with the remedy, so ask each operator to look."
@@ -65,8 +69,8 @@ def _find_release_time(
 
 def _describe_manual_rounds(state: PublicState, now: float) -> Outlook:
     frames = "Rounds are started by hand, and each may add frames."
-    if state.batch.is_late:
-        frames = "Expect few or no new frames before the next model."
+    if is_pool_used_up(state.learner):
+        frames = f"{_USED_UP_NOTE} Rounds are started by hand, and add frames from new uploads."
     if not pacing.compute_available_count(
         _get_budget_at(state.budget, now), state.get_federation()
     ):
@@ -79,23 +83,38 @@ def _describe_manual_rounds(state: PublicState, now: float) -> Outlook:
     )
 
 
+def _describe_frames_from_uploads(state: PublicState, start_time: int) -> str:
+    """Describe a pool that depends on uploads, which rounds can select from at `start_time`."""
+    time = _find_release_time(get_batch_settings(state), state.batch, state.budget, start_time)
+    if time is None:
+        return _CLOSED_NOTE
+    return f"If there are new uploads, experts get frames at {_format_time(time)} at the earliest."
+
+
 def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outlook:
     assert schedule.next_round_at and schedule.next_admission_at
     batch, budget, settings = state.batch, state.budget, get_batch_settings(state)
     limits = batching.compute_pick_limits(settings, batch, budget, state.time, True)
     has_unused_capacity = batch.is_timed and limits.max_count > 0
     is_training_deferred = state.lineage.round_ranges and not state.lineage.version
+    round_time = int(schedule.next_round_at.timestamp())
+    admission_time = max(round_time, int(schedule.next_admission_at.timestamp()))
     if is_training_deferred or (has_unused_capacity and not state.assigned_estimate):
         return Outlook(
-            "The pool has had no frames to select. New uploads enter it at "
-            f"{_format_time(schedule.next_admission_at.timestamp())}.",
+            "The pool has had no frames to select. "
+            + _describe_frames_from_uploads(state, admission_time),
             "The first trained model comes after the experts have labeled their first frames.",
             "To start sooner, the alliance's operator can run `fedlabel rounds start` once every "
             "site has uploaded frames.",
         )
-    round_time = int(schedule.next_round_at.timestamp())
-    frames = f"The sites' calendars allow no new frames within {_SEARCH_DAYS} days."
-    model_time = max(round_time, batch.next_test_time)
+    frames, model_time = _CLOSED_NOTE, max(round_time, batch.next_test_time)
+    if is_pool_used_up(state.learner):
+        is_counted = has_counted_admission(state.learner, int(state.cohorts.round_indexes[-1]))
+        frames = _describe_frames_from_uploads(state, admission_time if is_counted else round_time)
+        return Outlook(
+            f"{_USED_UP_NOTE} {frames}",
+            f"The next model comes at {_format_time(model_time)}, {_MODEL_CONDITION}",
+        )
     # The learner may leave capacity unused, and then usually waits for the next model.
     start_time = model_time if has_unused_capacity else round_time
     qualifier = ", and possibly some earlier" if start_time > round_time else " at the earliest"
@@ -105,8 +124,7 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
             model_time = batching.plan_deadline(settings, time)
     return Outlook(
         frames,
-        f"The next model with new labels comes at {_format_time(model_time)}, if every site has "
-        "finished its frames by then.",
+        f"The next model with new labels comes at {_format_time(model_time)}, {_MODEL_CONDITION}",
     )
 
 

@@ -43,7 +43,7 @@ function renderRounds(rounds) {
     round.round_index,
     createBadge(STATE_TONES[round.state], round.state),
     formatTime(round.finished_at),
-    round.releases_picks ? "handed out" : null,
+    round.releases_picks ? (round.is_pool_used_up ? "few or none" : "handed out") : null,
     round.model_version,
   ]);
   const table = createTable(rows, ["Round", "State", "Ended", "Frames", "Version"]);

@@ -78,6 +78,6 @@ def list_pool_warnings(pool: PoolStatus, uploads: UploadTotals) -> Iterator[str]
         yield f"Labeling and rounds continue, but {pool.suspension}."
     if uploads.last_rejected_count:
         yield (
-            f"Rows rejected in the last upload: {uploads.last_rejected_count:,}. Its valid rows "
-            "were stored. Correct the rows that `fedlabel ingest` listed, and send the file again."
+            f"Rows rejected in the last upload: {uploads.last_rejected_count:,}. They were not "
+            "stored. Correct the rows that `fedlabel ingest` listed, and send the file again."
         )

@@ -62,7 +62,9 @@ function renderFigures({ labeling, pool, privacy, protocol }) {
     createFigure(
       "Frames in the pool",
       formatCount(pool.frame_count),
-      `${formatPercent(protocol.coverage)} of shards in the last scan`,
+      protocol.has_coverage === false
+        ? "none selected yet"
+        : `${formatPercent(protocol.coverage)} of shards in the last scan`,
     ),
     createFigure(
       "Privacy spend",
