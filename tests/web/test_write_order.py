@@ -1,5 +1,6 @@
 """Abandoned and repeated requests, and those of revoked accounts, against a real cluster."""
 
+import contextlib
 import http.client
 import json
 import signal
@@ -204,6 +205,44 @@ def test_an_open_request_fails_once_its_account_is_revoked(cluster, resource):
     url = f"{site.urls[0]}/v1/{resource}"
     repeat = send_request(cluster, "POST", url, site.operator_token, body)
     assert (repeat.status, repeat.json().get("duplicate_count", 0)) == (200, 0)
+
+
+@pytest.mark.parametrize("kind", ["answer", "correction"])
+@pytest.mark.parametrize("label", ["normal", "hot_spot"])
+@pytest.mark.parametrize("is_in_file", [False, True])
+def test_an_open_import_is_refused_only_after_a_write_to_its_own_frames(
+    cluster, kind, label, is_in_file
+):
+    """The stored label is "normal", so that write changes nothing, but must count."""
+    operator, site = cluster.create_site_client(SITE), cluster.description.get_site(SITE)
+    imported = save_first_label(cluster)
+    assignment_id = (imported if is_in_file else save_first_label(cluster))["assignment_id"]
+    body = f"frame_id,label\n{imported['frame_id']},cold_cell\n".encode()
+
+    def iterate_body():
+        yield body[:1]
+        time.sleep(0.3)
+        if kind == "answer":
+            cluster.create_site_client(SITE, 0).save_label(assignment_id, label, replace=True)
+        else:
+            operator.correct_label(assignment_id, label)
+        yield body[1:]
+
+    def send_import(content, byte_count, revision):
+        headers = {
+            "Authorization": f"Bearer {site.operator_token}",
+            "Content-Length": str(byte_count),
+            "Fedlabel-Revision": revision,
+        }
+        with contextlib.closing(open_connection(cluster)) as connection:
+            connection.request("POST", "/v1/labels?replace=1&confirm=1", content, headers)
+            response = connection.getresponse()
+            return response.status, response.headers["Fedlabel-Revision"]
+
+    _, revision = send_import(None, 0, "-1")
+    status, _ = send_import(iterate_body(), len(body), revision)
+    actual = status, operator.get_assignment(imported["assignment_id"])["label"]
+    assert actual == ((412, label) if is_in_file else (200, "cold_cell"))
 
 
 def test_a_version_keeps_its_threshold_after_another_is_approved(cluster):

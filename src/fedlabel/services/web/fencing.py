@@ -9,7 +9,7 @@ fails that comparison, or had committed before the check. See docs/api.md, "Orde
 import contextlib
 import contextvars
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from typing import NamedTuple
 
 from fedlabel.core import codec
@@ -18,11 +18,14 @@ from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.problems import StaleRevisionError
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY
-from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
 
 _SCOPE_PREFIX = "requests/scopes/"
 _APPLIED_PREFIX = "requests/applied/"
 """For each scope, the ids of the last requests that took effect."""
+_RESOURCE_PREFIX = "requests/resources/"
+"""By scope and resource. The revision of a key is that of the resource's last write."""
+ALL_RESOURCES = "*"
 _MAX_APPLIED_COUNT = 64
 _MAX_OVERTAKEN_SECONDS = 1.0
 """A proxy may hide that a client has timed out, so an older request yields to a later one."""
@@ -59,11 +62,20 @@ class RequestFence:
         self._required_revision = request.revision
         self._applied_ids: list[str] = []
         self._conditions: dict[str, int] = {}
+        self._resources: set[str] | None = None
         self._start_time = time.monotonic()
 
-    def include_scope(self, scope: str) -> None:
-        """Make this request's commit also refuse the earlier requests of `scope`."""
+    def include_scope(self, scope: str, resource: str) -> None:
+        """Make this request's commit refuse the earlier requests for `resource` of `scope`."""
         self._scope_writes[_SCOPE_PREFIX + scope] = b""
+        self._scope_writes[f"{_RESOURCE_PREFIX}{scope}/{resource}"] = b""
+
+    def limit_conflicts(self, resources: Collection[str]) -> None:
+        """Let this long request tolerate writes to other resources since its start.
+
+        Every request that writes in its scope must call `include_scope`.
+        """
+        self._resources = {ALL_RESOURCES, *resources}
 
     def require_revision(self, key: str, revision: int) -> None:
         """Make this request fail unless `key` still has `revision` at its commit."""
@@ -73,7 +85,7 @@ class RequestFence:
         """Raise `StaleRevisionError` if the scope does not have the client's revision."""
         scope, applied = await self._store.get_many([self._scope_key, self._applied_key])
         self.revision = scope.revision if scope else ABSENT
-        if self._required_revision not in (None, self.revision):
+        if await self._has_conflict():
             raise StaleRevisionError(self.revision)
         self._applied_ids = codec.decode(applied.value, list[str]) if applied else []
         self.is_repeat = self._request.request_id in self._applied_ids
@@ -118,6 +130,22 @@ class RequestFence:
             if (item := await self._store.get(key)) is None or item.revision != revision:
                 raise UnavailableError(f"{key} has changed during the request; retry")
 
+    async def _has_conflict(self) -> bool:
+        if self._required_revision is None or self._required_revision == self.revision:
+            return False
+        if self._resources is None:
+            return True
+        prefix = f"{_RESOURCE_PREFIX}{self._request.scope}/"
+        async for item in iterate_items(self._store, prefix):
+            is_later = item.revision > self._required_revision
+            if is_later and item.key.removeprefix(prefix) in self._resources:
+                return True
+        return False
+
+    async def supersede_requests(self) -> None:
+        """An acknowledgement supersedes earlier requests even if it needed no change."""
+        self.revision = await self._store.commit({}, self._scope_writes) or ABSENT
+
     def _check_overtaken_request(self) -> None:
         is_old = time.monotonic() - self._start_time > _MAX_OVERTAKEN_SECONDS
         if self.is_repeat or (is_old and not self._request.policy.lock_key):
@@ -145,8 +173,7 @@ async def fence_request(
     finally:
         _current_fence.reset(reset_token)
     if not fence.is_commit_sent:
-        # An acknowledgement supersedes earlier requests even if it needed no change.
-        fence.revision = await store.commit({}, {_SCOPE_PREFIX + request.scope: b""}) or ABSENT
+        await fence.supersede_requests()
 
 
 class FencedStore:

@@ -216,15 +216,16 @@ class ReplicaTransport:
     ) -> bytes:
         """Send the last known revision, and after each 412 the revision of that response."""
         deadline, revision = time.monotonic() + timeout_seconds, self._revision
-        if request.body and request.body.content_type != JSON_TYPE:
-            # No scope has revision -1, so this fetches the current one without sending the file.
-            try:
-                send_once(url, request._replace(body=None, revision=-1), timeout_seconds)
-            except StaleRevisionError as error:
-                revision = error.revision
-            except InvalidInputError:
-                pass  # A server that is not upgraded yet has no revisions, and found no file.
         while True:
+            if request.body and request.body.content_type != JSON_TYPE:
+                # The revision of a 412 is outdated once the file has been sent. No scope has
+                # revision -1, so this fetches the current one without the file.
+                try:
+                    send_once(url, request._replace(body=None, revision=-1), timeout_seconds)
+                except StaleRevisionError as error:
+                    revision = error.revision
+                except InvalidInputError:
+                    pass  # A server that is not upgraded yet has no revisions, and found no file.
             try:
                 return send_once(url, request._replace(revision=revision), timeout_seconds)
             except StaleRevisionError as error:

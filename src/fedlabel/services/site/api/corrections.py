@@ -99,6 +99,7 @@ class CorrectionApi(SiteApi):
         federation = services.get_federation()
         label = federation.get_class_index(body.label)
         correction = Correction(assignment_id, label, account.name, services.clock())
+        get_request_fence().include_scope("labels", assignment_id)
         if get_request_fence().is_repeat:
             corrected = await services.queue.confirm_assignment(assignment_id)
         else:

@@ -38,7 +38,7 @@ from fedlabel.services.site.imports import (
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
-from fedlabel.services.web.fencing import get_request_fence
+from fedlabel.services.web.fencing import ALL_RESOURCES, get_request_fence
 from fedlabel.services.worker.frame_registry import add_group_links
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.frames import FrameBatch
@@ -104,7 +104,10 @@ class ImportApi(SiteApi):
             for item in stored
             if is_contradicted(item, rows_by_id[item.assignment_id][1], frame_ids)
         ]
-        if get_request_fence().is_repeat:
+        fence = get_request_fence()
+        fence.include_scope("labels", ALL_RESOURCES)
+        fence.limit_conflicts(rows_by_id)
+        if fence.is_repeat:
             changed = []  # These answers are newer than the attempt that imported the file.
         if changed and not replace:
             raise ConflictError(_describe_conflicts(changed, classes))

@@ -72,7 +72,8 @@ class LabelApi:
         federation, expert, now = self._get_federation(), account.name, self._clock()
         fence = get_request_fence()
         if body.replace:
-            fence.include_scope("labels")  # An operator's abandoned correction must not undo it.
+            # An operator's abandoned correction must not undo it.
+            fence.include_scope("labels", assignment_id)
         if fence.is_repeat:
             saved = await self._queue.confirm_assignment(assignment_id)
         elif body.other_defect:
