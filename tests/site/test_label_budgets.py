@@ -253,6 +253,18 @@ async def test_correction_reports_full_only_if_no_round_trains_on_the_former_lab
     assert (result.training, get_trained_answer(site, item.frame.unit)[0]) == expected
 
 
+async def test_correction_keeps_an_answer_that_an_expert_replaced_before_the_cutoff():
+    alliance, site, (item, *_) = await create_labeled_batch(is_scheduled=True)
+    task, replacement = await block_at_barrier(alliance), 1 - item.label
+    await site.queue.save_label(item.assignment_id, item.expert, replacement, replace=True)
+    name = alliance.federation.classes[item.label]
+    result = await correct_through_api(site, item.assignment_id, name)
+    alliance.intercept = None
+    await task
+    assert get_trained_answer(site, item.frame.unit) == (replacement, 0)
+    assert result.training == "partial"
+
+
 async def test_round_trains_on_no_answer_that_was_saved_after_its_prepare_phase():
     alliance, site, (item, *_) = await create_labeled_batch(is_scheduled=True)
     task = await block_at_barrier(alliance)

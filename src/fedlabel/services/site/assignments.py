@@ -362,15 +362,21 @@ async def select_cutoff_labels(
     import_ids |= {former.import_id for record in records for former in record.history}
     commit_revisions = await _read_commit_revisions(store, import_ids)
 
+    def is_revision_late(revision: int, record: Assignment) -> bool:
+        """An expert's answer counts until `cutoff_revision`, and a correction until `limit`."""
+        return revision >= (limit if record.history else cutoff_revision)
+
     def select_answer(record: Assignment, revision: int) -> Assignment | None:
         if record.import_id is not None:
             is_late = record.import_id and commit_revisions.get(record.import_id, math.inf) >= limit
         else:
-            is_late = revision >= (limit if record.history else cutoff_revision)
+            is_late = is_revision_late(revision, record)
         while is_late and record.history:
-            former = record.history[-1]
-            is_late = commit_revisions.get(former.import_id or 0, former.saved_revision) >= limit
-            record = revert_import(record) or record
+            former, record = record.history[-1], revert_import(record) or record
+            if former.import_id in commit_revisions:
+                is_late = commit_revisions[former.import_id] >= limit
+            else:
+                is_late = is_revision_late(former.saved_revision, record)
         return None if is_late else record
 
     answers = map(select_answer, records, (item.revision for item in items))
