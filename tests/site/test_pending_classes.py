@@ -27,7 +27,7 @@ from fedlabel.storage.store.interface import ABSENT
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.commands import invoke_command
 from tests.support.protocol import create_alliance, create_member, get_label_versions
-from tests.support.restores import list_trained_units
+from tests.support.restores import create_backup, list_trained_units, restore_backup
 
 OPERATOR = SimpleNamespace(name="operator")
 
@@ -164,6 +164,38 @@ async def test_round_trains_on_reordered_labels_and_waits_until_they_are_convert
     assert item.frame.unit in list_trained_units(
         await log.list_retained_records(0, log.record_count)
     )
+
+
+async def test_restore_of_a_backup_from_before_a_reordering_keeps_the_class_of_its_labels():
+    alliance = create_alliance()
+    site, base = alliance.sites["a"], alliance.federation
+    await alliance.run_next_round()
+    item, *_ = (await alliance.finish_queues())["a"]
+    previous, merged = append_classes(base, "crack"), append_classes(base, "leak", "crack")
+    await correct_through_api(site, previous, item.assignment_id, "crack")
+    backup, expected = await create_backup(site), await list_class_names(site.store, previous)
+    await reorder_classes(site.store, site.participant.log.state.public, previous, merged)
+    alliance.federation = merged
+    await alliance.run_next_round()
+    await restore_backup(site, backup)
+    await alliance.driver.check_site("a")
+    state = site.participant.log.state
+    assert state.restore is None
+    await reorder_classes(site.store, state.public, merged, merged)
+    assert await list_class_names(site.store, merged) == expected
+    accounts = state.ledger.labels
+    assert accounts.labels[accounts.units == item.frame.unit].tolist() == [3]
+    with pytest.raises(ConflictError, match="--reorder-classes"):
+        await correct_through_api(site, previous, item.assignment_id, "crack")
+
+
+async def test_reordering_refuses_labels_whose_index_a_round_has_given_another_class():
+    alliance, store = create_alliance(), MemoryStore()
+    await import_pending_labels(store, append_classes(alliance.federation, "crack"))
+    alliance.federation = merged = append_classes(alliance.federation, "leak", "crack")
+    await alliance.run_next_round()
+    with pytest.raises(ConflictError, match="cannot be converted"):
+        await reorder_classes(store, alliance.driver.log.state, merged, merged)
 
 
 def test_install_reorders_classes_only_on_request(tmp_path, monkeypatch):

@@ -31,7 +31,7 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.label_publication import LabelPublisher, exclude_deferred_labels
-from fedlabel.services.site.pending_classes import prepare_classes
+from fedlabel.services.site.pending_classes import adopt_class_order, prepare_classes
 from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.progress import WAIT_KEY, create_release_writes
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
@@ -326,6 +326,7 @@ class Participant:
             verify_upgrade(own, public, local)
         else:
             await self._refuse_regression(state, request, public.next_index)
+        await adopt_class_order(self._store, own, public, local)
         record = await prepare_installation(self._store, self.name, state, request, is_attested)
         writes: dict[str, bytes | None] = {}
         # An upgrade continues the wait, so that the batch's tests still read one noisy number.

@@ -6,6 +6,7 @@ that a leaving site accepts no label that its last round lacks, and the classes 
 
 import asyncio
 import contextvars
+from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -15,9 +16,16 @@ from fedlabel.core.federation import Federation
 from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.services.site.assignments import Assignment, iterate_assignments, update_assignments
+from fedlabel.services.site.assignments import (
+    Assignment,
+    format_assignment_id,
+    iterate_assignments,
+    read_assignments,
+    update_assignments,
+)
 from fedlabel.services.site.held_out import read_held_out
 from fedlabel.services.site.imports import LabelImporter
+from fedlabel.services.site.records import SavedLabel
 from fedlabel.services.web.fencing import get_request_fence
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
 from fedlabel.storage.store.interface import ABSENT, Store
@@ -87,6 +95,11 @@ async def guard_label(
         registration = register_class(store, federation, label)
         revision = await asyncio.create_task(registration, context=contextvars.Context())
         get_request_fence().require_revision(PENDING_CLASSES_KEY, revision)
+    elif label and (current := public.federation):
+        names = current.classes[: label + 1]
+        is_renamed = current.starts_with_classes(federation.classes[: label + 1])
+        if not (is_renamed or federation.starts_with_classes(names)):
+            raise ConflictError(_MISMATCH_MESSAGE.format(list(names)))
 
 
 async def prepare_classes(store: Store, federation: Federation, is_leaving: bool) -> None:
@@ -112,33 +125,104 @@ async def reorder_classes(
     `previous` is the installed file. After an interruption, a repeat completes the conversion.
     """
     fixed_count = _count_fixed_classes(public)
-    record, revision = await _read_record(store)
-
-    async def write_record(new: _PendingClasses) -> _PendingClasses:
-        nonlocal revision
-        if not (revision := await _write_record(store, new, revision) or ABSENT):
-            raise UnavailableError("the site's classes were changed concurrently; retry")
-        return new
-
-    if record.plan:
-        await _apply_plan(store, record.plan, fixed_count, revision)
-        record = await write_record(replace(record, is_reordering=False, plan=None))
+    record, revision = await _complete_plan(store, fixed_count, *await _read_record(store))
+    if not federation.starts_with_classes(record.names[:fixed_count]):
+        raise ConflictError(
+            f"this site's labels use the classes {list(record.names)}, and a round has fixed the "
+            f"first {fixed_count} indexes, so they cannot be converted; restore a backup"
+        )
     names = previous.classes if previous.starts_with_classes(record.names) else record.names
     indexes = [federation.get_class_index(name) for name in names]
+    record = replace(record, names=names)
+    await _convert_labels(store, fixed_count, record, revision, federation.classes, indexes)
+
+
+async def adopt_class_order(
+    store: Store, public: PublicState, current: PublicState, local: Federation
+) -> None:
+    """Convert the labels before a snapshot takes the site from `public` to `current`.
+
+    The skipped rounds may have fixed other classes at the indexes that the labels use.
+    """
+    fixed_count, federation = _count_fixed_classes(public), current.federation
+    if federation is None or len(federation.classes) <= fixed_count:
+        return
+    record, revision = await _complete_plan(store, fixed_count, *await _read_record(store))
+    if local.starts_with_classes(record.names) and local.starts_with_classes(federation.classes):
+        return  # At most the names differ, since `local` may rename a class.
+    pending_names = [
+        name if name in federation.classes else federation.former_class_names.get(name, name)
+        for name in record.names[fixed_count:]
+    ]
+    ordered_names = list(dict.fromkeys([*federation.classes[fixed_count:], *pending_names]))
+    if ordered_names[: len(pending_names)] != pending_names:
+        names = (*record.names[:fixed_count], *ordered_names)
+        indexes = [fixed_count + ordered_names.index(name) for name in pending_names]
+        indexes = [*range(fixed_count), *indexes]
+        await _convert_labels(store, fixed_count, record, revision, names, indexes)
+
+
+async def read_converted_labels(
+    store: Store, public: PublicState, labels: Sequence[SavedLabel]
+) -> list[SavedLabel]:
+    """Return `labels`, which were listed at `public`, with the class indexes that they have now."""
+    (record, _), fixed_count = await _read_record(store), _count_fixed_classes(public)
+    units = [item.unit for item in labels if fixed_count <= item.label < len(record.names)]
+    assignments = await read_assignments(store, list(map(format_assignment_id, units)))
+    answers = {
+        (item.frame.unit, correction_count): label
+        for item in assignments
+        for correction_count, label in enumerate(_list_labels(item))
+    }
+    return [
+        replace(item, label=answers.get((item.unit, item.correction_count)) or item.label)
+        for item in labels
+    ]
+
+
+async def _replace_record(store: Store, record: _PendingClasses, revision: int) -> int:
+    if not (new_revision := await _write_record(store, record, revision)):
+        raise UnavailableError("the site's classes were changed concurrently; retry")
+    return new_revision
+
+
+async def _complete_plan(
+    store: Store, fixed_count: int, record: _PendingClasses, revision: int
+) -> tuple[_PendingClasses, int]:
+    if record.plan:
+        await _apply_plan(store, record.plan, fixed_count, revision)
+        record = replace(record, is_reordering=False, plan=None)
+        revision = await _replace_record(store, record, revision)
+    return record, revision
+
+
+async def _convert_labels(
+    store: Store,
+    fixed_count: int,
+    record: _PendingClasses,
+    revision: int,
+    names: tuple[str, ...],
+    indexes: Sequence[int],
+) -> None:
+    """Give the labels of class `record.names[i]` the index `indexes[i]` in `names`."""
     test_labels = set((await read_held_out(store)).labels.tolist())
-    if moved_names := [names[label] for label in test_labels if indexes[label] != label]:
+    moved_labels = test_labels & {old for old, new in enumerate(indexes) if old != new}
+    if moved_names := [record.names[label] for label in sorted(moved_labels)]:
         raise ConflictError(f"replace the test file by one without the classes {moved_names} first")
-    record = await write_record(replace(record, names=names, is_reordering=True))
+    record = replace(record, is_reordering=True)
+    revision = await _replace_record(store, record, revision)
     await LabelImporter(store).wait_until_idle()
     plan: _Plan = {}
     async for item in iterate_assignments(store, ""):
         old_labels = _list_labels(item)
-        if (labels := [label and indexes[label] for label in old_labels]) != old_labels:
+        labels = [
+            indexes[label] if label and label >= fixed_count else label for label in old_labels
+        ]
+        if labels != old_labels:
             plan[item.assignment_id] = labels
     blob = await write_blob(store, _CHUNK_PREFIX, codec.encode(plan))
-    record = await write_record(replace(record, names=federation.classes, plan=blob))
-    await _apply_plan(store, blob, fixed_count, revision)
-    await write_record(replace(record, is_reordering=False, plan=None))
+    record = replace(record, names=names, plan=blob)
+    await _complete_plan(store, fixed_count, record, await _replace_record(store, record, revision))
     await delete_chunks(store, _CHUNK_PREFIX)
 
 

@@ -24,6 +24,7 @@ from fedlabel.services.site.assignments import (
     resolve_imports,
     update_assignments,
 )
+from fedlabel.services.site.pending_classes import read_converted_labels
 from fedlabel.services.site.preparation import find_preparation_revision
 from fedlabel.services.site.progress import list_indexed_ids
 from fedlabel.services.site.records import RestoreRecord, SavedLabel
@@ -135,9 +136,8 @@ async def publish_saved_labels(
     public, next_version = backup.public, current.lineage.version + 1
     # No sum includes a label until a round has its class.
     old_classes = (public.federation or current.get_federation()).classes
-    saved = [
-        item for item in backup.restore.labels if item.label < len(current.get_federation().classes)
-    ]
+    saved = await read_converted_labels(store, public, backup.restore.labels)
+    saved = [item for item in saved if item.label < len(current.get_federation().classes)]
     offsets = [item.version_offset if item.label < len(old_classes) else None for item in saved]
     # A label after a round's cutoff misses a version only if that round has published one.
     cutoff_round_index = public.round_index + (public.round is None)
