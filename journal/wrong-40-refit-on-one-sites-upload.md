@@ -1,4 +1,4 @@
-# WRONG-40: a refit on one site's upload ruins the model at the others (open)
+# WRONG-40: a refit on one site's upload ruined the model at the others (partly fixed)
 
 An independent tester of the core trained a model on 6,000 frames of two sites. A third site, whose features
 had an offset of 3 deviations, then uploaded 14,000. When the refit was installed, AP at the first site fell
@@ -7,5 +7,28 @@ from 1.00 to 0.06, and nearly all of its normal frames became alarms.
 **Cause.** Each unit pays for one fit, so a refit reads only the units that were admitted since the last one.
 Its embedding describes only them, and the components are transferred on synthetic frames of that embedding.
 
-**Test.** The expected failure `test_refit_on_an_upload_with_an_offset_keeps_the_model_for_earlier_frames` in
-`tests/training/test_refits.py`.
+**Fix.** If the new fit places the center of the previous one at more than half a typical frame's norm from
+its own, the two are merged: the embedding whitens an equal mixture of synthetic frames of both. The components
+are then transferred on frames of the previous fit, half of them moved by the offset. This is post-processing,
+and spends no budget. Other refits are unchanged. In process, with 128 features and an offset of 1 deviation,
+recall on the earlier frames stayed at 0.98 instead of falling to 0.62. After a periodic refit it stayed at 1.00
+instead of falling to 0.36.
+
+**Failed attempt.** Merging every previous fit mistook the noise of a fit on 400 units for another population,
+and lowered the AP of a class from 0.95 to 0.85. Now only a precise fit is merged: at the default privacy
+settings, one of about 1,100 units for 24 features, or 2,500 for 128.
+
+**Cost.** A merged embedding has a codebook of one cell until the next fit, so novelty is the distance from the
+common center. The effect on picks was not measured, nor was the quality suite run again.
+
+**Still open.** A refit still describes only the new units if the previous fit was too small, if the refit began
+before the upgrade, if the populations have the same center, or if a feature's scale fell 32-fold or its center
+moved by 1,000 scales. After a first fit on 1,000 units of 32 features, a class's AP fell from 1.00 to 0.03, and
+was 0.92 seven versions later. The expected failure
+`test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool` shows this. With the same center
+and half or twice the gain, recall stayed above 0.95.
+
+**Tests.** In `tests/training/test_refits.py`:
+`test_refit_on_an_upload_with_an_offset_serves_the_earlier_and_the_new_frames`,
+`test_periodic_refit_on_one_of_two_populations_keeps_the_model_for_the_other` and
+`test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit`.

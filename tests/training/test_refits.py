@@ -2,9 +2,19 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from fedlabel.core.federation import PrivacySettings
 from fedlabel.learning.model.classifier import predict_probabilities
-from tests.training.test_unusable_sums import create_run, list_fit_steps, simulate_outage
+from fedlabel.learning.model.metrics import compute_class_average_precision
+from tests.support.defect_data import draw_defects, measure_precisions
+from tests.support.learner_run import LearnerRun
+from tests.training.test_unusable_sums import (
+    IMPORTED_ROWS,
+    create_run,
+    list_fit_steps,
+    simulate_outage,
+)
 
 FIRST_POOL_SIZE, POOL_SIZE = 6000, 20_000
 
@@ -17,9 +27,9 @@ def create_trained_run(offset_rms=0, seed=0):
     return run
 
 
-def assert_first_pool_is_classified(run):
-    is_defect = run.labels[:FIRST_POOL_SIZE] > 0
-    probabilities = predict_probabilities(run.get_classifier(), run.features[:FIRST_POOL_SIZE])
+def assert_rows_are_classified(run, rows=slice(FIRST_POOL_SIZE)):
+    is_defect = run.labels[rows] > 0
+    probabilities = predict_probabilities(run.get_classifier(), run.features[rows])
     is_alarm = probabilities[:, 0] < 0.8
     assert is_alarm[is_defect].mean() > 0.9
     assert is_alarm[~is_defect].mean() < 0.02
@@ -32,17 +42,50 @@ def test_refit_whose_units_vanish_after_their_count_keeps_the_model():
         for _ in range(24):
             run.run_round(10, POOL_SIZE)
             fit_steps += list_fit_steps(run)
-            assert_first_pool_is_classified(run)
+            assert_rows_are_classified(run)
     assert fit_steps == ["ranges"]
+
+
+def test_refit_on_an_upload_with_an_offset_serves_the_earlier_and_the_new_frames():
+    run = create_trained_run(offset_rms=3)
+    for _ in range(28):
+        run.run_round(42, POOL_SIZE)
+        assert_rows_are_classified(run)
+    assert_rows_are_classified(run, slice(FIRST_POOL_SIZE, POOL_SIZE))
+
+
+def test_periodic_refit_on_one_of_two_populations_keeps_the_model_for_the_other():
+    run = create_run(45_000, 24)
+    run.federation = replace(run.federation, privacy=PrivacySettings(unit_lifetime_days=3.6))
+    run.features[12_000:] += 6 * np.random.default_rng(5).normal(size=24)
+    run.run_rounds(8, 200, pool_size=28_000)
+    old_projection = run.get_classifier().embedding.projection
+    run.run_rounds(8, 10, pool_size=28_000, days=0.5)
+    for _ in range(22):
+        run.run_round(42, 45_000)
+        assert_rows_are_classified(run)
+    assert not np.array_equal(run.get_classifier().embedding.projection, old_projection)
+
+
+def test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit():
+    features, labels = draw_defects(20_000, severity=5)
+    run = LearnerRun(features, labels, seed=2)
+    run.run_rounds(5, pool_size=400)
+    run.run_rounds(32)
+    assert measure_precisions(run, labels).min() > 0.9
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="WRONG-40: a refit describes only the units that were admitted since the last fit",
+    reason="WRONG-40: a previous fit on few units is not merged with a refit on offset units",
 )
-def test_refit_on_an_upload_with_an_offset_keeps_the_model_for_earlier_frames():
-    run = create_trained_run(offset_rms=3)
-    for _ in range(28):
-        run.run_round(42, POOL_SIZE)
-        assert_first_pool_is_classified(run)
+def test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool():
+    run = create_run(8000, 32)
+    run.features[1000:8000] += 6 * np.random.default_rng(5).normal(size=32)
+    run.save_labels(IMPORTED_ROWS)
+    run.run_rounds(4, pool_size=1000)
+    for _ in range(26):
+        run.run_round(10, 8000)
+        probabilities = predict_probabilities(run.get_classifier(), run.features[:1000])
+        assert compute_class_average_precision(run.labels[:1000], probabilities)[1] > 0.9

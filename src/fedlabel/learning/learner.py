@@ -106,6 +106,9 @@ class DefaultLearner:
             current = self._apply_label_sum(state, context, query, total)
         elif isinstance(query, CountQuery | SampleQuery):
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
+            if fit.is_running and new_fit.is_pending:
+                previous = read_section(state, Embedding)
+                new_fit = encoder_fitting.merge_previous_fit(new_fit, previous)
             current = state | write_sections(new_fit)
             if fit.is_first and new_fit.is_pending:
                 current |= self._restart_training(current)
@@ -196,7 +199,8 @@ class DefaultLearner:
         fit, components = read_section(state, EncoderFit), read_section(state, Components)
         new = reduce_embedding(fit.draft, components.weights)
         codebook = fit.codebook if new is fit.draft else create_codebook(new.direction_count)
-        components = transfer_components(components, read_section(state, Embedding), new)
+        old = read_section(state, Embedding)
+        components = transfer_components(components, old, new, fit.is_merged)
         fit = replace(fit, draft=new, codebook=codebook, is_pending=False, notice_round_count=-1)
         sections = write_sections(fit, new, codebook, components, create_statistics(components))
         return sections | self._selector.create_sections(new, components, codebook, fit.unit_count)

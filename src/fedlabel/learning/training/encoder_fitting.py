@@ -17,7 +17,7 @@ from fedlabel.core.mechanisms.sums import CountQuery, SampleQuery
 from fedlabel.learning.interface import LearnerSettings, RoundContext
 from fedlabel.learning.model.codebook import Codebook, create_codebook
 from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
-from fedlabel.learning.training import clustering, scaling, subspace, whitening
+from fedlabel.learning.training import clustering, merging, scaling, subspace, whitening
 
 FIT_SHARES = (0.8, 0.7)
 """Of the statistics budget, for a small pool and for a sufficient one. Histograms need the rest."""
@@ -112,6 +112,10 @@ class EncoderFit(msgspec.Struct, frozen=True):
     """The newest cohort when the running fit started."""
     suspension_age_days: float = -1.0
     """`RoundContext.age_days` at the discarded sum, or -1 unless the fit is suspended."""
+    is_previous_precise: bool = False
+    """Whether the previous fit read enough units to be merged with this one."""
+    is_merged: bool = False
+    """Whether the final `draft` also describes the population of the previous fit."""
 
     @property
     def is_suspended(self) -> bool:
@@ -139,6 +143,16 @@ def is_standardized(fitted: Embedding) -> bool:
     """Return whether the features that `fitted` describes suit `create_encoder_fit`'s draft."""
     center, scale = np.median(np.abs(fitted.centers)), np.median(fitted.scales)
     return bool(center < scale and 1 / 4 < scale / _PLACEHOLDER_SCALE < 4)
+
+
+def merge_previous_fit(fit: EncoderFit, previous: Embedding) -> EncoderFit:
+    """Extend the final draft of a later fit to the population of `previous`, if that differs."""
+    if not (fit.is_previous_precise and merging.is_merge_needed(previous, fit.draft)):
+        return replace(fit, is_merged=False)
+    draft = merging.merge_embeddings(previous, fit.draft)
+    # The fitted cells cover only the new units, so all earlier frames would be novel.
+    codebook = create_codebook(draft.direction_count)
+    return replace(fit, draft=draft, codebook=codebook, is_merged=True)
 
 
 def _select_range_features(features: np.ndarray) -> np.ndarray:
@@ -200,6 +214,12 @@ def compute_fit_vectors(
 
 def _is_sufficient(fit: EncoderFit) -> bool:
     return fit.unit_count >= SUFFICIENT_UNITS_PER_DIRECTION * fit.draft.direction_count
+
+
+def _is_precise(fit: EncoderFit, settings: LearnerSettings) -> bool:
+    """Return whether the noise of `fit` is too small to be mistaken for another population."""
+    amplitude = math.sqrt(2 * settings.statistics_rho / _select_range_features(fit.means).size)
+    return fit.unit_count * amplitude >= _RANGE_SIGNAL * settings.noise_std
 
 
 def _get_required_count(fit: EncoderFit, settings: LearnerSettings, age_days: float) -> float:
@@ -299,6 +319,7 @@ def _apply_unit_count(
         rho_left=share * settings.statistics_rho,
         unit_count=unit_count,
         start_round_index=context.admission_round_index,
+        is_previous_precise=_is_precise(fit, settings),
     )
 
 

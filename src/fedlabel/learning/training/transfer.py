@@ -7,26 +7,40 @@ from msgspec.structs import replace
 
 from fedlabel.learning.model.components import Components, create_components
 from fedlabel.learning.model.embedding import Embedding, embed_features
+from fedlabel.learning.training.merging import (
+    compute_center_frame,
+    invert_compression,
+    invert_whitening,
+)
 
 
-def transfer_components(components: Components, old: Embedding, new: Embedding) -> Components:
-    """Fit the same logits in the embedding `new`, by least squares on synthetic frames."""
+def transfer_components(
+    components: Components, old: Embedding, new: Embedding, is_merged: bool = False
+) -> Components:
+    """Fit the same logits in the embedding `new`, by least squares on synthetic frames.
+
+    If `is_merged`, `new` is centered between the population of `old` and a second one. The logits
+    are valid only for the former, so the second gets those of its frames without their offset.
+    """
     if old.output_count == new.output_count and np.array_equal(old.projection, new.projection):
         return components
     if not components.precisions.any():
         return create_components(new, components.classes)
     # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
-    rng, wider = np.random.RandomState(0), old if old.direction_count > new.direction_count else new
+    rng = np.random.RandomState(0)
+    wider = old if is_merged or old.direction_count > new.direction_count else new
     size = wider.direction_count
     row_count = 4000 + 8 * size
     whitened = rng.normal(size=(row_count, size)) * rng.lognormal(0.3, 0.4, (row_count, 1))
-    inverse = np.linalg.pinv(wider.projection.astype(np.float64))
-    compressed = (whitened / math.sqrt(size) - wider.offsets) @ inverse
+    compressed = invert_whitening(wider, whitened / math.sqrt(size))
     if new.outlier_thresholds:
         compressed += rng.normal(0, 3, compressed.shape) * (rng.rand(row_count, size) < 0.2 / size)
-    raw = np.sinh(np.clip(compressed, -20, 20)) * wider.scales + wider.centers
+    raw = invert_compression(wider, compressed)
+    targets = embed_features(old, raw)
+    if is_merged:
+        raw[::2] += 2 * (compute_center_frame(new) - compute_center_frame(old))
     inputs = np.column_stack([embed_features(new, raw), np.ones(row_count)])
     covariance = inputs.T @ inputs + np.eye(new.output_count + 1)
-    mapping = np.linalg.solve(covariance, inputs.T @ embed_features(old, raw))
+    mapping = np.linalg.solve(covariance, inputs.T @ targets)
     solution = (mapping @ components.weights).astype(np.float32)
     return replace(components, weights=solution[:-1], biases=components.biases + solution[-1])

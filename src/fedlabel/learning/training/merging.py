@@ -1,0 +1,81 @@
+"""Merges the embeddings of two fits that read different populations, such as different sites.
+
+A unit pays for only one fit, so a refit cannot read the earlier units. It uses synthetic frames of
+the earlier embedding instead. That is post-processing, and costs no privacy.
+"""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
+
+MIN_CENTER_DISTANCE = 0.5
+"""In whitened coordinates, where a typical frame has a norm of 1."""
+MAX_SCALE_RATIO = 32
+"""An earlier scale that is this much larger comes from an unresolved range, and is replaced."""
+MAX_SHIFT_RATIO = 1000
+"""Of a center's shift to its new scale. A merged embedding would lose float32 precision."""
+
+
+def invert_whitening(embedding: Embedding, whitened: np.ndarray) -> np.ndarray:
+    """Return the compressed features of least norm that `embedding` maps to `whitened`."""
+    inverse = np.linalg.pinv(embedding.projection.astype(np.float64))
+    return np.asarray((whitened - embedding.offsets) @ inverse)
+
+
+def invert_compression(embedding: Embedding, compressed: np.ndarray) -> np.ndarray:
+    return np.asarray(np.sinh(np.clip(compressed, -20, 20)) * embedding.scales + embedding.centers)
+
+
+def _create_frames(embedding: Embedding, whitened: np.ndarray) -> np.ndarray:
+    return invert_compression(embedding, invert_whitening(embedding, whitened))
+
+
+def _whiten_frames(embedding: Embedding, raw: np.ndarray) -> np.ndarray:
+    return whiten_compressed(embedding, compress_features(embedding, raw)).astype(np.float64)
+
+
+def _compute_center_shifts(old: Embedding, new: Embedding) -> np.ndarray:
+    return np.asarray(np.abs(old.centers.astype(np.float64) - new.centers))
+
+
+def compute_center_frame(embedding: Embedding) -> np.ndarray:
+    """Return the raw features, as one row, that `embedding` maps to the origin."""
+    return _create_frames(embedding, np.zeros((1, embedding.direction_count)))
+
+
+def is_merge_needed(old: Embedding, new: Embedding) -> bool:
+    """Return whether `old` located its population, and `new` places that off its own center."""
+    scales, shifts = new.scales.astype(np.float64), _compute_center_shifts(old, new)
+    # Earlier releases installed fits of an empty pool, whose centers are all zero.
+    return bool(
+        old.centers.any()
+        and np.all(old.scales < MAX_SCALE_RATIO * scales)
+        and np.all(shifts < MAX_SHIFT_RATIO * scales)
+        and np.linalg.norm(_whiten_frames(new, compute_center_frame(old))) > MIN_CENTER_DISTANCE
+    )
+
+
+def merge_embeddings(old: Embedding, new: Embedding) -> Embedding:
+    """Return an embedding that whitens an equal mixture of the populations of `old` and `new`."""
+    centers = old.centers / 2 + new.centers / 2
+    scales = new.scales + _compute_center_shifts(old, new)
+    scales = np.minimum(scales, np.finfo(np.float32).max).astype(np.float32)
+    projection = new.projection * (scales / new.scales)[:, None]
+    merged = replace(new, centers=centers, scales=scales, projection=projection)
+    # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
+    rng, parts = np.random.RandomState(0), []
+    for embedding in (old, new):
+        size = embedding.direction_count
+        whitened = rng.normal(size=(4000 + 32 * size, size)) / math.sqrt(size)
+        parts.append(_whiten_frames(merged, _create_frames(embedding, whitened)))
+    rows = np.vstack(parts)
+    variances, axes = np.linalg.eigh(np.atleast_2d(np.cov(rows.T)))
+    transform = (axes / np.sqrt(np.maximum(variances, 1e-9) * new.direction_count)) @ axes.T
+    return replace(
+        merged,
+        projection=(projection @ transform).astype(np.float32),
+        offsets=((new.offsets - rows.mean(axis=0)) @ transform).astype(np.float32),
+    )
