@@ -258,3 +258,75 @@ def test_batch_that_is_late_before_a_closure_leaves_the_other_sites_supplied():
     next_time = batching.plan_next_test(federation, batch, test, batch.deadline)
     _, counts = plan_daily_picks(federation, batch.apply_test(test, 1, next_time))
     assert counts[:4].min() >= 1500
+
+
+def plan_morning_picks(federation, batch, day_count):
+    """Return the batch with the releases at 06:00 of `day_count` days, and their pick counts."""
+    counts = []
+    for time in range(MONDAY + 6 * 3600, MONDAY + day_count * 86_400, 86_400):
+        counts.append(count := compute_limits(federation, batch, time).max_count)
+        if count:
+            release = Release(time, Forecast(count, 0, 0, 0))
+            batch = replace(batch, releases=(*batch.releases, release))
+    return batch, counts
+
+
+def fail_first_test(federation, batch):
+    test = batch.find_due_test(batch.deadline, True, federation.timing)
+    next_time = batching.plan_next_test(federation, batch, test, batch.deadline)
+    return batch.apply_test(test, 1, next_time)
+
+
+@pytest.mark.parametrize("day_count", [12, 21])
+def test_batch_that_is_late_hours_before_a_closure_leaves_the_other_sites_supplied(day_count):
+    """STALL-30: the closed site has three working hours left after the test."""
+    federation = create_federation([6], 8, closed_weekdays=("sat", "sun"))
+    federation, friday = add_closure(federation, 0, day_count), MONDAY - 3 * 86_400
+    batch = Batch().create_next(0, friday + 6 * 3600, friday + 11 * 3600, is_timed=True)
+    _, counts = plan_morning_picks(federation, fail_first_test(federation, batch), 4)
+    assert min(counts) >= 1500
+
+
+def plan_closure_batch(is_late):
+    """Return the federation, the same with six closed weeks, and the batch that spans them."""
+    federation = create_federation([6], 8, closed_weekdays=("sat", "sun"))
+    closed = add_closure(federation, 0, 42)
+    if is_late:
+        batch = fail_first_test(closed, plan_batch(closed, MONDAY - 3 * 86_400))
+    else:
+        batch = plan_batch(closed, MONDAY + 6 * 3600)
+    return federation, closed, batch
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("day_count", [2, 9])
+def test_shortened_closure_advances_the_test_and_leaves_time_for_all_picks(is_late, day_count):
+    """STALL-28: with less time, only the holder of a defect might be late."""
+    federation, closed, batch = plan_closure_batch(is_late)
+    federation, time = add_closure(federation, 0, day_count), MONDAY + day_count * 86_400
+    batch, counts = plan_morning_picks(closed, batch, day_count)
+    test_time = batching.plan_earlier_test(federation, batch, time, has_leaving_site=False)
+    assert time < test_time <= time + 8 * 86_400
+    member = federation.members[0]
+    working_days = compute_working_days(member, time, np.array([test_time])).item()
+    assert 320 < sum(counts) / 9 < 0.95 * working_days * member.daily_label_capacity
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_unchanged_closure_keeps_the_test_time(is_late):
+    _, federation, batch = plan_closure_batch(is_late)
+    for day in 0, 20, 36, 38, 39, 40, 41, 42:
+        time = MONDAY + day * 86_400 + 6 * 3600
+        assert not batching.plan_earlier_test(federation, batch, time, has_leaving_site=False)
+
+
+@pytest.mark.parametrize(("feature_count", "round_seconds"), [(192, 100), (384, 130), (768, 180)])
+def test_doubled_holds_of_wide_features_do_not_delay_the_deadline(feature_count, round_seconds):
+    """STALL-29: with doubled holds, a training round on 768 features took 152 s."""
+    federation = replace(create_federation([0], 24, **ON_CALL), feature_count=feature_count)
+    batch = plan_batch(federation, MONDAY)
+    batch = replace(batch, releases=(Release(MONDAY, Forecast(40, 0, 0, 0)),))
+    member = federation.members[0]
+    assert batch.deadline == MONDAY + 1800
+    assert batching.find_delayed_deadline(federation, member, batch, MONDAY + round_seconds) is None
+    assert batching.find_delayed_deadline(federation, member, batch, MONDAY + 300) > batch.deadline

@@ -3,6 +3,7 @@
 A late batch can suggest which site is busy, so every site must almost always finish in time.
 """
 
+import bisect
 import datetime
 import functools
 import math
@@ -176,27 +177,67 @@ def plan_deadline(federation: Federation, round_time: int, doubling_count: int =
     return _add_grace(federation, int(deadlines[index]))
 
 
+def _add_catch_up_time(federation: Federation, start_time: int, end_time: int) -> int:
+    """Postpone `end_time` until a site that closes after `start_time` can have caught up."""
+    missed_days = _count_missed_days(federation, start_time, end_time)
+    if missed_days <= _MAX_SHORT_CLOSURE_DAYS:
+        return end_time
+    # Working time before the closure is of no use for the picks that are released during it.
+    times = np.append(start_time, _list_round_times(federation, start_time))
+    usual_days = compute_site_days(_remove_closures(federation), start_time, times)
+    lost_days = usual_days - compute_site_days(federation, start_time, times)
+    closure_time = int(times[lost_days.max(axis=1) < _EPSILON][-1])
+    deadlines, site_days = _compute_candidate_deadlines(federation, closure_time)
+    index = _find_catch_up_index(federation, site_days, missed_days)
+    return max(end_time, _add_grace(federation, int(deadlines[index])))
+
+
 def plan_earlier_test(
     federation: Federation, batch: Batch, round_time: int, has_leaving_site: bool
 ) -> int:
-    """Return a new test time if the closure that `batch` spans has become irrelevant, or else 0."""
+    """Return a new test time if the closure that `batch` spans is shorter or irrelevant, or 0."""
     if not batch.is_timed or batch.next_test_time - round_time <= _WEEK_SECONDS:
-        return 0
-    missed_days = _count_missed_days(federation, batch.opened_at, batch.next_test_time)
-    if not has_leaving_site and (batch.is_late or missed_days):
         return 0
     calendars = _remove_closures(federation) if has_leaving_site else federation
     time = plan_deadline(calendars, round_time, batch.doubling_count)
+    if federation.staffed_members and not has_leaving_site:
+        if batch.is_late:
+            time = max(time, _find_retest_time(federation, batch, round_time))
+            time = _add_catch_up_time(federation, batch.opened_at, time)
+        else:
+            time = max(time, plan_deadline(federation, batch.opened_at, batch.doubling_count))
+        time = _find_feasible_test_time(federation, batch, round_time, time)
     return time if time < batch.next_test_time else 0
+
+
+def _find_feasible_test_time(
+    federation: Federation, batch: Batch, round_time: int, min_time: int
+) -> int:
+    """Return the first round from `min_time` on by which every site can finish the released picks.
+
+    The loads are the public forecasts. At an earlier test, only a defect's holder might be late.
+    """
+
+    def is_feasible(time: int) -> bool:
+        candidate = replace(batch, next_test_time=time)
+        return bool(_compute_spare_capacities(federation, candidate, round_time).min() >= 0)
+
+    times = range(min_time, batch.next_test_time, federation.timing.round_seconds)
+    index = bisect.bisect_left(times, True, key=is_feasible)
+    return times[index] if index < len(times) else batch.next_test_time
 
 
 def _find_end_time(
     federation: Federation, member: Member, start_time: int, working_days: float
 ) -> int:
     """Return the first round by which `member` has had `working_days` since `start_time`."""
-    times = _list_round_times(federation, start_time)
-    index = compute_working_days(member, start_time, times).searchsorted(working_days - _EPSILON)
-    return int(times[min(int(index), len(times) - 1)])
+    for day_count in _MAX_BATCH_DAYS, *_CLOSURE_BATCH_DAYS:
+        times = _list_round_times(federation, start_time, day_count)
+        days = compute_working_days(member, start_time, times)
+        index = int(days.searchsorted(working_days - _EPSILON))
+        if index < len(times) or not member.closed_dates:
+            break
+    return int(times[min(index, len(times) - 1)])
 
 
 @functools.lru_cache(maxsize=4)
@@ -230,7 +271,7 @@ def _find_retest_time(federation: Federation, batch: Batch, test_time: int) -> i
             interval = min(interval, math.ceil(_LATE_PICK_DAYS - days))
         time = max(time, _find_end_time(federation, member, test_time, interval))
     if _count_missed_days(federation, test_time, time) > _MAX_SHORT_CLOSURE_DAYS:
-        return max(_add_grace(federation, time), plan_deadline(federation, test_time))
+        return _add_catch_up_time(federation, test_time, _add_grace(federation, time))
     if test_time == batch.deadline:
         time = _align_retest_time(federation, batch, time)
     return _add_grace(federation, time)

@@ -30,11 +30,25 @@ _MAX_START_SECONDS = 600
 """Experts on call start at a uniform time within this delay."""
 _MAX_START_SLOTS = 200
 """A speed that only programs reach implies a shorter delay."""
+_READ_FEATURE_COUNT = 192
+"""Above it, the times for labels and for the pool grow in proportion."""
+MAX_UNPLANNED_WIDTH_FACTOR = 3
+"""A label file has at most 256 MiB, however wide its rows are."""
+_RELEASE_SECONDS = 30
+_UNPLANNED_HOLD_SECONDS = 42
+"""A training round's doubled holds for unplanned work, at `_READ_FEATURE_COUNT` features."""
+
+
+def compute_width_factor(federation: Federation) -> float:
+    """Return the factor by which `feature_count` lengthens the reply holds for labels and pool."""
+    return max(1, federation.feature_count / _READ_FEATURE_COUNT)
 
 
 def get_release_delay(federation: Federation) -> float:
     """Return the seconds from a round's time until its picks are planned to be queued."""
-    return min(30, federation.timing.round_seconds / 8)
+    width_factor = min(compute_width_factor(federation), MAX_UNPLANNED_WIDTH_FACTOR)
+    seconds = _RELEASE_SECONDS + _UNPLANNED_HOLD_SECONDS * (width_factor - 1)
+    return min(seconds, federation.timing.round_seconds / 8)
 
 
 def compute_site_days(

@@ -11,6 +11,7 @@ from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
 from fedlabel.core.messages import Request
 from fedlabel.core.state import PublicState
+from fedlabel.learning.capacity import MAX_UNPLANNED_WIDTH_FACTOR, compute_width_factor
 
 MAX_BACKOFF_FACTOR = 8
 MAX_COMMIT_LABEL_COUNT = 500
@@ -31,8 +32,6 @@ _QUERY_SECONDS: dict[type | UnionType, float] = {
 _UNCACHED_SAMPLE_SECONDS = 4.0
 _PICK_SECONDS = 0.002
 """For each expected pick that a commit queues, or whose label a step reads."""
-_READ_FEATURE_COUNT = 192
-"""Above it, the times for labels and for the pool grow in proportion."""
 _VALUE_SECONDS = 1e-5
 """For each value of the opened sum and of the reply."""
 _MIN_UNSCALED_ROUND_SECONDS = 60
@@ -44,10 +43,8 @@ _LABEL_SUM_SECONDS = 3.0
 """For each label step, to sum as many labels."""
 _RESCAN_SECONDS = 1.0
 """For each step that reads the pool, whose prefetch an erasure or an upload may have voided."""
-_MAX_UNPLANNED_WIDTH_FACTOR = 3
-"""A label file has at most 256 MiB, however wide its rows are."""
 _MAX_UNPLANNED_BACKOFF_FACTOR = 2
-"""Picks that reach the sites 2 minutes after the round's start make a batch of 30 minutes late."""
+"""Picks that come 90 s later than `get_release_delay` plans make a batch of 30 minutes late."""
 _PROGRESS_MARGIN_SECONDS = 10.0
 
 
@@ -100,7 +97,7 @@ def get_reply_interval(
     if timing.manual_rounds or not seconds:
         return seconds
     federation = state.federation or (request.opening.federation if request.opening else None)
-    width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
+    width_factor = compute_width_factor(federation) if federation else 1
     forecasts = [release.forecast for release in state.batch.releases]
     if ends_round and state.round and state.round.released:  # The commit is not yet applied.
         forecasts.append(state.round.released)
@@ -112,7 +109,7 @@ def get_reply_interval(
         + _PICK_SECONDS * sum(forecast.pick_count for forecast in forecasts)
         + _VALUE_SECONDS * sum(lengths)
     )
-    unplanned_seconds = min(width_factor, _MAX_UNPLANNED_WIDTH_FACTOR) * (
+    unplanned_seconds = min(width_factor, MAX_UNPLANNED_WIDTH_FACTOR) * (
         reads_labels * (_LABEL_SUM_SECONDS + is_first_label_step * _LABEL_READ_SECONDS)
         + reads_pool * _RESCAN_SECONDS
         + ends_round * MAX_COMMIT_LABEL_COUNT * _PICK_SECONDS
