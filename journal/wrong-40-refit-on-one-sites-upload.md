@@ -15,20 +15,21 @@ recall on the earlier frames stayed at 0.98 instead of falling to 0.62. After a 
 instead of falling to 0.36.
 
 **Failed attempt.** Merging every previous fit mistook the noise of a fit on 400 units for another population,
-and lowered the AP of a class from 0.95 to 0.85. Now only a precise fit is merged: at the default privacy
-settings, one of about 1,100 units for 24 features, or 2,500 for 128.
+and lowered the AP of a class from 0.95 to 0.85. Merging only precise fits (about 1,100 units for 24 features,
+2,500 for 128) let AP fall to 0.03 after a fit on 1,000 units. So an imprecise fit is also merged if it places
+the new center beyond 1.5 norms, which its noise cannot explain.
 
 **Cost.** A merged embedding has a codebook of one cell until the next fit, so novelty is the distance from the
 common center. The effect on picks was not measured, nor was the quality suite run again.
 
-**Still open.** A refit still describes only the new units if the previous fit was too small, if the refit began
-before the upgrade, if the populations have the same center, or if a feature's scale fell 32-fold or its center
-moved by 1,000 scales. After a first fit on 1,000 units of 32 features, a class's AP fell from 1.00 to 0.03, and
-was 0.92 seven versions later. The expected failure
-`test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool` shows this. With the same center
-and half or twice the gain, recall stayed above 0.95.
+**Still open.** A refit still describes only the new units if a feature's scale fell 32-fold, or its center moved
+by 1,000 scales. The expected failure
+`test_refit_on_an_upload_with_an_extreme_offset_keeps_the_model_for_earlier_frames` shows the latter. Two other
+cases are not merged, and did little harm when measured: half or twice the gain at the same center (recall above
+0.95), and an offset of up to 1.6 deviations after a fit on 1,000 units (AP 1.00).
 
 **Tests.** In `tests/training/test_refits.py`:
 `test_refit_on_an_upload_with_an_offset_serves_the_earlier_and_the_new_frames`,
+`test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool`,
 `test_periodic_refit_on_one_of_two_populations_keeps_the_model_for_the_other` and
 `test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit`.

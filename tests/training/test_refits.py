@@ -75,11 +75,6 @@ def test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit():
     assert measure_precisions(run, labels).min() > 0.9
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-40: a previous fit on few units is not merged with a refit on offset units",
-)
 def test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool():
     run = create_run(8000, 32)
     run.features[1000:8000] += 6 * np.random.default_rng(5).normal(size=32)
@@ -89,3 +84,16 @@ def test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool
         run.run_round(10, 8000)
         probabilities = predict_probabilities(run.get_classifier(), run.features[:1000])
         assert compute_class_average_precision(run.labels[:1000], probabilities)[1] > 0.9
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-40: fits whose centers differ by more than MAX_SHIFT_RATIO are not merged",
+)
+def test_refit_on_an_upload_with_an_extreme_offset_keeps_the_model_for_earlier_frames():
+    run = create_trained_run()
+    run.features[FIRST_POOL_SIZE:, -8:] += 20_000
+    for _ in range(28):
+        run.run_round(10, POOL_SIZE)
+        assert_rows_are_classified(run)

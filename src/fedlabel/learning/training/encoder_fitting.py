@@ -113,7 +113,7 @@ class EncoderFit(msgspec.Struct, frozen=True):
     suspension_age_days: float = -1.0
     """`RoundContext.age_days` at the discarded sum, or -1 unless the fit is suspended."""
     is_previous_precise: bool = False
-    """Whether the previous fit read enough units to be merged with this one."""
+    """Whether the previous fit read enough units to reveal a small offset from this one."""
     is_merged: bool = False
     """Whether the final `draft` also describes the population of the previous fit."""
 
@@ -147,7 +147,7 @@ def is_standardized(fitted: Embedding) -> bool:
 
 def merge_previous_fit(fit: EncoderFit, previous: Embedding) -> EncoderFit:
     """Extend the final draft of a later fit to the population of `previous`, if that differs."""
-    if not (fit.is_previous_precise and merging.is_merge_needed(previous, fit.draft)):
+    if not merging.is_merge_needed(previous, fit.draft, fit.is_previous_precise):
         return replace(fit, is_merged=False)
     draft = merging.merge_embeddings(previous, fit.draft)
     # The fitted cells cover only the new units, so all earlier frames would be novel.

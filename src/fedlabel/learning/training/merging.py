@@ -13,6 +13,8 @@ from fedlabel.learning.model.embedding import Embedding, compress_features, whit
 
 MIN_CENTER_DISTANCE = 0.5
 """In whitened coordinates, where a typical frame has a norm of 1."""
+MIN_IMPRECISE_DISTANCE = 1.5
+"""Even an imprecise fit gives its frames a norm of 1, so their center cannot be this distant."""
 MAX_SCALE_RATIO = 32
 """An earlier scale that is this much larger comes from an unresolved range, and is replaced."""
 MAX_SHIFT_RATIO = 1000
@@ -46,7 +48,12 @@ def compute_center_frame(embedding: Embedding) -> np.ndarray:
     return _create_frames(embedding, np.zeros((1, embedding.direction_count)))
 
 
-def is_merge_needed(old: Embedding, new: Embedding) -> bool:
+def _compute_center_distance(reference: Embedding, other: Embedding) -> float:
+    """Return the norm of the center of `other`, in the whitened coordinates of `reference`."""
+    return float(np.linalg.norm(_whiten_frames(reference, compute_center_frame(other))))
+
+
+def is_merge_needed(old: Embedding, new: Embedding, is_old_precise: bool) -> bool:
     """Return whether `old` located its population, and `new` places that off its own center."""
     scales, shifts = new.scales.astype(np.float64), _compute_center_shifts(old, new)
     # Earlier releases installed fits of an empty pool, whose centers are all zero.
@@ -54,7 +61,8 @@ def is_merge_needed(old: Embedding, new: Embedding) -> bool:
         old.centers.any()
         and np.all(old.scales < MAX_SCALE_RATIO * scales)
         and np.all(shifts < MAX_SHIFT_RATIO * scales)
-        and np.linalg.norm(_whiten_frames(new, compute_center_frame(old))) > MIN_CENTER_DISTANCE
+        and _compute_center_distance(new, old) > MIN_CENTER_DISTANCE
+        and (is_old_precise or _compute_center_distance(old, new) > MIN_IMPRECISE_DISTANCE)
     )
 
 
