@@ -235,6 +235,7 @@ def set_up_federation(trial):
         trial.start_expert(name)
         write_frames(trial.get_home(name) / "frames/first.parquet", 3000, seed)
         assert trial.run_guide_command(name, "ingest")["accepted_count"] == 3000
+    trial.wait_for_model("north", FOUNDERS)
 
 
 def change_members(trial):

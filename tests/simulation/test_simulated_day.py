@@ -37,7 +37,9 @@ def test_day_stays_in_the_budget_without_repeating_a_group_or_a_vector(directory
     paths = [directory / arrival.path for arrival in default_run.scenario.arrival_schedule]
     frames = pd.concat(map(pd.read_parquet, paths)).astype({"frame_id": str})
     picks = frames.set_index("frame_id").loc[[row.frame_id for row in default_run.assignments]]
-    assert 1700 <= max(default_run.count_daily_assignments().values()) <= 2000
+    daily_counts = default_run.count_daily_assignments()
+    assert max(daily_counts.values()) <= 2000
+    assert sorted(daily_counts.values())[-2] >= 1700
     assert picks["group_id"].is_unique
     assert picks["features"].map(bytes).is_unique
     assert all(0 < site.privacy.epsilon_spent <= 8 for site in default_run.sites)

@@ -18,9 +18,12 @@ from fedlabel.services.site.assignments import (
     advance_cutoff,
     format_assignment_id,
     mark_labels_published,
+    read_assignments,
+    update_assignments,
 )
 from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.erasure import _create_tombstone
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.interface import Frame
@@ -310,3 +313,29 @@ async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
         await alliance.finish_queues()
         await site.participant.release_frames()
     assert (await audit_site(site.store, [derive_masking_key("a")])).violations == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-19: the batch closes early")
+async def test_batch_does_not_close_without_a_pick_that_was_imported_during_its_round():
+    alliance = create_alliance(is_scheduled=True)
+    await alliance.run_next_round()
+    site = alliance.sites["a"]
+    abandoned = await site.queue.claim("absent")
+    await alliance.finish_queues()
+    version = site.participant.log.state.public.lineage.version
+    alliance.cut_off("a", BarrierQuery)
+    task = await alliance.start_blocked_round()
+    await site.queue.import_labels([(abandoned.frame, 0)])
+    alliance.intercept = None
+    await task
+    is_published = site.participant.log.state.public.lineage.version > version
+    assert not is_published or get_trained_answer(site, abandoned.frame.unit)
+
+
+async def test_erased_label_records_a_version_that_is_published_afterwards():
+    store, assignment_id = MemoryStore(), format_assignment_id(1)
+    await LabelingQueue(store).import_labels([(Frame(1, "a", np.ones(4, np.float32)), 0)])
+    await update_assignments(store, [assignment_id], _create_tombstone)
+    await mark_labels_published(store, {1: 0}, version=3)
+    (stored,) = await read_assignments(store, [assignment_id])
+    assert (stored.state, stored.first_model_version) == ("erased", 3)

@@ -78,6 +78,7 @@ async def test_record_is_not_visible_to_another_replica_before_its_public_time()
 
 @pytest.mark.parametrize("is_scheduled", [False, True])
 async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypatch, is_scheduled):
+    trained_names = []
     alliance, intervals = create_alliance(is_scheduled=is_scheduled), []
     alliance.federation = replace(alliance.federation, timing=TimingSettings())
 
@@ -88,7 +89,11 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
         reply = await site.participant.handle(request)
         await site.create_participant().handle(request)
         assert intervals[-1] == intervals[-2] >= (0.7 if has_query(request, PoolQuery) else 0.3)
-        assert intervals[-1] < (21 if has_query(request, LabelQuery) else 2.5)
+        reads_labels = has_query(request, LabelQuery)
+        assert intervals[-1] < (
+            (5.5 if site.name in trained_names else 21) if reads_labels else 2.5
+        )
+        trained_names.extend([site.name] * reads_labels)
         return reply
 
     monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)

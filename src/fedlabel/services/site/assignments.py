@@ -405,7 +405,7 @@ async def mark_labels_published(
         unit, history = old.frame.unit, list(old.history)
         count = correction_counts[unit] if correction_counts else len(history)
         index = old.find_answer_index(labels[unit], count)
-        if index == len(history):
+        if index == len(history) or old.state == "erased":  # The erasure followed the sum.
             return replace(old, first_model_version=version)
         if index is None or history[index].first_model_version is not None:
             return None

@@ -117,6 +117,8 @@ class TrainingReplay:
                 corrected_ids = self._add_labels(new_labels)
                 # Only the record tells from which step on a label was erased, or lost by a restore.
                 skipped_ids = self._active.keys() - stored_ids
+                if name not in self._restored_sites:
+                    skipped_ids = {key for key in skipped_ids if (name, key) in self._erased}
                 skipped_ids -= set(map(format_assignment_id, paid.units.tolist()))
                 vector, paid_ids = self._sum_labels(name, step.during, query, skipped_ids)
                 self._paid_ids.update(paid_ids)
