@@ -22,3 +22,6 @@ to 0.83 with another. Its cause is not diagnosed.
 
 **Test.** `test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten` in
 `tests/training/test_label_regimes.py`.
+
+**Effect on a check.** In the fault checker's short run, the largest spend of a label fell from 84% to 14% of its
+budget, which was not diagnosed. The alteration that exceeds that budget now repeats the run's records 11 times.

@@ -77,6 +77,12 @@ def repeat_generation(site, _):
     site.generations.append(Generation(records, first.assignments, first.unit_sequences))
 
 
+def repeat_generation_often(site, history):
+    """A label of so short a run can spend as little as a tenth of its budget."""
+    for _ in range(11):
+        repeat_generation(site, history)
+
+
 def add_events(*events):
     return lambda _, history: history.extend(events)
 
@@ -123,7 +129,7 @@ ALTERATIONS = {
         lambda item: replace(item, charges=item.charges + 2**52)
     ),
     "its budget for statistics": repeat_generation,
-    "its budget for tails and training": repeat_generation,
+    "its budget for tails and training": repeat_generation_often,
     "but spent": add_events(PrivacyRead(0, LATER, SITE, 1.0, is_final=True)),
     "refused a valid request": add_events(RefusalPeriod(0, 1, SITE), Refusal(2, 3, SITE, "409")),
     "no operator installed": change_roster,
