@@ -94,10 +94,13 @@ class Testbed:
             self.history.append_event(message)
 
     def count_resent_messages(self) -> int:
+        """A retry counts also if a faulty site has changed its bytes."""
         for site in self.workload.sites:
             self.record_replies(site)
         counts = self._recorded_messages
-        return sum(counts[message] - 1 for message in select_events(counts, SentMessage))
+        messages = select_events(counts, SentMessage)
+        entries = {(message.site, message.entry_index) for message in messages}
+        return sum(counts[message] for message in messages) - len(entries)
 
     @contextlib.contextmanager
     def allow_refusals(self, site: str | None) -> Iterator[None]:
