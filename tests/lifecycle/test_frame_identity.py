@@ -20,7 +20,7 @@ from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.tables.frames import FrameBatch
-from tests.support.cluster import FEATURE_COUNT
+from tests.support.cluster import FEATURE_COUNT, wait_until
 from tests.support.sites import OperatedSite
 from tests.support.worker_site import wait_until_true
 
@@ -139,6 +139,28 @@ def test_erasure_removes_frames_imported_under_another_group(client, tmp_path, i
         client.import_labels(write_table(path, features, label=["normal"] * 2, **columns))
     client.start_erasure(group_id=second_group)
     assert not [item for item in client.list_labels() if item["frame_id"] in frame_ids]
+
+
+def test_erasure_follows_no_chain_of_overlapping_groups(client, tmp_path):
+    path, features = tmp_path / "rows.csv", create_features(110, 8)
+    frame_ids = [f"chain-{index}" for index in range(8)]
+    groups = [f"chain-pack-{index // 2}" for index in range(9)]
+    client.upload_frames(write_table(path, features, frame_id=frame_ids, group_id=groups[:-1]))
+    columns = {"frame_id": frame_ids, "group_id": groups[1:], "label": ["normal"] * 8}
+    client.import_labels(write_table(path, features, **columns))
+    erasure_id = client.start_erasure(group_id="chain-pack-3")["erasure_id"]
+    wait_until(lambda: client.get_erasure(erasure_id)["stage"] != "workers", 120)
+    remaining = {item["group_id"] for item in client.list_labels()}
+    assert remaining >= {"chain-pack-0", "chain-pack-1"}
+
+
+def test_correction_without_features_finds_a_renamed_row(client, tmp_path):
+    path, features = tmp_path / "rows.csv", create_features(111, 2)
+    client.upload_frames(write_table(path, features, frame_id=["m0", "m1"], group_id=["m"] * 2))
+    columns = {"frame_id": ["export/m0"], "group_id": ["m"], "label": ["hot_spot"]}
+    client.import_labels(write_table(path, features[:1], **columns))
+    client.import_labels(b"frame_id,label\nm0,normal\nm1,normal\n", replace=True)
+    assert client.find_label(group_id="m")["label"] == "normal"
 
 
 @dataclasses.dataclass

@@ -189,6 +189,26 @@ async def test_restore_of_a_backup_from_before_a_reordering_keeps_the_class_of_i
         await correct_through_api(site, previous, item.assignment_id, "crack")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-49: the merge keeps indexes")
+async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_labels():
+    alliance = create_alliance()
+    site, base = alliance.sites["a"], alliance.federation
+    await alliance.run_next_round()
+    item, *_ = (await alliance.finish_queues())["a"]
+    first_backup = await create_backup(site)
+    previous, merged = append_classes(base, "crack"), append_classes(base, "leak", "crack")
+    await correct_through_api(site, previous, item.assignment_id, "crack")
+    backup, expected = await create_backup(site), await list_class_names(site.store, previous)
+    await reorder_classes(site.store, site.participant.log.state.public, previous, merged)
+    alliance.federation = merged
+    await alliance.run_next_round()
+    await restore_backup(site, first_backup)
+    await alliance.driver.check_site("a")
+    await restore_backup(site, backup, is_store_lost=False)
+    await alliance.driver.check_site("a")
+    assert await list_class_names(site.store, merged) == expected
+
+
 async def test_reordering_refuses_labels_whose_index_a_round_has_given_another_class():
     alliance, store = create_alliance(), MemoryStore()
     await import_pending_labels(store, append_classes(alliance.federation, "crack"))

@@ -53,6 +53,8 @@ class Erasure(msgspec.Struct, frozen=True):
     stage: ErasureStage = "workers"
     last_error: str | None = None
     clean_servers: tuple[str, ...] = ()
+    is_linked: bool = False
+    """It follows from another erasure. Its own links could lead through all overlapping groups."""
 
 
 def _format_key(prefix: str, unit: int) -> str:
@@ -191,11 +193,19 @@ class Eraser:
         if linked := await self._list_linked_units(units, frames):
             request = await self.get_erasure(units[0])
             frames = await self._list_frames(linked, {})
-            await self._open_erasures(linked, frames, request.requested_by, request.requested_at)
+            await self._open_erasures(
+                linked, frames, request.requested_by, request.requested_at, is_linked=True
+            )
         return bool(linked)
 
     async def _open_erasures(
-        self, units: Sequence[int], frames: Sequence[Frame], operator: str, now: float
+        self,
+        units: Sequence[int],
+        frames: Sequence[Frame],
+        operator: str,
+        now: float,
+        *,
+        is_linked: bool = False,
     ) -> None:
         frame_counts = Counter(
             {frame.frame_id: frame.unit for frame in frames if frame.frame_id}.values()
@@ -203,7 +213,7 @@ class Eraser:
         for unit in units:
             key, erasure = (
                 _format_key(OPEN_ERASURE_PREFIX, unit),
-                Erasure(unit, operator, now, frame_counts[unit]),
+                Erasure(unit, operator, now, frame_counts[unit], is_linked=is_linked),
             )
             await self._store.commit({key: ABSENT}, {key: codec.encode(erasure)})
         await self._erase_records(units, frames)
@@ -221,7 +231,9 @@ class Eraser:
         files, errors = await self._pool.locate_frames(units)
         frames = await self._list_frames(units, files)
         await self._erase_records(units, frames)
-        has_links = await self._open_linked_erasures(units, frames)
+        requested = [unit for unit in units if not (await self.get_erasure(unit)).is_linked]
+        frames = [frame for frame in frames if frame.unit in requested]
+        has_links = await self._open_linked_erasures(requested, frames)
         await self._pool.rewrite_files(list(files), units)
         _check_workers(errors)
         await self._update_erasures(units, stage="workers" if files or has_links else "servers")

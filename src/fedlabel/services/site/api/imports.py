@@ -97,6 +97,9 @@ class ImportApi(SiteApi):
         stored = await read_assignments(services.store, list(rows_by_id))
         known_frames = [*lookup.frames, *(item.frame for item in stored)]
         frame_ids |= {frame.frame_id for frame in list_matching_frames(lookup.hashes, known_frames)}
+        # A stored row may have had another id, and a file without features names its original.
+        vectors = {item.features.tobytes() for item in lookup.frames if item.frame_id in frame_ids}
+        frame_ids |= {item.frame_id for item in known_frames if item.features.tobytes() in vectors}
         is_current = functools.partial(is_lookup_current, services.store, services.pool, lookup)
         source = ImportSource(frame_ids, index, is_current)
         changed = [
