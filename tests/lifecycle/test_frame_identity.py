@@ -142,7 +142,7 @@ def test_erasure_removes_frames_imported_under_another_group(client, tmp_path, i
 
 
 def test_erasure_follows_no_chain_of_overlapping_groups(client, tmp_path):
-    path, features = tmp_path / "rows.csv", create_features(110, 8)
+    path, features = tmp_path / "rows.csv", create_features(120, 8)
     frame_ids = [f"chain-{index}" for index in range(8)]
     groups = [f"chain-pack-{index // 2}" for index in range(9)]
     client.upload_frames(write_table(path, features, frame_id=frame_ids, group_id=groups[:-1]))
@@ -155,12 +155,12 @@ def test_erasure_follows_no_chain_of_overlapping_groups(client, tmp_path):
 
 
 def test_correction_without_features_finds_a_renamed_row(client, tmp_path):
-    path, features = tmp_path / "rows.csv", create_features(111, 2)
-    client.upload_frames(write_table(path, features, frame_id=["m0", "m1"], group_id=["m"] * 2))
-    columns = {"frame_id": ["export/m0"], "group_id": ["m"], "label": ["hot_spot"]}
+    path, features = tmp_path / "rows.csv", create_features(121, 2)
+    client.upload_frames(write_table(path, features, frame_id=["r0", "r1"], group_id=["r"] * 2))
+    columns = {"frame_id": ["export/r0"], "group_id": ["r"], "label": ["hot_spot"]}
     client.import_labels(write_table(path, features[:1], **columns))
-    client.import_labels(b"frame_id,label\nm0,normal\nm1,normal\n", replace=True)
-    assert client.find_label(group_id="m")["label"] == "normal"
+    client.import_labels(b"frame_id,label\nr0,normal\nr1,normal\n", replace=True)
+    assert client.find_label(group_id="r")["label"] == "normal"
 
 
 @dataclasses.dataclass

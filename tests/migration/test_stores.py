@@ -39,7 +39,8 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
     observer, old = RecordObserver(alliance), alliance.driver.log.state
     for site in alliance.sites.values():
         report = await site.participant.get_privacy_report()
-        assert report.epsilon_spent >= STOPS[name]["sites"][site.name]["epsilon"]
+        # The last bit of the conversion to epsilon depends on the processor.
+        assert report.epsilon_spent >= STOPS[name]["sites"][site.name]["epsilon"] - 1e-12
     site_names = alliance.federation.select_active().site_names
     for _ in range(2):
         await alliance.finish_queues(site_names)
