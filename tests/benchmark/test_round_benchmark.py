@@ -40,8 +40,8 @@ def run_benchmark(options, directory):
 
 def test_picks_are_exact_with_arrivals_an_encoder_change_and_a_killed_worker(tmp_path):
     rounds = run_benchmark(
-        "--rounds 18 --encoder-change --kill worker --kill-interval 10", tmp_path
+        "--rounds 26 --encoder-change --kill worker --kill-interval 10", tmp_path
     )
-    assert len(rounds) == 18
+    assert len(rounds) == 26
     assert {item["kind"] for item in rounds} == {"encoder_fit", "encoder_change", "training"}
     assert all(item["pick_count"] for item in rounds)
