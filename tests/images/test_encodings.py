@@ -10,6 +10,7 @@ from PIL import ExifTags, Image, ImageOps
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.site.previews import create_preview
+from fedlabel.storage.images.decoding import read_pixels
 from tests.support.extractors import create_extractor
 from tests.support.thermal_files import (
     convert_to_centikelvin,
@@ -105,6 +106,13 @@ def test_encoding_gives_the_scene(tmp_path, extractor, name):
     expected = np.interp(CELSIUS, [21.93, 44.55], [0, 1])
     for levels in (extractor.compute_features(path).reshape(120, 160), paint_preview(path)):
         np.testing.assert_allclose(levels[INTERIOR], expected[INTERIOR], atol=0.01)
+
+
+@pytest.mark.parametrize("is_png_swapped", [True, False])
+def test_png_in_a_flir_file_may_have_either_byte_order(tmp_path, is_png_swapped):
+    content = encode_flir_jpeg(CELSIUS, is_compressed=True, is_png_swapped=is_png_swapped)
+    (path := tmp_path / "a.jpg").write_bytes(content)
+    np.testing.assert_allclose(read_pixels(path), CELSIUS, atol=0.01)
 
 
 def test_value_range_applies_to_the_celsius_of_a_flir_file(tmp_path):

@@ -31,13 +31,14 @@ def _encode_jpeg(make, model, marker, segments):
     return output.getvalue()[:2] + encoded + output.getvalue()[2:]
 
 
-def encode_flir_jpeg(celsius, is_compressed=False, sensor_record_type=1):
+def encode_flir_jpeg(celsius, is_compressed=False, sensor_record_type=1, is_png_swapped=True):
     """Encode a black body at distance 0, at the offsets that ExifTool documents."""
     signal = _PLANCK_R1 / (_PLANCK_R2 * np.expm1(_PLANCK_B / (celsius.astype(float) + 273.15)))
     counts = np.round(signal - _PLANCK_O).astype("<u2")
     data = counts.tobytes()
     if is_compressed:
-        Image.fromarray(counts.byteswap()).save(output := io.BytesIO(), "PNG")
+        samples = counts.byteswap() if is_png_swapped else counts
+        Image.fromarray(samples).save(output := io.BytesIO(), "PNG")
         data = output.getvalue()
     sensor = struct.pack("<HHH26x", 2, *counts.shape[::-1]) + data
     calibration = bytearray(1024)

@@ -27,6 +27,11 @@ def read_temperatures(image: JpegImageFile) -> np.ndarray | None:
     return None
 
 
+def _compute_median_gradient(counts: np.ndarray) -> float:
+    """The wrong byte order multiplies the sensor noise between adjacent pixels by 256."""
+    return float(np.median(np.abs(np.diff(counts.ravel().astype(np.int32)))))
+
+
 def _decode_flir(content: bytes) -> np.ndarray:
     """Use the parts of `flyr.unpack`, without its Python loop over the pixels."""
     stream = io.BytesIO(content)
@@ -39,8 +44,9 @@ def _decode_flir(content: bytes) -> np.ndarray:
     width, height = struct.unpack_from("<HH", content, offset + 2)
     data = content[offset + _FLIR_RECORD_HEADER_BYTES : offset + byte_count]
     if data.startswith(b"\x89PNG"):
-        # FLIR writes little-endian samples, although PNG specifies big-endian.
-        counts = np.asarray(Image.open(io.BytesIO(data))).byteswap()
+        # Most cameras write little-endian samples, although PNG specifies big-endian.
+        samples = np.asarray(Image.open(io.BytesIO(data)))
+        counts = min(samples.byteswap(), samples, key=_compute_median_gradient)
     else:
         counts = np.frombuffer(data, "<u2", width * height)
     calibration = parse_camera_info(stream, records[RecordIndex.CAMERA_INFO.value])
