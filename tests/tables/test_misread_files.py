@@ -191,3 +191,59 @@ def test_stack_in_one_tiff_directory_is_refused(tmp_path, data_type):
     tifffile.imwrite(path, frames, imagej=True, truncate=True, metadata={"axes": "TYX"})
     with pytest.raises(InvalidInputError, match="sequence of 12 frames"):
         read_pixels(path)
+
+
+def read_capture_dates(cells):
+    rows = [[index, 1, 2, cell] for index, cell in enumerate(cells)]
+    times = read_frames(format_csv(rows, extra_column="captured_at")).captured_at
+    return np.datetime_as_string(times.astype("datetime64[s]"), "D").tolist()
+
+
+@pytest.mark.parametrize("cell", ["27-03-14", "27-03-25 18:30", "14-03-27", "27/03/14 18:30:00"])
+def test_date_that_may_start_with_a_two_digit_year_is_refused(cell):
+    with pytest.raises(InvalidInputError, match=r"row 3: .* the day or the year may come first"):
+        read_capture_dates(["2027-03-14", cell])
+
+
+@pytest.mark.parametrize(
+    "cell", ["28.03.27", "28/03/27 18:30", "3/28/27", "03-28-27", "28-03-2027"]
+)
+def test_conventional_date_ends_with_its_year(cell):
+    assert read_capture_dates([cell]) == ["2027-03-28"]
+
+
+@pytest.mark.parametrize(
+    ("header_end", "row_end"), [("", ","), ("", ", ,"), (",", ""), (",,", ",")]
+)
+def test_trailing_delimiters_may_differ_between_header_and_rows(header_end, row_end):
+    text = f"Title\nframe_id,f0,f1,group_id{header_end}\na,1,2,g{row_end}\n\nb,3,4,{row_end}\n"
+    batch = read_frames(text.encode())
+    assert batch.features.tolist() == [[1, 2], [3, 4]]
+    assert batch.group_ids.to_pylist() == ["g", None]
+    assert not batch.rejections
+
+
+def test_shifted_row_among_trailing_delimiters_is_rejected():
+    batch = read_frames(b"frame_id,f0,f1\na,1,2,\nb,1,5,2\nc,1,\nd,3,4,\n,,,\ne,x,6,\nf,7,8,\n")
+    assert batch.frame_ids.to_pylist() == ["a", "d", "f"]
+    assert [rejection.row for rejection in batch.rejections] == [3, 4, 7]
+    assert batch.rejections[0].reason == "has 4 fields, but the header has 3"
+    assert batch.rejections[1].reason == "has 3 fields, but most rows have 4"
+
+
+def test_unnamed_first_column_is_not_read_as_a_trailing_delimiter():
+    rows = [[index, 100 + index, 1, 2, "hot" if index < 2 else ""] for index in range(50)]
+    assert read_frames(format_csv(rows)).rejected_count == 50
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "/data/local-files/?d=pack%201%5C1.tif",
+        "https://studio.example:8080/data/local-files/?d=pack%201/1.tif",
+    ],
+)
+def test_label_studio_url_may_have_a_host_or_a_windows_path(url):
+    text = f"annotation_id,choice,image\n1,normal,{url}\n"
+    batch, _ = read_table(text.encode(), require_ids=True, require_features=False)
+    assert batch.frame_ids.to_pylist() == ["pack 1/1.tif"]

@@ -4,6 +4,7 @@ import csv
 import io
 import itertools
 import re
+from collections import Counter
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -26,7 +27,9 @@ _MISSING_VALUES = {"", "na", "n/a", "#n/a", "null", "none", "-"}
 class CsvLayout(NamedTuple):
     delimiter: str
     header_line: int
+    header_field_count: int
     field_count: int
+    """Of a data row. Trailing delimiters can make it differ from `header_field_count`."""
     column_indices: dict[str, int]
     numeric_columns: frozenset[str]
     list_columns: frozenset[str]
@@ -54,12 +57,13 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
     rows, line = {}, header_index + 1
     try:
         for line, row in enumerate(itertools.islice(reader, _SAMPLE_ROW_COUNT), header_index + 2):
-            if len(row) == len(header):
-                rows[line] = row
+            rows[line] = row
     except csv.Error as error:
         raise InvalidInputError(
             f"line {line + 1}: {error}; look for a quote that is not closed"
         ) from error
+    field_count = _detect_field_count(header, rows.values())
+    rows = {line: row for line, row in rows.items() if len(row) == field_count}
     numeric_indices = {
         name: index
         for name, index in column_indices.items()
@@ -74,11 +78,24 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         delimiter,
         header_index + 1,
         len(header),
+        field_count,
         column_indices,
         frozenset(numeric_indices),
         frozenset(list_columns),
         rows,
     )
+
+
+def _detect_field_count(header: list[str], rows: Collection[list[str]]) -> int:
+    """Return the most common width of the `rows` that differ from `header` only by empty fields."""
+    rows = [row for row in rows if "".join(row).strip()]
+    mismatch_counts = Counter(
+        len(row) for row in rows if "".join(row[len(header) :] + header[len(row) :]).strip()
+    )
+    row_counts = Counter(map(len, rows)) - mismatch_counts
+    # Several values beyond the header show a column without a name, which may be the first one.
+    candidates = [field_count for field_count in row_counts if mismatch_counts[field_count] <= 1]
+    return max([len(header), *candidates], key=lambda field_count: row_counts[field_count])
 
 
 def _split_line(line: str, delimiter: str) -> list[str]:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 
 from fedlabel.errors import InvalidInputError
@@ -12,7 +13,7 @@ from fedlabel.storage.tables.chunk import MalformedRow, TableChunk, join_short_c
 from fedlabel.storage.tables.csv_layout import CsvLayout, detect_layout
 from fedlabel.storage.tables.csv_quotes import QuoteChecker
 from fedlabel.storage.tables.numbers import parse_numbers
-from fedlabel.storage.tables.texts import TextColumnParser
+from fedlabel.storage.tables.texts import TextColumnParser, trim_texts
 
 _SAMPLE_BYTES = 1 << 20
 _BLOCK_BYTES = 4 << 20
@@ -26,6 +27,7 @@ class _RowCounter:
 
     def __init__(self, layout: CsvLayout) -> None:
         self._blank_characters = f'{layout.delimiter} \t"\x1a'
+        self.layout = layout
         self._next_line = layout.header_line + 1
         self._skipped_lines: list[int] = []
         self.malformed_rows: list[MalformedRow] = []
@@ -35,9 +37,16 @@ class _RowCounter:
             return "error"
         self._skipped_lines.append(row.number)
         if row.text.strip(self._blank_characters):
-            reason = f"has {row.actual_columns} fields, but the header has {row.expected_columns}"
-            self.malformed_rows.append(MalformedRow(row.number, reason))
+            self.reject_row(row.number, row.actual_columns)
         return "skip"
+
+    def reject_row(self, line_number: int, field_count: int) -> None:
+        layout = self.layout
+        if layout.field_count in (field_count, layout.header_field_count):
+            reason = f"has {field_count} fields, but the header has {layout.header_field_count}"
+        else:
+            reason = f"has {field_count} fields, but most rows have {layout.field_count}"
+        self.malformed_rows.append(MalformedRow(line_number, reason))
 
     def take_line_numbers(self, row_count: int) -> np.ndarray:
         lines = self._next_line + np.arange(row_count + len(self._skipped_lines) + 1)
@@ -48,7 +57,7 @@ class _RowCounter:
 
     def take_malformed_rows(self) -> list[MalformedRow]:
         rows, self.malformed_rows = self.malformed_rows, []
-        return rows
+        return sorted(rows)
 
 
 class CsvTable:
@@ -71,11 +80,14 @@ class CsvTable:
         """An empty last chunk reports the remaining malformed rows, or is the only one."""
         layout, counter = self._layout, _RowCounter(self._layout)
         number_format = layout.detect_number_format(numeric_names)
-        schema = pa.schema([(str(layout.column_indices[name]), pa.string()) for name in names])
+        indices = [layout.column_indices[name] for name in names]
+        indices += range(layout.header_field_count, layout.field_count)
+        schema = pa.schema([(str(index), pa.string()) for index in indices])
         parsers = {name: TextColumnParser(name) for name in names}
         quotes = QuoteChecker(layout, _BLOCK_BYTES)
 
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
+            trailing_columns, batch = batch.columns[len(names) :], batch.select(range(len(names)))
             texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
             numbers = []
             for joined, count in join_short_columns([texts.pop(name) for name in numeric_names]):
@@ -85,14 +97,16 @@ class CsvTable:
             columns.update(zip(numeric_names, numbers, strict=True))
             # Arrow has an offset of 4 bytes for each cell and column, and the file a delimiter.
             byte_count = batch.nbytes - (3 * row_count + 4) * len(names)
-            return _create_chunk(columns, row_count, counter)._replace(text_byte_count=byte_count)
+            chunk = _create_chunk(columns, trailing_columns, row_count, counter)
+            return chunk._replace(text_byte_count=byte_count)
 
         has_chunk = False
         with self._open_stream() as stream, self._open_stream() as lookahead:
             for _ in range(2):  # Arrow completes a block's last row from the next block.
                 _check_next_block(lookahead, layout.field_count, quotes)
             for index, batch in enumerate(_open_reader(stream, layout, schema, counter)):
-                for start in range(1 if index == 0 else 0, len(batch), max_row_count):
+                first_row = _count_parsed_header_rows(layout) if index == 0 else 0
+                for start in range(first_row, len(batch), max_row_count):
                     yield convert_batch(batch.slice(start, max_row_count))
                     has_chunk = True
                 _check_next_block(lookahead, layout.field_count, quotes)
@@ -112,16 +126,20 @@ def _check_next_block(stream: pa.NativeFile, field_count: int, quotes: QuoteChec
         )
 
 
+def _count_parsed_header_rows(layout: CsvLayout) -> int:
+    """The header is parsed as a row if it has a row's width: Arrow refuses a file with no rows."""
+    return int(layout.header_field_count == layout.field_count)
+
+
 def _open_reader(
     stream: pa.NativeFile, layout: CsvLayout, schema: pa.Schema, counter: _RowCounter
 ) -> pyarrow.csv.CSVStreamingReader:
     return pyarrow.csv.open_csv(
         stream,
-        # The header is parsed as a row, because Arrow refuses a file with no rows.
         pyarrow.csv.ReadOptions(
             use_threads=False,
             block_size=_BLOCK_BYTES,
-            skip_rows=layout.header_line - 1,
+            skip_rows=layout.header_line - _count_parsed_header_rows(layout),
             column_names=list(map(str, range(layout.field_count))),
         ),
         pyarrow.csv.ParseOptions(
@@ -134,12 +152,23 @@ def _open_reader(
     )
 
 
-def _create_chunk(columns: dict[str, pa.Array], row_count: int, counter: _RowCounter) -> TableChunk:
+def _create_chunk(
+    columns: dict[str, pa.Array],
+    trailing_columns: Sequence[pa.Array],
+    row_count: int,
+    counter: _RowCounter,
+) -> TableChunk:
+    """Drop empty rows, and reject those with a value in `trailing_columns`, beyond the header."""
+    line_numbers, is_too_wide = counter.take_line_numbers(row_count), np.zeros(row_count, bool)
+    for column in trailing_columns:
+        is_too_wide |= np.asarray(pc.not_equal(trim_texts(column), ""))
+    for line_number in line_numbers[is_too_wide].tolist():
+        counter.reject_row(line_number, counter.layout.field_count)
     has_value = np.full(row_count, any(not column.null_count for column in columns.values()))
     if not has_value.all():
         for column in columns.values():
             has_value |= np.asarray(column.is_valid())
-    if not has_value.all():
-        columns = {name: column.filter(has_value) for name, column in columns.items()}
-    line_numbers = counter.take_line_numbers(row_count)[has_value]
-    return TableChunk(columns, line_numbers, counter.take_malformed_rows())
+    is_kept = has_value & ~is_too_wide
+    if not is_kept.all():
+        columns = {name: column.filter(is_kept) for name, column in columns.items()}
+    return TableChunk(columns, line_numbers[is_kept], counter.take_malformed_rows())

@@ -24,7 +24,7 @@ from fedlabel.storage.tables.numbers import is_number
 from fedlabel.storage.tables.source import TableSource, open_table
 from fedlabel.storage.tables.texts import MAX_ID_BYTES, convert_to_texts
 
-_LABEL_STUDIO_PREFIX = "/data/local-files/?d="
+_LABEL_STUDIO_PREFIX = r"^(?:https?://[^?]+)?/data/local-files/\?d="
 _EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version", "expert"}
 
 
@@ -108,10 +108,11 @@ def read_labeled_frames(
 
 def _decode_label_studio_ids(batch: FrameBatch) -> FrameBatch:
     """Label Studio names a local file by a URL, with its path in the query."""
-    if pc.starts_with(batch.frame_ids, _LABEL_STUDIO_PREFIX).false_count:
+    if pc.match_substring_regex(batch.frame_ids, _LABEL_STUDIO_PREFIX).false_count:
         return batch
-    urls = batch.frame_ids.to_pylist()
-    paths = [unquote(url.removeprefix(_LABEL_STUDIO_PREFIX)) for url in urls]
+    queries = pc.replace_substring_regex(batch.frame_ids, _LABEL_STUDIO_PREFIX, "").to_pylist()
+    # On Windows the path has backslashes, but the id of an image never does.
+    paths = [unquote(query).replace("\\", "/") for query in queries]
     return replace(batch, frame_ids=pa.array(paths))
 
 

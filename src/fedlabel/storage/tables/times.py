@@ -18,8 +18,10 @@ from fedlabel.storage.tables.validation import RowErrors
 
 _YEAR_LAST_DATE = (
     r"(?:^|[^\d:./+-])(?P<first>\d{1,2}) ?(?P<separator>[ ./-]) ?(?P<second>\d{1,2})"
-    r" ?[ ./-] ?(?:\d{4}|\d{2})(?:$|[^\d:])"
+    r" ?[ ./-] ?(?P<year>\d{4}|\d{2})(?:$|[^\d:])"
 )
+_MIN_RECENT_YEAR = 21
+"""Of two digits. An earlier year of capture suggests that the digits are not a year."""
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MAX_UNIX_SECONDS = 1e11
 _UNIX_SECONDS_RANGE = (631_152_000, 4_102_444_800)  # The years 1990 to 2099.
@@ -70,7 +72,13 @@ class TimeParser:
         if self._is_day_first is None:
             self._is_day_first = _detect_day_first(texts, dates, row_numbers)
         for index in np.flatnonzero(np.asarray(pc.and_(numbers.is_null(), texts.is_valid()))):
-            times[index] = self._parse_text(texts[index].as_py(), dates[index].as_py())
+            text, date = texts[index].as_py(), dates[index].as_py()
+            if date and self._is_day_first and _may_start_with_year(date):
+                raise InvalidInputError(
+                    f"row {row_numbers[index]}: captured_at {text[:60]!r} is ambiguous, because "
+                    "the day or the year may come first; write dates as YYYY-MM-DD"
+                )
+            times[index] = self._parse_text(text, date)
         return times
 
     def _parse_text(self, text: str, year_last_date: dict[str, str] | None) -> float:
@@ -116,6 +124,14 @@ def _detect_day_first(texts: pa.Array, dates: pa.Array, row_numbers: np.ndarray)
     )
 
 
+def _may_start_with_year(date: dict[str, str]) -> bool:
+    """Hyphens are usual in both YY-MM-DD and DD-MM-YY. Other separators favor the year last."""
+    first, month, last = (int(date[name]) for name in ("first", "second", "year"))
+    if first == last or not (10 <= first <= 31 and 1 <= month <= 12 and 1 <= last <= 31):
+        return False
+    return date["separator"] == "-" or last < _MIN_RECENT_YEAR <= first
+
+
 def _convert_timestamps(column: pa.Array, time_zone: str | None) -> np.ndarray:
     microseconds = column.cast(pa.timestamp("us", time_zone), safe=False).cast(pa.int64())
     return np.asarray(microseconds, np.float64) / 1e6
@@ -146,7 +162,7 @@ def _convert_numbers(values: np.ndarray) -> np.ndarray:
 
 def _reject_two_digit_years(values: np.ndarray) -> None:
     """YYMMDD is also DDMMYY, or an unset clock. YYMMDDHHMM is also a Unix time after 2036."""
-    for digit_count, first_year in ((6, 10), (10, 21)):
+    for digit_count, first_year in ((6, 10), (10, _MIN_RECENT_YEAR)):
         numbers = values[_is_within(values / 10 ** (digit_count - 2), first_year, 100)]
         dates = _convert_compact(2e13 + numbers * 10 ** (12 - digit_count))
         if 2 * np.isfinite(dates).sum() > np.isfinite(values).sum():
