@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
@@ -144,6 +145,45 @@ async def test_override_waits_for_members_that_start_later(members):
     members.wait_for_log(0, "rebuild the cluster")
     await members.assert_replicated("acknowledged")
     assert not override_path.exists()
+
+
+def find_log_frame(path, text):
+    """Return the start and end offsets of the write-ahead log frame that contains `text`."""
+    content, start, end = path.read_bytes(), 0, 0
+    while end <= content.index(text):
+        header = int.from_bytes(content[end : end + 8], "little")
+        start, end = end, end + 8 + header % 2**56 + (header >> 56 & 7)
+    return start, end
+
+
+@pytest.mark.parametrize("only_copy", ["log", "database"])
+async def test_a_rebuild_keeps_the_last_write_before_a_crash(members, only_copy):
+    """etcd syncs an entry, its commit index and the database at three different times."""
+    await members.write_key("earlier")
+    await members.assert_replicated("earlier")
+    database_path = get_etcd_directory(members.configs[0]) / "member/snap/db"
+    wait_until(lambda: b"earlier" in database_path.read_bytes())
+    members.copy_disk(0)
+    await members.write_key("acknowledged")
+    await members.assert_replicated("acknowledged")
+    await members.call_member(0, "/v3/maintenance/defragment", {})  # Commits the database.
+    members.kill(0, 1, 2)
+    members.erase_disk(1)
+    members.erase_disk(2)
+    directory = members.configs[0].data_directory
+    (log_path,) = directory.glob("etcd/member/wal/*.wal")
+    start, end = find_log_frame(log_path, b"acknowledged")
+    os.truncate(log_path, end if only_copy == "log" else start)
+    if only_copy == "log":
+        shutil.copy(directory.with_name("copy") / "etcd/member/snap/db", database_path)
+    (directory / OVERRIDE_FILE_NAME).touch()
+    members.start(0, 1, 2, wait=False)
+    await members.assert_replicated("acknowledged")
+    await members.write_key("later")
+    members.kill(0, 1, 2)
+    members.start(0, 1, 2)
+    for key in ("earlier", "acknowledged", "later"):
+        await members.assert_replicated(key)
 
 
 @pytest.fixture

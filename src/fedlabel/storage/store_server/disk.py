@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from fedlabel.storage.node.files import sync_directory
-from fedlabel.storage.store_server.wal import LogPosition, read_log_position
+from fedlabel.storage.store_server.wal import LogPosition, commit_log, read_log_position
 
 
 class MemberDisk:
@@ -41,7 +41,9 @@ class MemberDisk:
         self._rename_directory(self._directory, "unreadable")
         self.finish_replacement()
 
-    def save_copy(self) -> None:
+    def prepare_rebuild(self, position: LogPosition) -> None:
+        """Save a copy, since `--force-new-cluster` can corrupt the log, and commit the log."""
+
         def copy_durably(source: str, target: str) -> None:
             with Path(shutil.copy(source, target)).open("rb") as file:
                 os.fsync(file.fileno())
@@ -51,6 +53,7 @@ class MemberDisk:
         for directory, _, _ in os.walk(path):
             sync_directory(Path(directory))
         self._rename_directory(path, "previous")
+        commit_log(self._directory, position)
 
     def list_previous_copies(self) -> list[Path]:
         return list(self._directory.parent.glob("etcd-previous-*"))

@@ -124,9 +124,8 @@ class _Supervisor:
         assert self._status is not None
         if self._status.position is None:
             self._disk.prepare_bootstrap()
-        if action is Action.FORCE_NEW_CLUSTER:
-            # The flag truncates the log, and before etcd 3.5.36 it can also corrupt it.
-            await asyncio.to_thread(self._disk.save_copy)
+        elif action is Action.FORCE_NEW_CLUSTER:
+            await asyncio.to_thread(self._disk.prepare_rebuild, self._status.position)
         self._status = msgspec.structs.replace(self._status, is_voting=True)
         return {"force-new-cluster": "true"} if action is Action.FORCE_NEW_CLUSTER else {}
 
