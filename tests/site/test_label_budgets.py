@@ -315,21 +315,22 @@ async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
     assert (await audit_site(site.store, [derive_masking_key("a")])).violations == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-19: the batch closes early")
-async def test_batch_does_not_close_without_a_pick_that_was_imported_during_its_round():
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_batch_does_not_close_without_a_pick_that_was_imported_during_its_round(is_late):
     alliance = create_alliance(is_scheduled=True)
     await alliance.run_next_round()
     site = alliance.sites["a"]
     abandoned = await site.queue.claim("absent")
-    await alliance.finish_queues()
-    version = site.participant.log.state.public.lineage.version
+    labeled = (await alliance.finish_queues())["a"]
+    if not is_late:
+        await site.queue.import_labels([(abandoned.frame, 0)])
     alliance.cut_off("a", BarrierQuery)
     task = await alliance.start_blocked_round()
     await site.queue.import_labels([(abandoned.frame, 0)])
     alliance.intercept = None
-    await task
-    is_published = site.participant.log.state.public.lineage.version > version
-    assert not is_published or get_trained_answer(site, abandoned.frame.unit)
+    assert (await task).model_version == (None if is_late else 2)
+    await run_until_version(alliance, 2)
+    assert_full_budgets(alliance, site, [*labeled, abandoned], await read_site_records(site))
 
 
 async def test_erased_label_records_a_version_that_is_published_afterwards():

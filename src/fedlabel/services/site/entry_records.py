@@ -116,7 +116,13 @@ class RecordBuilder:
         if not isinstance(query, BarrierQuery):
             return await self.pool_reader.compute_sum(state, query)
         wait, noise = await self.read_or_draw_wait(state), self._identity.noise
-        progress = await read_progress(self._store, state.public, self._identity.name, query)
+        progress = await read_progress(
+            self._store,
+            state.public,
+            self._identity.name,
+            query,
+            import_revision=state.import_revision,
+        )
         vector = query.compute_vector(progress, wait, noise)
         return ExactSum(vector, Contribution(wait_slot_count=wait, is_finished=not vector.any()))
 

@@ -41,6 +41,7 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.cancellation import record_failed_import
 from fedlabel.services.site.corrections import Correction, apply_correction
 from fedlabel.services.site.frame_lookup import backfill_frame_index
+from fedlabel.services.site.progress import PICK_IMPORT_KEY
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.worker.frame_registry import (
@@ -159,9 +160,8 @@ class LabelImporter:
                 for pick_id, pick in picks.items():
                     key = f"{_PICK_PREFIX}{import_id}/{pick_id}"
                     await self._write_fenced(lock, {key: codec.encode(pick)})
-                await self._commit_import(
-                    import_id, lock, writes if picks else {**writes, **_RELEASE_WRITES}
-                )
+                writes |= {PICK_IMPORT_KEY: b""} if picks else _RELEASE_WRITES
+                await self._commit_import(import_id, lock, writes)
                 if picks:
                     await self._complete_import(import_id, lock)
             except (ConflictError, StaleLookupError):

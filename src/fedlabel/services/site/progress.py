@@ -46,6 +46,8 @@ from fedlabel.storage.store.interface import Store, format_descending_key, itera
 
 WAIT_KEY = "labeling/idle_slots"
 """Without it, the site has no wait to serve."""
+PICK_IMPORT_KEY = "labeling/last_pick_import"
+"""Its revision is the commit of the last import that answered an open pick."""
 _DURATION_PREFIX = "labeling/answer_times/"
 """The `_AnswerTime` of recent picks, latest first."""
 _RECENT_ANSWER_COUNT = 63
@@ -284,13 +286,18 @@ async def read_progress(
     site_name: str,
     test: BarrierQuery,
     reads_attendance: bool = True,
+    import_revision: int = 0,
 ) -> QueueProgress:
+    """A pick counts as open if its import committed at or after a positive `import_revision`."""
     batch = public.batch
     # A claim moves a pick from the first prefix to the second, so this order misses none.
     open_count = await store.count_keys(QUEUE_PREFIX)
     claims = await read_assignments(store, await list_indexed_ids(store, CLAIM_PREFIX))
     # Release 0.2.0 closed batches with open claims.
     open_count += sum((claim.round_index or 0) >= batch.first_round_index for claim in claims)
+    # An import removes picks after its commit, so this read must follow those of the queue.
+    if import_revision and (pick_import := await store.get(PICK_IMPORT_KEY)):
+        open_count += pick_import.revision >= import_revision
     wait, answers = await _read_wait(store)
     if wait is None:
         return QueueProgress(open_count, math.inf)
