@@ -5,7 +5,10 @@ import signal
 import pytest
 
 from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.services.site.erasure import redact_frames
+from fedlabel.errors import ConflictError
+from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import update_assignments
+from fedlabel.services.site.erasure import _create_tombstone, redact_frames
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.interface import iterate_items
 from tests.support.cluster import wait_until
@@ -62,6 +65,31 @@ async def test_open_round_stores_no_redacted_pick_again():
     await site.participant.follow_log()
     async for item in iterate_items(site.store, ""):
         assert frame.features.tobytes() not in item.value
+
+
+async def test_queue_sends_no_erased_frame_to_the_store(monkeypatch):
+    """etcd also logs a transaction whose comparison fails."""
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    site, commit, sent_values = alliance.sites["a"], alliance.sites["a"].store.commit, []
+    claim = await site.queue.claim("first")
+    assignments, _ = await site.queue.list_assignments()
+    assignment_ids = [item.assignment_id for item in assignments]
+    await update_assignments(site.store, assignment_ids, _create_tombstone)
+    await SiteServices.release_frames(site)
+
+    async def record_commit(expected, writes):
+        sent_values.extend(filter(None, writes.values()))
+        return await commit(expected, writes)
+
+    monkeypatch.setattr(site.store, "commit", record_commit)
+    assert await site.queue.claim("second") is None
+    with pytest.raises(ConflictError, match="erased"):
+        await site.queue.save_label(claim.assignment_id, "first", 0)
+    assert len(assignments) > 1
+    assert not [
+        item for item in assignments if item.frame.features.tobytes() in b"".join(sent_values)
+    ]
 
 
 def test_erasure_ends_while_a_round_waits_for_another_site(stopped_cluster, tmp_path):

@@ -54,6 +54,11 @@ class LabelingQueue:
         self._claiming_keys: set[str] = set()
         self._idle_experts: set[str] = set()
 
+    async def release_frames(self) -> None:
+        """Drop the cached records. etcd also logs a transaction whose comparison fails."""
+        async with self._window_lock:
+            self._window, self._claimed_items = [], {}
+
     async def claim(
         self, expert: str, now: float | None = None, is_unattended: bool = False
     ) -> Assignment | None:
@@ -112,6 +117,7 @@ class LabelingQueue:
         new = replace_fields(old, state="claimed", expert=expert, claimed_at=now)
         expected = {CLAIM_PREFIX + expert: ABSENT, **WRITE_GUARDS, item.key: item.revision}
         self._claiming_keys.add(item.key)
+        claimed_items = self._claimed_items  # `release_frames` may replace it during the commit.
         try:
             revision = await self._store.commit(expected, create_writes(old, new))
         finally:
@@ -119,7 +125,7 @@ class LabelingQueue:
         if revision is None:
             self._window = []  # Another replica has probably taken more of its entries.
             return None
-        self._claimed_items[expert] = Item(item.key, codec.encode(new), revision)
+        claimed_items[expert] = Item(item.key, codec.encode(new), revision)
         return new
 
     async def save_label(

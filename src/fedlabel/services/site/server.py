@@ -138,7 +138,7 @@ async def _serve_site(
         tasks.create_task(services.pool.run_maintenance(store.verify_watermarks))
         tasks.create_task(services.queue.importer.run_recovery())
         tasks.create_task(services.monitor.run_refreshes())
-        tasks.create_task(services.eraser.run_erasures(services.participant.release_frames))
+        tasks.create_task(services.eraser.run_erasures(services.release_frames))
         tasks.create_task(prefetcher.run_passes())
         publish_labels = services.participant.publish_deferred_labels
         tasks.create_task(

@@ -56,6 +56,11 @@ class SiteServices:
                 "replica on a running worker"
             )
 
+    async def release_frames(self) -> None:
+        """Drop every cached frame that this replica could send to the store again."""
+        await self.participant.release_frames()
+        await self.queue.release_frames()
+
     async def list_model_classes(self) -> tuple[str, ...]:
         """A site that has left may lack the federation file with its last version's classes."""
         logged = (await self.participant.log.refresh()).public.federation
