@@ -85,7 +85,7 @@ def create_member(name, **settings):
     return Member(name, derive_masking_key(name).public_key, **FAST_TEAM | settings)
 
 
-def create_alliance(members=None, frame_count=1500, is_scheduled=False, **settings):
+def create_alliance(members=None, frame_count=1500, is_scheduled=False, seed=0, **settings):
     federation = Federation(
         classes=("normal", "defect"),
         feature_count=FEATURE_COUNT,
@@ -93,7 +93,7 @@ def create_alliance(members=None, frame_count=1500, is_scheduled=False, **settin
         timing=TimingSettings(manual_rounds=True, pool_reply_seconds=0, step_reply_seconds=0),
         **settings,
     )
-    alliance = InterceptedAlliance(federation, MIDNIGHT)
+    alliance = InterceptedAlliance(federation, MIDNIGHT, seed)
     alliance.is_scheduled = is_scheduled
     for index, site in enumerate(alliance.sites.values()):
         upload_frames(site, frame_count, seed=index)

@@ -25,6 +25,8 @@ SHARE_RANGE = (0.0012, 0.02)
 FULL_PRECISION_PICKS = 12
 """A group with fewer picks pays less for its threshold, since its units wait more rounds."""
 SIGNIFICANCE = 3.0
+DETECTION_SIGNIFICANCE = 5.0
+"""For telling a pool from an empty one, which is tested in every round until the first picks."""
 RESERVE_SHARE = 0.2
 """A unit with less of its tail budget gets a lower weight, so it can always pay for being counted.
 """
@@ -104,6 +106,26 @@ def compute_probabilities(
     return np.asarray(np.minimum(_compute_availability(remaining_rho, settings) * total, 1))
 
 
+def _estimate_group_size(counts: np.ndarray, stds: np.ndarray) -> tuple[float, float]:
+    """Return a lower bound on a group's units, exact at threshold 0, and its standard deviation."""
+    weights = (OFFSETS <= 0) / stds**2
+    return float(np.average(counts, weights=weights)), float(weights.sum() ** -0.5)
+
+
+def _decode_sum(
+    groups: Groups, settings: LearnerSettings, total: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the counts and their standard deviations, by group and offset."""
+    amplitudes = _get_amplitudes(groups, settings)
+    return total.reshape(amplitudes.shape) / amplitudes, settings.noise_std / amplitudes
+
+
+def has_units(groups: Groups, settings: LearnerSettings, total: np.ndarray) -> bool:
+    """Return whether noise alone cannot explain `total`."""
+    sizes = map(_estimate_group_size, *_decode_sum(groups, settings, total))
+    return any(size > DETECTION_SIGNIFICANCE * std for size, std in sizes)
+
+
 def _find_threshold(
     center: float, counts: np.ndarray, stds: np.ndarray, target_count: float
 ) -> tuple[float, float]:
@@ -116,7 +138,7 @@ def _find_threshold(
         if center > 0:
             return max(center + OFFSETS[1], 0.0), 0.0
         # Scores are not negative, so this is the whole group.
-        return 0.0, max(float(np.average(counts, weights=(OFFSETS <= 0) / stds**2)), 0.0)
+        return 0.0, max(_estimate_group_size(counts, stds)[0], 0.0)
     index = int(np.flatnonzero(is_reached)[-1])
     if index == len(grid) - 1:
         return grid[index], counts[index]
@@ -132,8 +154,8 @@ def apply_sum(
     groups: Groups, settings: LearnerSettings, total: np.ndarray, target_counts: np.ndarray
 ) -> Groups:
     """Set the thresholds for `target_counts`. Group 0 makes up for what the others lack."""
-    amplitudes, targets = _get_amplitudes(groups, settings), target_counts.astype(np.float64)
-    counts, stds = total.reshape(amplitudes.shape) / amplitudes, settings.noise_std / amplitudes
+    counts, stds = _decode_sum(groups, settings, total)
+    targets = target_counts.astype(np.float64)
     thresholds, widths = np.zeros((2, len(targets)))
     for index in reversed(range(len(targets))):
         thresholds[index], widths[index] = _find_threshold(

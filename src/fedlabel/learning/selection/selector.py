@@ -41,8 +41,8 @@ MIN_COUNT_SHARE = 0.6
 """While a class is being learned, a release shrinks this far if that raises the class limit."""
 LABEL_RATE_RANGE = (12, 30)
 """A young component is being learned at half the rate that the low limit allows, within these."""
-MIN_FIRST_UNIT_COUNT = 60
-"""Five times the noise of a calibration. Until one finds more units, the pool counts as empty."""
+MIN_REMAINING_UNIT_COUNT = 60
+"""Five times the noise of a calibration. A pool with fewer units counts as used up."""
 _RAMP_START_SHARE = 0.3
 
 
@@ -63,6 +63,8 @@ class Selection(msgspec.Struct, frozen=True):
     calibration_count: int = 0
     """The number of calibrations in that round."""
     strategy_id: int = 0
+    has_units: bool = False
+    """Whether a calibration has told the pool from an empty one."""
 
 
 class Selector:
@@ -176,9 +178,11 @@ class Selector:
         groups = calibration.resize_groups(selection.groups, len(targets))
         is_repeated = selection.round_index == context.round_index
         earlier_counts = np.maximum(groups.uncounted_counts - is_repeated * groups.pick_counts, 0)
+        has_units = selection.has_units or calibration.has_units(groups, self._settings, total)
         groups = calibration.apply_sum(groups, self._settings, total, targets)
         selection = replace(
             selection,
+            has_units=has_units,
             components=model.components,
             groups=replace(groups, uncounted_counts=earlier_counts + groups.pick_counts),
             class_limit=class_limit,
@@ -193,8 +197,7 @@ class Selector:
         """A calibration counts only the units near its thresholds, and a fit counts all."""
         selection, sample = read_section(state, Selection), read_section(state, TailSample)
         count = min(float(selection.groups.pick_counts.sum()), context.pick_limits.max_count)
-        unit_count = np.sum(selection.groups.pick_counts / (selection.groups.rates + 1e-9))
-        if unit_count < MIN_FIRST_UNIT_COUNT and not (context.assigned_estimate or has_fit):
+        if not (selection.has_units or context.assigned_estimate or has_fit):
             return None
         return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))
 
@@ -239,7 +242,7 @@ def is_pool_used_up(state: LearnerState) -> bool:
         return False
     groups = read_section(state, Selection).groups
     takes_all_units = groups.thresholds[:1].tolist() == [0]
-    return takes_all_units and bool(groups.pick_counts.sum() < MIN_FIRST_UNIT_COUNT)
+    return takes_all_units and bool(groups.pick_counts.sum() < MIN_REMAINING_UNIT_COUNT)
 
 
 def has_counted_admission(state: LearnerState, admission_round_index: int) -> bool:
