@@ -54,6 +54,19 @@ def test_older_backup_does_not_restore_an_erased_group(running_cluster, tmp_path
     assert site.client.upload_frames(site.write_frames(1, group_seed=0))["duplicate_count"] == 1
 
 
+def test_deleted_lists_of_erased_groups_are_written_again(running_cluster, tmp_path):
+    site = OperatedSite(running_cluster, "site_0", tmp_path)
+    site.client.upload_frames(site.write_frames(5, row_count=10))
+    site.run_command("frames", "erase", "--group-id", "5-0", "--timeout-seconds", 200)
+    paths = list((running_cluster.directory / site.name).glob("nodes/*/erased-units.bin"))
+    expected = [path.read_bytes() for path in paths]
+    assert len(paths) == 4
+    for path in paths:
+        path.unlink()
+    wait_until(lambda: all(path.exists() for path in paths))
+    assert [path.read_bytes() for path in paths] == expected
+
+
 async def test_open_round_stores_no_redacted_pick_again():
     alliance = create_alliance()
     site = alliance.sites["a"]

@@ -6,6 +6,7 @@ of any node. It needs each of them to finish, and so the first site server alone
 
 import asyncio
 import functools
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import Any, Literal, NoReturn
@@ -41,6 +42,8 @@ from fedlabel.storage.store.log_redaction import redact_log
 from fedlabel.storage.store.purge import purge_history
 
 _POLL_SECONDS = 2.0
+_EXCHANGE_SECONDS = 15.0
+"""A new node, or one that has lost its list of erased units, gets it within this time."""
 
 ErasureStage = Literal["workers", "servers", "store", "done"]
 
@@ -112,6 +115,7 @@ class Eraser:
         self._store = store
         self._pool = pool
         self._exchanged_marker: Item | None = None
+        self._next_exchange_time = 0.0
 
     async def start_erasure(self, unit: int, operator: str, now: float) -> Erasure:
         """Durably start erasing `unit`, unless that is under way."""
@@ -150,7 +154,10 @@ class Eraser:
         await run_periodically("an erasure", advance, _POLL_SECONDS)
 
     async def _advance_erasures(self, release_frames: Callable[[], Awaitable[None]]) -> None:
-        if (marker := await self._store.get(LAST_ERASURE_KEY)) != self._exchanged_marker:
+        marker = await self._store.get(LAST_ERASURE_KEY)
+        is_due = marker is not None and time.monotonic() >= self._next_exchange_time
+        if is_due or marker != self._exchanged_marker:
+            self._next_exchange_time = time.monotonic() + _EXCHANGE_SECONDS
             _, errors = await self._pool.exchange_units()
             self._exchanged_marker = None if errors else marker
         stages: dict[ErasureStage, list[Erasure]] = {}
