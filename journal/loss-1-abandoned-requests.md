@@ -18,11 +18,16 @@ synchronized clocks. Sequence numbers of each client do not order two clients.
 
 **Cost.** One more store read for each write, one store write for a request that changes nothing, such as an
 empty claim, and one more round trip after another client's write. An `import --replace` sends its file again
-if a label is changed before it gets the import lock.
+if a label that it would change is written before its commit, and loses the work that it has staged.
 
-**Limits.** Once an import has its lock, only the connection and the account are checked. A plain request whose
-closure is hidden, and that is delayed before the server reads it, looks like a new one.
+**Imports.** At first, an import's revision was compared only until it had its lock, so it still applied over a
+correction that was acknowledged before it staged that record. The answers that it would overwrite are now
+compared at its commit too, and it is rolled back on a conflict. Without a revision header, they are compared with
+the revision at which the request arrived. Other rows cannot undo a write, so they no longer cause a resend.
+
+**Limits.** A plain request whose closure is hidden, and that is delayed before the server reads it, looks like a
+new one. A running import still corrects an expert's first answer to one of its picks, which stays in the history.
 
 **Test.** `tests/web/test_write_order.py`: delayed copies, retries after a lost reply, and a resumed server.
-`tests/lifecycle/test_known_issues.py` shows the late import, as an expected failure. No further fix was
-tried. The late plain request has no test, because no server could tell it from a new one.
+`tests/lifecycle/test_import_fencing.py` has the import that holds its lock.
+The late plain request has no test, because no server could tell it from a new one.

@@ -44,6 +44,8 @@ from fedlabel.services.site.frame_lookup import backfill_frame_index
 from fedlabel.services.site.progress import PICK_IMPORT_KEY
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.endpoints import WritePolicy
+from fedlabel.services.web.fencing import OvertakenRequestError
+from fedlabel.services.web.problems import StaleRevisionError
 from fedlabel.services.worker.frame_registry import (
     PENDING_INDEX_KEY,
     VERSION_KEY,
@@ -164,7 +166,7 @@ class LabelImporter:
                 await self._commit_import(import_id, lock, writes)
                 if picks:
                     await self._complete_import(import_id, lock)
-            except (ConflictError, StaleLookupError):
+            except (ConflictError, StaleLookupError, StaleRevisionError, OvertakenRequestError):
                 with contextlib.suppress(UnavailableError):
                     await self._recover_import(lock)
                 raise

@@ -56,7 +56,7 @@ class WritePolicy(NamedTuple):
     commit_pattern: str = ""
     """That transaction writes a key that matches this `fnmatch` pattern."""
     lock_key: str = ""
-    """A lock that orders long requests. The client's revision is compared when it is acquired."""
+    """A lock that orders long requests. The fence is also checked when it is acquired."""
 
     def is_commit_point(self, keys: Iterable[str]) -> bool:
         return not self.commit_pattern or bool(fnmatch.filter(keys, self.commit_pattern))

@@ -33,6 +33,11 @@ _MAX_OVERTAKEN_SECONDS = 1.0
 Writes = Mapping[str, bytes | None]
 
 
+class OvertakenRequestError(UnavailableError):
+    def __init__(self) -> None:
+        super().__init__("a later request was committed while this one waited; retry")
+
+
 class WriteRequest(NamedTuple):
     account: Account
     scope: str
@@ -59,7 +64,7 @@ class RequestFence:
         self._scope_key = _SCOPE_PREFIX + request.scope
         self._applied_key = _APPLIED_PREFIX + request.scope
         self._scope_writes = {self._scope_key: b""}
-        self._required_revision = request.revision
+        self._start_revision = ABSENT
         self._applied_ids: list[str] = []
         self._conditions: dict[str, int] = {}
         self._resources: set[str] | None = None
@@ -71,11 +76,12 @@ class RequestFence:
         self._scope_writes[f"{_RESOURCE_PREFIX}{scope}/{resource}"] = b""
 
     def limit_conflicts(self, resources: Collection[str]) -> None:
-        """Let this long request tolerate writes to other resources since its start.
+        """Make this long request fail only if one of `resources` was written since its start.
 
         Every request that writes in its scope must call `include_scope`.
         """
-        self._resources = {ALL_RESOURCES, *resources}
+        self._resources = {ALL_RESOURCES, *resources} if resources else set()
+        self.revision = self._start_revision  # Earlier checks may have covered other resources.
 
     def require_revision(self, key: str, revision: int) -> None:
         """Make this request fail unless `key` still has `revision` at its commit."""
@@ -85,7 +91,11 @@ class RequestFence:
         """Raise `StaleRevisionError` if the scope does not have the client's revision."""
         scope, applied = await self._store.get_many([self._scope_key, self._applied_key])
         self.revision = scope.revision if scope else ABSENT
-        if await self._has_conflict():
+        if self._resources is not None:
+            await self._check_resources(self._resources)
+        elif self._request.revision in (None, self.revision):
+            self._start_revision = self.revision
+        else:
             raise StaleRevisionError(self.revision)
         self._applied_ids = codec.decode(applied.value, list[str]) if applied else []
         self.is_repeat = self._request.request_id in self._applied_ids
@@ -107,14 +117,14 @@ class RequestFence:
                 raise UnavailableError("the client closed the connection before the commit")
             comparisons = {self._scope_key: self.revision, ACCOUNTS_KEY: accounts_revision}
             comparisons |= self._conditions
-            fenced_writes = {**writes, **self._scope_writes}
+            fenced_writes = {**writes, **(self._scope_writes if is_commit_point else {})}
             if is_commit_point and request_id and not self.is_repeat:
                 applied_ids = [*self._applied_ids, request_id][-_MAX_APPLIED_COUNT:]
                 fenced_writes[self._applied_key] = codec.encode(applied_ids)
             self.is_commit_sent = is_commit_point
             if revision := await store.commit({**expected, **comparisons}, fenced_writes):
-                self.revision, self._is_committed = revision, is_commit_point
-                self._required_revision = None
+                if is_commit_point:
+                    self.revision, self._is_committed = revision, True
                 return revision
             self.is_commit_sent = False
             await self._check_conditions()
@@ -130,17 +140,15 @@ class RequestFence:
             if (item := await self._store.get(key)) is None or item.revision != revision:
                 raise UnavailableError(f"{key} has changed during the request; retry")
 
-    async def _has_conflict(self) -> bool:
-        if self._required_revision is None or self._required_revision == self.revision:
-            return False
-        if self._resources is None:
-            return True
+    async def _check_resources(self, resources: Collection[str]) -> None:
+        if not resources or self.revision == self._start_revision:
+            return
         prefix = f"{_RESOURCE_PREFIX}{self._request.scope}/"
         async for item in iterate_items(self._store, prefix):
-            is_later = item.revision > self._required_revision
-            if is_later and item.key.removeprefix(prefix) in self._resources:
-                return True
-        return False
+            if item.revision > self._start_revision and item.key.removeprefix(prefix) in resources:
+                if self._request.revision is None:
+                    raise OvertakenRequestError
+                raise StaleRevisionError(self.revision)
 
     async def supersede_requests(self) -> None:
         """An acknowledgement supersedes earlier requests even if it needed no change."""
@@ -149,7 +157,7 @@ class RequestFence:
     def _check_overtaken_request(self) -> None:
         is_old = time.monotonic() - self._start_time > _MAX_OVERTAKEN_SECONDS
         if self.is_repeat or (is_old and not self._request.policy.lock_key):
-            raise UnavailableError("a later request was committed while this one waited; retry")
+            raise OvertakenRequestError
 
 
 _current_fence = contextvars.ContextVar[RequestFence]("current_fence")

@@ -109,11 +109,14 @@ class ImportApi(SiteApi):
         ]
         fence = get_request_fence()
         fence.include_scope("labels", ALL_RESOURCES)
-        fence.limit_conflicts(rows_by_id)
         if fence.is_repeat:
             changed = []  # These answers are newer than the attempt that imported the file.
         if changed and not replace:
             raise ConflictError(_describe_conflicts(changed, classes))
+        # The other rows overwrite no answer, so they cannot undo a later write.
+        overwritten = [row[0] for row in changed]
+        overwritten += [item for item in stored if replace and item.state in UNANSWERED_STATES]
+        fence.limit_conflicts([item.assignment_id for item in overwritten])
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         if not confirm:
