@@ -12,6 +12,7 @@ from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.learning.settings import get_learner
+from fedlabel.services.site import progress
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
 from fedlabel.services.site.api.queue import CancellationRequest, QueueApi
 from fedlabel.services.site.assignments import (
@@ -110,12 +111,15 @@ async def test_corrections_with_4096_features_are_imported_and_published():
     assert [(item.label, item.first_model_version) for item in stored] == [(2, 1)] * len(units)
 
 
-async def cancel_through_api(alliance, site):
+async def cancel_through_api(alliance, site, expected_weight):
     services = SimpleNamespace(
         store=site.store, participant=site.participant, clock=lambda: alliance.time
     )
     body = CancellationRequest(site.participant.log.state.public.batch.first_round_index)
-    return (await QueueApi(services).cancel_picks(body)).pick_count
+    preview = await QueueApi(services).preview_cancellation()
+    assert await QueueApi(services).cancel_picks(body) == preview
+    assert preview.label_weight == expected_weight
+    return preview.pick_count
 
 
 async def read_norm_limits(alliance, site):
@@ -135,7 +139,7 @@ async def test_cancellation_at_a_finished_site_costs_no_budget():
     labeled = (await alliance.finish_queues("ac"))["a"]
     await run_until_late(alliance)
     labeled += (await alliance.finish_queues("a"))["a"]
-    assert await cancel_through_api(alliance, site) == 0
+    assert await cancel_through_api(alliance, site, 1) == 0
     await run_until_version(alliance, 2)
     assert_full_budgets(alliance, site, labeled, await read_site_records(site))
 
@@ -162,17 +166,45 @@ async def test_cancelling_abandoned_frames_leaves_a_budget_that_ignores_the_batc
     labeled = (await alliance.finish_queues())["a"]
     await run_until_late(alliance)
     labeled += (await alliance.finish_queues())["a"]
-    assert await cancel_through_api(alliance, site) == frame_count
-    assert await cancel_through_api(alliance, site) == 0
+    expected = 1 / (3 * frame_count + 1)
+    assert await cancel_through_api(alliance, site, expected) == frame_count
+    assert await cancel_through_api(alliance, site, expected) == 0
     await run_until_version(alliance, 2)
     await site.queue.import_labels([(claims[0].frame, 1)])
     await run_until_version(alliance, 3)
-    limits, expected = await read_norm_limits(alliance, site), 1 / (3 * frame_count + 1)
+    limits = await read_norm_limits(alliance, site)
     assert len(labeled) > 10
     assert [limits[item.frame.unit] for item in labeled] == pytest.approx([expected] * len(labeled))
     assert limits[claims[0].frame.unit] == pytest.approx(expected / 2)
     trained_units = list_trained_units(await read_site_records(site))
     assert trained_units >= {item.frame.unit for item in [*labeled, claims[0]]}
+
+
+@pytest.mark.parametrize("is_understaffed", [False, True])
+async def test_cancellation_after_the_wait_needs_neither_deadline_nor_attendance(is_understaffed):
+    alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    await site.queue.claim("absent")
+    deadline = alliance.driver.log.state.batch.deadline
+    await alliance.set_time(deadline if is_understaffed else deadline - 60)
+    labeled = (await alliance.finish_queues())["a"]
+    with mock.patch.object(progress, "is_understaffed", return_value=is_understaffed):
+        assert await cancel_through_api(alliance, site, 0.25) == 1
+    await alliance.set_time(deadline)
+    await run_until_version(alliance, 2)
+    limits = await read_norm_limits(alliance, site)
+    assert [limits[item.frame.unit] for item in labeled] == pytest.approx([0.25] * len(labeled))
+
+
+async def test_delayed_cancellation_keeps_the_wait_of_a_later_release():
+    alliance, site, _ = await create_labeled_batch(is_scheduled=True)
+    stale_state = alliance.driver.log.state
+    assert (await alliance.run_next_round()).releases_picks
+    assert await cancel_unanswered_picks(site.store, stale_state) == 0
+    await label_queue(site)
+    await alliance.finish_queues("bc")
+    assert (await alliance.run_next_round()).model_version is None
 
 
 @pytest.mark.parametrize("is_tested", [False, True])
@@ -184,7 +216,7 @@ async def test_cancellation_before_the_wait_is_served_covers_any_change_of_the_l
     if is_tested:
         await run_until_late(alliance)
     labeled = await label_queue(site)
-    assert await cancel_through_api(alliance, site) == 1
+    assert await cancel_through_api(alliance, site, 0) == 1
     await run_until_version(alliance, 2)
     limits = await read_norm_limits(alliance, site)
     assert 0 < sum(limits[item.frame.unit] for item in labeled) <= 0.5
@@ -201,7 +233,7 @@ async def test_cancelling_queued_frames_leaves_the_labels_their_budget():
     for _ in range(10):
         claim = await site.queue.claim("expert")
         labeled.append(await site.queue.save_label(claim.assignment_id, "expert", 0))
-    await cancel_through_api(alliance, site)
+    await cancel_through_api(alliance, site, 0)
     await run_until_version(alliance, 2)
     limits = await read_norm_limits(alliance, site)
     assert min(limits[item.frame.unit] for item in labeled) >= 0.25

@@ -19,7 +19,7 @@ from fedlabel.services.site.assignments import (
     Assignment,
     update_assignments,
 )
-from fedlabel.services.site.progress import WAIT_KEY, list_indexed_ids, read_progress
+from fedlabel.services.site.progress import WAIT_KEY, delete_wait, list_indexed_ids, read_progress
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
 
@@ -48,13 +48,41 @@ def _get_last_closed_round(public: PublicState) -> int:
 async def has_served_wait(
     store: Store, public: PublicState, site_name: str, time: int, wait_slot_count: float
 ) -> bool:
-    """Return whether only open frames could fail a test of the barrier at `time`.
+    """Return whether the experts have been idle for the barrier's wait at `time`.
 
-    `wait_slot_count` must be that of the release's tests, so that each pick has paid for it.
+    `wait_slot_count` must be that of the release's tests, so that each pick has paid for it. The
+    deadline and the attendance do not count: they hide a defect's site, and bound no unit's effect.
     """
     test = BarrierQuery(time, public.batch.is_timed)
-    progress = await read_progress(store, public, site_name, test)
+    public = replace(public, batch=replace(public.batch, deadline=0))
+    progress = await read_progress(store, public, site_name, test, reads_attendance=False)
     return test.is_finished(progress._replace(open_count=0), wait_slot_count)
+
+
+async def _plan_cancellation(
+    store: Store, public: PublicState, is_wait_served: bool
+) -> tuple[list[str], _Cancellation | None]:
+    """Return the picks to cancel, and the record to store unless the labels keep their budgets."""
+    rounds = public.batch.first_round_index, _get_last_closed_round(public)
+    is_bounded = is_wait_served and not await store.count_keys(QUEUE_PREFIX)
+    assignment_ids = await list_unanswered_ids(store)
+    if not (assignment_ids or await store.get(WAIT_KEY)) or public.batch.is_closed:
+        return [], None
+    if not is_bounded:
+        return assignment_ids, _Cancellation(*rounds)
+    units = [int(assignment_id, 16) for assignment_id in assignment_ids]
+    return assignment_ids, _Cancellation(*rounds, units) if units else None
+
+
+async def compute_label_weight(store: Store, public: PublicState, is_wait_served: bool) -> float:
+    """Return the share of their norm that the batch's labels would keep after a cancellation.
+
+    0 stands for 1/(2n) with n labels.
+    """
+    _, planned = await _plan_cancellation(store, public, is_wait_served)
+    cancellations = await _list_cancellations(store) + ([planned] if planned else [])
+    abandoned = _find_abandoned_units(cancellations, public.batch.first_round_index)
+    return 0.0 if abandoned is None else 1 / _compute_norm_divisor(len(abandoned))
 
 
 async def cancel_unanswered_picks(
@@ -68,18 +96,17 @@ async def cancel_unanswered_picks(
         is_open = old and old.state in ("queued", "claimed")
         return replace(old, state="cancelled") if old and is_covered and is_open else None
 
-    is_bounded = is_wait_served and not await store.count_keys(QUEUE_PREFIX)
-    assignment_ids = await list_unanswered_ids(store)
-    if not (assignment_ids or await store.get(WAIT_KEY)) or public.batch.is_closed:
+    if public.batch.is_closed:
         return 0
+    assignment_ids, cancellation = await _plan_cancellation(store, public, is_wait_served)
     key = f"{_CANCELLATION_PREFIX}{rounds[0]:012d}"
-    if not is_bounded:
-        await store.commit({}, {key: codec.encode(_Cancellation(*rounds))})
-    elif units := [int(assignment_id, 16) for assignment_id in assignment_ids]:
+    if cancellation and cancellation.abandoned_units is None:
+        await store.commit({}, {key: codec.encode(cancellation)})
+    elif cancellation:
         key += f"-{rounds[1]:012d}"  # A retry finds fewer open frames, and must keep the record.
-        await store.commit({key: ABSENT}, {key: codec.encode(_Cancellation(*rounds, units))})
+        await store.commit({key: ABSENT}, {key: codec.encode(cancellation)})
     count = await update_assignments(store, assignment_ids, cancel_assignment)
-    await store.commit({}, {WAIT_KEY: None})
+    await delete_wait(store, public.batch.release_id)
     return count
 
 
@@ -98,6 +125,20 @@ async def record_failed_import(store: Store, records: Sequence[Assignment]) -> N
 async def _list_cancellations(store: Store) -> list[_Cancellation]:
     items = iterate_items(store, _CANCELLATION_PREFIX)
     return [codec.decode(item.value, _Cancellation) async for item in items]
+
+
+def _find_abandoned_units(
+    cancellations: Sequence[_Cancellation], first_round_index: int
+) -> np.ndarray | None:
+    """Return the batch's cancelled units, or `None` if not all of them were abandoned frames."""
+    own = [item for item in cancellations if item.first_round_index == first_round_index]
+    if any(item.abandoned_units is None for item in own):
+        return None
+    return np.array(list({unit for item in own for unit in item.abandoned_units or ()}), np.uint64)
+
+
+def _compute_norm_divisor(abandoned_count: int) -> int:
+    return 3 * abandoned_count + 1
 
 
 async def find_cancelled_batches(store: Store, labels: Sequence[Assignment]) -> np.ndarray:
@@ -121,9 +162,7 @@ async def find_norm_divisors(
     units = np.array([item.frame.unit for item in labels], np.uint64)
     divisors, cancellations = np.zeros(len(labels), np.int64), await _list_cancellations(store)
     for first in np.unique(batches[batches >= 0]).tolist():
-        lists = [item.abandoned_units for item in cancellations if item.first_round_index == first]
-        if lists and None not in lists:
-            abandoned = np.array(list({unit for part in lists for unit in part or ()}), np.uint64)
-            rows = batches == first
-            divisors[rows] = (3 * len(abandoned) + 1) * (1 + np.isin(units[rows], abandoned))
+        if (abandoned := _find_abandoned_units(cancellations, first)) is not None:
+            rows, divisor = batches == first, _compute_norm_divisor(len(abandoned))
+            divisors[rows] = divisor * (1 + np.isin(units[rows], abandoned))
     return divisors

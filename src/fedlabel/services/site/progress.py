@@ -95,6 +95,7 @@ class _Wait(msgspec.Struct, frozen=True):
     """By expert, the times that lie within a slot after one of their empty claims."""
     times: tuple[float, ...] = ()
     """One for each idle slot that release 0.2.0 counted before the upgrade."""
+    release_id: int = -1
 
 
 def compute_max_idle_count(settings: PrivacySettings, allowance: float = 32) -> int:
@@ -136,6 +137,7 @@ async def create_release_writes(
         paced_seconds,
         reserved_count,
         deadline=batch.deadline,
+        release_id=batch.release_id,
     )
     if previous:
         wait = replace(wait, response_rate=_update_response_rate(member, previous, answers))
@@ -143,6 +145,14 @@ async def create_release_writes(
         store, public, member, previous.deadline if previous else None
     )
     return {WAIT_KEY: codec.encode(wait), **load_writes}
+
+
+async def delete_wait(store: Store, release_id: int) -> None:
+    """End the wait, unless it belongs to a release after `release_id`."""
+    while item := await store.get(WAIT_KEY):
+        is_later = codec.decode(item.value, _Wait).release_id > release_id
+        if is_later or await store.commit({WAIT_KEY: item.revision}, {WAIT_KEY: None}):
+            return
 
 
 async def create_answer_writes(

@@ -112,7 +112,13 @@ class _PairedAlliance(StaffedAlliance):
         privacy = self.federation.privacy
         wait = NormalDist(*compute_wait_moments(privacy, max(1, len(batch.releases))))
         for site in self.sites[_SITE_NAME], shadow:
-            progress = await read_progress(site.store, public, _SITE_NAME, BarrierQuery(time, True))
+            progress = await read_progress(
+                site.store,
+                public,
+                _SITE_NAME,
+                BarrierQuery(time, True),
+                reads_attendance=not ignores_open_frames,
+            )
             is_open = progress.open_count and not ignores_open_frames
             chances.append(0 if is_open else wait.cdf(progress.idle_slot_count))
         return compute_barrier_ratio(chances, privacy)

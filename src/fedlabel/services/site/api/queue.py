@@ -10,19 +10,20 @@ from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import QUEUE_PREFIX
 from fedlabel.services.site.cancellation import (
     cancel_unanswered_picks,
+    compute_label_weight,
     has_served_wait,
     list_unanswered_ids,
 )
 from fedlabel.services.site.reports import ParticipantStatus
+from fedlabel.services.site.state import SiteState
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoint
 from fedlabel.services.web.outlook import Outlook
 
 _EXPOSURE = (
     "If a model is published right after the cancellation, the other members can infer that this "
-    "site was the late one, and the missing labels can show which defects it holds. To keep the "
-    "privacy cap, the labels that this site has made since the last model then count for less in "
-    "the shared model, and for almost nothing unless only open frames make the batch late. "
+    "site was the late one, and the missing labels can show which defects it holds. The labels "
+    "that this site has made since the last model keep {weight}. "
     "Cancelled frames are never assigned again. To avoid all of this, let the experts finish, and "
     "import labels for the frames of absent experts."
 )
@@ -61,8 +62,25 @@ class CancellationRequest(msgspec.Struct, frozen=True):
 
 
 class Cancellation(CancellationRequest, frozen=True):
+    """`label_weight` is the share of their weight that the labels keep. 0 means almost none."""
+
     pick_count: int
-    exposure: str = _EXPOSURE
+    label_weight: float
+    exposure: str
+
+
+def _describe_cancellation(first_round_index: int, pick_count: int, weight: float) -> Cancellation:
+    text = "their full weight in the shared model"
+    if not weight:
+        text = (
+            "almost no weight in the shared model, for the privacy cap: the experts did not finish "
+            "the queue and the wait after it, with the labeling page open"
+        )
+    elif weight < 1:
+        text = (
+            f"at most 1/{1 / weight:.0f} of their weight in the shared model, for the privacy cap"
+        )
+    return Cancellation(first_round_index, pick_count, weight, _EXPOSURE.format(weight=text))
 
 
 class QueueApi(SiteApi):
@@ -89,7 +107,9 @@ class QueueApi(SiteApi):
     async def preview_cancellation(self) -> Cancellation:
         """Tell how many unanswered picks a cancellation would drop, and what it exposes."""
         index = await self._get_first_round_index()
-        return Cancellation(index, len(await list_unanswered_ids(self._services.store)))
+        store, state = self._services.store, self._services.participant.log.state
+        weight = await compute_label_weight(store, state.public, await self._has_served_wait(state))
+        return _describe_cancellation(index, len(await list_unanswered_ids(store)), weight)
 
     @endpoint("POST", "/v1/queue/cancellation", OPERATOR)
     async def cancel_picks(self, body: CancellationRequest) -> Cancellation:
@@ -97,15 +117,19 @@ class QueueApi(SiteApi):
         index = await self._get_first_round_index()
         if body.first_round_index != index:
             raise ConflictError(f"the queue of round {body.first_round_index} is not open")
+        store, state = self._services.store, self._services.participant.log.state
+        is_wait_served = await self._has_served_wait(state)
+        weight = await compute_label_weight(store, state.public, is_wait_served)
+        pick_count = await cancel_unanswered_picks(store, state.public, is_wait_served)
+        return _describe_cancellation(index, pick_count, weight)
+
+    async def _has_served_wait(self, state: SiteState) -> bool:
         store, participant = self._services.store, self._services.participant
-        state, now = participant.log.state, int(self._services.clock())
+        now = int(self._services.clock())
         wait = (
             await participant.builder.read_or_draw_wait(state) if state.public.batch.releases else 0
         )
-        is_wait_served = await has_served_wait(store, state.public, participant.name, now, wait)
-        return Cancellation(
-            index, await cancel_unanswered_picks(store, state.public, is_wait_served)
-        )
+        return await has_served_wait(store, state.public, participant.name, now, wait)
 
     async def _get_first_round_index(self) -> int:
         batch = (await self._services.participant.get_status()).batch
