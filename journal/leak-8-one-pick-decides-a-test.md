@@ -14,6 +14,14 @@ one whose expert is watching. No function of these requests can bound the differ
 only requests that an expert confirms, some 25 clicks on an empty page after each release, and a batch would
 never close without them. More noise does not help, since a break has no maximum length.
 
+Two other changes fail as well, and neither was built:
+
+- **Ignoring unattended pages.** A page is unattended after 5 idle minutes, and a lone expert's wait takes about
+  28 slots of 2 minutes. This is the rule above, with a click every 5 minutes.
+- **Closing the batch with a last pick still queued.** The pick that is left depends on the others, so the labels would
+  keep a quarter of their norm. That would have to hold in every batch, since a weight that depends on the queue shows
+  it. The same jump would then lie between one queued pick and two.
+
 A restore in the middle of a batch has a similar cause: which labels the backup holds depends on the queue's order.
 
 **Test.** `test_expert_takes_a_break_before_the_last_pick` in `tests/site/test_barrier_sensitivity.py` is an

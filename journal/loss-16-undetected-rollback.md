@@ -12,5 +12,23 @@ alternating runs on a loaded machine, and a claim waits for one such write. The 
 **A rollback of every disk: no fix is possible.** Unless a round has run since, the site is in a state that it
 also has after a power loss, when it must go on labeling without contact to anyone.
 
-**The rest is open,** and no fix was tried. Only midnight has an expected-failure test:
-`tests/backup/test_known_issues.py::test_picks_that_were_reserved_before_midnight_are_released`.
+**Midnight: the picks return to the pool.** They pay for their count, like any refused pick. In four in-process
+runs, none of one site's 54 reserved units was excluded afterwards, and 19 were picked within 12 rounds
+(`test_picks_that_were_reserved_before_midnight_stay_candidates`). That round's share of the old day's budget stays
+unused. Three ways to release them were rejected without being built:
+
+- Counting them against the old day puts more than `daily_label_budget` frames into the queues on the new one.
+- Counting them against the new day needs a bound on them alone. The opened count includes the old day's other
+  picks, so after a full day it would leave the new day no budget.
+- Counting them again is what the next round does.
+
+So `test_picks_that_were_reserved_before_midnight_are_released` remains an expected failure.
+
+**Upgrades: open.** Only a migration from 0.1.0 or 0.2.0 during a round's last step drops picks, and only that round's.
+An old server may have queued some before it stopped, so the ledger must treat all as assigned. No fix was built.
+
+**A rebuild: open.** It loses a commit only if no site has stored it. No site has then served its version or its
+picks: sites answer 503 for `latest` while a training round's last step is pending. The round resumes from the stored
+replies, so only the coordinator's report goes back to "running". It ends otherwise if it is aborted or midnight
+has passed. The checkpoints are the same with and without the lost commit, so the rebuild cannot tell. The coordinator
+would have to hide each commit until a site has stored it, which was not built. There is no test.

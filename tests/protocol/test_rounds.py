@@ -22,6 +22,7 @@ from tests.support.protocol import (
     has_query,
     includes_query,
     list_assignments,
+    list_contributions,
     read_site_records,
     upload_frames,
 )
@@ -192,6 +193,22 @@ async def test_reservation_that_waits_past_midnight_releases_nothing():
     assert not (await blocked_round).releases_picks
     await alliance.run_next_round()
     assert {item.budget_day for item in await list_assignments(alliance)} == {MIDNIGHT // DAY}
+
+
+async def test_picks_that_were_reserved_before_midnight_stay_candidates():
+    alliance = create_alliance()
+    site, alliance.time = alliance.sites["a"], MIDNIGHT - 1800
+    alliance.cut_off("b", ReservationQuery)
+    blocked_round = await alliance.start_blocked_round()
+    alliance.time, alliance.intercept = MIDNIGHT + 3600, None
+    await blocked_round
+    (reserved,) = list_contributions(await read_site_records(site), ReservationQuery)
+    units, state = set(reserved.units.tolist()), site.participant.log.state
+    assert units.isdisjoint(state.ledger.list_excluded_units(state.public).tolist())
+    for _ in range(12):
+        await alliance.finish_queues()
+        await alliance.run_next_round()
+    assert units & {item.frame.unit for item in await list_assignments(alliance)}
 
 
 @pytest.mark.parametrize(
