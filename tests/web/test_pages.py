@@ -372,6 +372,7 @@ def test_a_loading_image_blocks_only_the_classes(page, cluster):
 def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluster):
     queue_frames(cluster, "site_0", ["unlisted"], image_uri="thermal.png", group_id="pack 7")
     open_labeling_page(page, cluster)
+    wait_for_frame(page)  # The note opens before the image has loaded, but cannot be saved yet.
     page.get_by_role("button", name="Other defect").dblclick()
     page.keyboard.type("1 <b>ring")
     check_layout(page, "note", "#picture > *, #note-form > *")
@@ -394,6 +395,53 @@ def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluste
     history = page.locator("#history td:first-child")
     expect(history).to_have_text(["Other defect", "weld_defect", "cold_cell"])
     check_layout(page, "review")
+
+
+def test_double_click_is_detected_while_the_main_thread_is_blocked(page, cluster):
+    queue_frames(cluster, "site_0", ["blocked-thread"])
+    open_labeling_page(page, cluster)
+    wait_for_frame(page)
+    page.evaluate("""() => addEventListener("click", () => {
+      for (const endTime = performance.now() + 600; performance.now() < endTime; );
+    }, { once: true })""")
+    page.evaluate("clickCount = 0; addEventListener('click', () => clickCount++)")
+    box = page.get_by_role("button", name="Other defect").bounding_box()
+    session, start_time = page.context.new_cdp_session(page), page.evaluate("Date.now() / 1000")
+    for index, event_type in enumerate(["mousePressed", "mouseReleased"] * 2):
+        event = {"type": event_type, "button": "left", "x": box["x"] + 9, "y": box["y"] + 9}
+        event |= {"clickCount": 1 + index // 2, "timestamp": start_time + 0.05 * index}
+        session.send("Input.dispatchMouseEvent", event)
+    assert page.evaluate("clickCount") == 1
+    expect(page.locator("#note")).to_be_focused()
+
+
+def test_review_page_removes_an_erased_frame(page, cluster):
+    site, operator = cluster.description.get_site("site_0"), cluster.create_site_client("site_0")
+    queue_frames(cluster, "site_0", ["erased-frame"], image_uri="thermal.png", group_id="pack 8")
+    finish_queue(cluster, "site_0")
+    open_page(page, f"{site.urls[0]}/review", site.operator_token)
+    page.fill("#search-text", "pack 8")
+    page.keyboard.press("Enter")
+    page.locator("#search-result").get_by_role("button", name="Open").click()
+    expect(page.locator("canvas")).to_be_visible()
+    operator.start_erasure(group_id="pack 8")
+    expect(page.locator("main")).not_to_contain_text("erased-frame")
+    expect(page.locator("main")).not_to_contain_text("pack 8")
+    expect(page.locator("canvas")).to_have_count(0)
+    expect(page.locator("#search-result")).to_have_text("None.")
+
+
+def test_refusal_of_a_class_shows_its_cause(page, cluster):
+    detail = "this site is leaving, and its current round lacks class 'hot_spot'"
+    queue_frames(cluster, "site_0", ["refused-class"])
+    page.context.route(
+        "**/v1/labels/*", lambda route: route.fulfill(status=409, json={"detail": detail})
+    )
+    open_labeling_page(page, cluster)
+    wait_for_frame(page)
+    page.keyboard.press("2")
+    expect(page.locator("#save-state")).to_contain_text("Could not save refused-class")
+    assert detail in page.text_content("#save-state")
 
 
 def test_the_review_page_follows_new_answers_corrections_and_classes(page, cluster):

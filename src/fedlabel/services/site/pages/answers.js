@@ -141,8 +141,7 @@ function handleKey(event) {
 /** The second press of a double click or tap would hit whatever the first has put in its place. */
 function ignoreSecondPress(event) {
   if (!event.detail) return; // A key has caused the click.
-  const { x, y } = event;
-  const time = performance.now();
+  const { x, y, timeStamp: time } = event; // A busy main thread delays the handler.
   const isNear = Math.hypot(x - lastClick.x, y - lastClick.y) < DOUBLE_PRESS_PIXELS;
   if (isNear && time - lastClick.time < DOUBLE_PRESS_MS) {
     event.preventDefault();

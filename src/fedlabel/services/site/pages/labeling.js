@@ -164,8 +164,11 @@ function showLastFrame(signal) {
   return showFrame({ ...assignment, classes, isCorrection: true }, badge, answer, signal);
 }
 
-function describeRefusal({ status }, assignment) {
+function describeRefusal({ status, message }, assignment) {
   if (status === 400) return "the list of classes has changed. Choose again.";
+  // A conflict that does not name the assignment concerns the class or the whole site.
+  if (status === 409 && message && !message.includes(assignment.assignment_id))
+    return `${message}. Tell your operator.`;
   if (assignment.isCorrection)
     return "the saved answer can no longer be changed here. Ask your operator to correct it.";
   return "the frame was already answered in another tab, or was withdrawn.";

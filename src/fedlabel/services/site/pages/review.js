@@ -15,12 +15,15 @@ const lists = [
   createPagedPanel("Other defects to review", "/v1/reviews", renderAnswers),
   createPagedPanel("All labels", "/v1/labels", renderAnswers),
 ];
-let detailController = new AbortController();
+let pictureController = new AbortController();
+let detailRequest = null;
 let shownId = null;
 let foundIds = [];
 let pendingSave = Promise.resolve();
 
 const describeState = ({ label, state }) => label ?? STATE_NAMES[state] ?? state;
+
+const isErased = ({ state }) => state === "erased";
 
 const getAssignment = (assignmentId) => callApi("GET", `/v1/assignments/${assignmentId}`);
 
@@ -52,6 +55,14 @@ function showClassOptions() {
   updateChildren(getElement("class"), [new Option("Choose a class", ""), ...options]);
 }
 
+function clearDetail() {
+  pictureController.abort();
+  shownId = null;
+  for (const panel of document.querySelectorAll(".detail")) panel.hidden = true;
+  for (const id of ["frame-id", "picture", "frame-facts", "history", "save-result"])
+    getElement(id).replaceChildren();
+}
+
 async function refreshPage() {
   const [assignmentId, assignmentIds] = [shownId, foundIds];
   const [detail, items] = await Promise.all([
@@ -59,8 +70,12 @@ async function refreshPage() {
     Promise.all(assignmentIds.map(getAssignment)),
     ...lists.map((list) => list.refresh()),
   ]);
-  if (detail && assignmentId === shownId) showHistory(detail);
-  if (assignmentIds === foundIds) updateChildren(foundAnswers, [renderAnswers(items)]);
+  if (detail && assignmentId === shownId) {
+    if (isErased(detail)) clearDetail();
+    else showHistory(detail);
+  }
+  const answers = items.filter((item) => !isErased(item));
+  if (assignmentIds === foundIds) updateChildren(foundAnswers, [renderAnswers(answers)]);
   showClassOptions();
 }
 
@@ -76,11 +91,12 @@ async function saveCorrection(assignmentId) {
 }
 
 async function showDetail(assignmentId) {
-  detailController.abort();
-  detailController = new AbortController();
-  const { signal } = detailController;
-  const detail = await getAssignment(assignmentId);
-  if (signal.aborted) return;
+  const request = (detailRequest = getAssignment(assignmentId));
+  const detail = await request;
+  if (request !== detailRequest) return;
+  if (isErased(detail)) return clearDetail();
+  pictureController.abort();
+  pictureController = new AbortController();
   shownId = assignmentId;
   getElement("frame-id").textContent = detail.frame_id;
   getElement("frame-facts").textContent =
@@ -93,7 +109,7 @@ async function showDetail(assignmentId) {
   };
   getElement("save-result").replaceChildren();
   showHistory(detail);
-  showPicture(getElement("picture"), detail, signal);
+  showPicture(getElement("picture"), detail, pictureController.signal);
   for (const panel of document.querySelectorAll(".detail")) panel.hidden = false;
   scrollTo(0, 0);
 }
