@@ -405,10 +405,13 @@ def test_double_click_is_detected_while_the_main_thread_is_blocked(page, cluster
       for (const endTime = performance.now() + 600; performance.now() < endTime; );
     }, { once: true })""")
     page.evaluate("clickCount = 0; addEventListener('click', () => clickCount++)")
-    box = page.get_by_role("button", name="Other defect").bounding_box()
+    button = page.get_by_role("button", name="Other defect")
+    button.hover()
+    box = button.bounding_box()
+    center = {"x": box["x"] + box["width"] / 2, "y": box["y"] + box["height"] / 2}
     session, start_time = page.context.new_cdp_session(page), page.evaluate("Date.now() / 1000")
     for index, event_type in enumerate(["mousePressed", "mouseReleased"] * 2):
-        event = {"type": event_type, "button": "left", "x": box["x"] + 9, "y": box["y"] + 9}
+        event = {"type": event_type, "button": "left", **center}
         event |= {"clickCount": 1 + index // 2, "timestamp": start_time + 0.05 * index}
         session.send("Input.dispatchMouseEvent", event)
     assert page.evaluate("clickCount") == 1
@@ -508,6 +511,21 @@ def test_unattended_page_that_let_a_frame_wait_makes_no_empty_claims(page, clust
     assert not any("/v1/claims" in url for url in urls)
     with page.expect_request("**/v1/claims"):
         page.mouse.click(100, 300)
+
+
+def test_unattended_page_leaves_a_frame_that_arrives_after_its_read_of_the_queue(page, cluster):
+    empty_queue = cluster.create_site_client("site_0", 0).get_queue()
+    page.context.route("**/v1/queue", lambda route: route.fulfill(json=empty_queue))
+    page.clock.install()
+    open_labeling_page(page, cluster)
+    expect(page.get_by_text("No frames to label")).to_be_visible()
+    page.clock.fast_forward("10:00")
+    for index in range(5):
+        with page.expect_response(lambda reply: "unattended" in reply.url and reply.ok) as response:
+            if index == 2:
+                queue_frames(cluster, "site_0", ["after-the-read"])
+        assert response.value.status == 204
+    assert list_open_claims(cluster) == []
 
 
 def list_open_claims(cluster):

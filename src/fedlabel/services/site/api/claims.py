@@ -9,7 +9,8 @@ from fedlabel.core import codec
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.site.api.images import ImageExecutor, resolve_image
 from fedlabel.services.site.api.services import SiteApi, SiteServices
-from fedlabel.services.site.assignments import CLAIM_PREFIX
+from fedlabel.services.site.assignments import CLAIM_PREFIX, QUEUE_PREFIX
+from fedlabel.services.site.progress import record_idle_claim
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Page, endpoint
@@ -47,16 +48,23 @@ class ClaimApi(SiteApi):
 
     @endpoint("POST", "/v1/claims", EXPERT)
     async def claim_assignment(
-        self, account: Account, unattended: bool = False, resume_only: bool = False
+        self,
+        account: Account,
+        unattended: bool = False,
+        resume_only: bool = False,
+        idle_only: bool = False,
     ) -> Claim | None:
         """Return the expert's open assignment, or else a new one, or 204 if there is none.
 
         With `unattended`, a 204 does not count the expert as present on this day. With
         `resume_only`, no new assignment is claimed, and a 204 means that the expert may leave.
+        `idle_only` claims none either, but counts the expert as idle if the queue is empty.
         """
         services = self._services
-        if resume_only:
+        if resume_only or idle_only:
             assignment = await services.queue.resume_claim(account.name)
+            if assignment is None and not resume_only:
+                await self._record_idle_time(account.name, unattended)
         else:
             assignment = await services.queue.claim(account.name, services.clock(), unattended)
         if assignment is None:
@@ -90,6 +98,11 @@ class ClaimApi(SiteApi):
             if item.state == "claimed"
         ]
         return Page(claims, None)
+
+    async def _record_idle_time(self, expert: str, is_unattended: bool) -> None:
+        store, now = self._services.store, self._services.clock()
+        if not await store.list_items(QUEUE_PREFIX, limit=1):
+            await record_idle_claim(store, expert, now, is_unattended)
 
     async def _is_image_missing(self, image_uri: str) -> bool:
         directory = self._services.config.image_directory

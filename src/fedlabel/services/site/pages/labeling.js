@@ -108,7 +108,8 @@ async function claimFrame(signal) {
   if (!isOffDuty && queue?.queued_count) lastDeclineTime = Date.now() - UNATTENDED_MS;
   const hasDeclined = lastDeclineTime > lastInputTime;
   if (!isOffDuty && !hasDeclined && !queue?.queued_count) {
-    const path = mayBeAbsent ? "/v1/claims?unattended=true" : "/v1/claims";
+    // `idle_only` leaves a frame that was queued since the read above.
+    const path = mayBeAbsent ? "/v1/claims?unattended=true&idle_only=true" : "/v1/claims";
     // The expert may leave during an outage, so a retry only asks for a claim that was applied.
     const assignment = await callSite("POST", path, signal, RESUME_PATH);
     if (assignment) return assignment;
