@@ -1,6 +1,7 @@
 """The figures of `fedlabel evaluate`, each as a JSON document and as text."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -35,7 +36,9 @@ def _measure_decisions(is_positive: np.ndarray, is_predicted: np.ndarray) -> dic
 def describe_ranking(
     classes: Sequence[str], labels: np.ndarray, probabilities: np.ndarray, predictions: np.ndarray
 ) -> tuple[dict[str, object], str]:
-    precisions = compute_class_average_precision(labels, probabilities)
+    """The `classes` beyond the columns of `probabilities` have no average precision."""
+    precisions = np.full(len(classes), math.nan)
+    precisions[: probabilities.shape[1]] = compute_class_average_precision(labels, probabilities)
     macro, worst = summarize_quality(precisions)
     items, lines = [], [f"{'AP':>9}  precision  {'recall':>9}  {'rows':>9}  class"]
     for index, name in enumerate(classes):
@@ -50,8 +53,18 @@ def describe_ranking(
     return {**summary, "classes": items}, "\n".join(lines)
 
 
+def compute_clip_length(group_ids: Sequence[str | None]) -> float:
+    """Return the mean size of a row's group: Kish's design effect if a group's rows are equal."""
+    sizes = Counter(filter(None, group_ids)).values()
+    return 1 + sum(size * (size - 1) for size in sizes) / max(1, len(group_ids))
+
+
 def describe_alarms(
-    labels: np.ndarray, predictions: np.ndarray, threshold: float, is_label_export: bool
+    labels: np.ndarray,
+    predictions: np.ndarray,
+    threshold: float,
+    is_label_export: bool,
+    clip_length: float,
 ) -> tuple[dict[str, object], str]:
     """An alarm is right if its frame has any defect."""
     shares = _measure_decisions(labels > 0, predictions > 0)
@@ -65,8 +78,14 @@ def describe_alarms(
     ]
     bound = None
     if hit_count and not is_label_export:  # This is the one-sided Clopper-Pearson bound.
-        bound = float(scipy.special.betaincinv(hit_count, defect_count - hit_count + 1, 0.05))
+        hits, misses = hit_count / clip_length, (defect_count - hit_count) / clip_length
+        bound = float(scipy.special.betaincinv(hits, misses + 1, 0.05))
         lines.append(f"On other such frames, recall is at least {bound:.3f} with 95% confidence.")
+    if clip_length > 1:
+        lines.append(
+            f"The frames of a group are correlated, so the {defect_count:,} defects count as "
+            f"{int(defect_count / clip_length):,} independent samples."
+        )
     note = _EXPORT_NOTE if is_label_export else _SAMPLE_NOTE.format(defect_count / len(labels))
     figures = {"threshold": threshold, **shares, "recall_lower_bound": bound}
     return {**figures, "note": note}, "\n".join([*lines, note])

@@ -1,6 +1,7 @@
 """`fedlabel predict` and `evaluate`."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import click
@@ -8,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from tqdm import tqdm
 
-from fedlabel.cli.evaluation import describe_alarms, describe_ranking
+from fedlabel.cli.evaluation import compute_clip_length, describe_alarms, describe_ranking
 from fedlabel.cli.extractor_options import ImageOptions, image_options
 from fedlabel.cli.input_files import (
     IMAGE_SUFFIXES,
@@ -23,15 +24,16 @@ from fedlabel.cli.rows import print_ignored_columns, print_rejections, write_row
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model import decisions
 from fedlabel.learning.model.onnx_inference import OnnxModel
-from fedlabel.storage.tables.chunk import format_names
+from fedlabel.storage.tables.chunk import format_names, normalize_name
 from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
 from fedlabel.storage.tables.frames import (
     RESERVED_COLUMNS,
     FrameBatch,
     IngestResult,
+    concatenate_batches,
     read_frame_batches,
 )
-from fedlabel.storage.tables.labeled import read_labeled_frames
+from fedlabel.storage.tables.labeled import encode_labels, read_table
 from fedlabel.storage.tables.source import name_file_in_errors, open_table
 
 _model_option = click.option(
@@ -169,31 +171,47 @@ def predict(
     print_result(document, text)
 
 
+def _list_newer_classes(names: Sequence[str], classifier: OnnxModel) -> list[str]:
+    """Return the defect classes among the `names` of a label export that the model lacks."""
+    known = classifier.former_names | {name: name for name in classifier.classes}
+    known = {normalize_name(name): current_name for name, current_name in known.items()}
+    matches = {name: known.get(normalize_name(name)) for name in names}
+    if classifier.classes[0] not in matches.values():
+        return []  # An unknown name may be the new name of the normal class.
+    return [name for name, match in matches.items() if match is None]
+
+
 def _read_test_set(
-    file: Path, classifier: OnnxModel, images: ImageOptions | None
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return the features and the class indices."""
+    file: Path, classifier: OnnxModel, images: ImageOptions | None, is_export: bool
+) -> tuple[FrameBatch, np.ndarray, list[str]]:
+    """Return the frames, their class indices, and the class names."""
     has_images = images is not None
-    batch, labels = read_labeled_frames(
+    batch, texts = read_table(
         file,
-        classifier.feature_count,
-        classifier.classes,
-        former_names=classifier.former_names,
+        feature_count=classifier.feature_count,
         require_ids=has_images,
         require_features=not has_images,
         rule=FeatureOrder(classifier.feature_names).create_rule(accepts_new_names=not has_images),
     )
+    newer_classes = _list_newer_classes(texts.unique().to_pylist(), classifier) if is_export else []
+    classes = classifier.classes + newer_classes
+    labels = encode_labels(texts, classes, classifier.former_names)
     print_ignored_columns(batch.ignored_columns)
+    if newer_classes:
+        print_progress(
+            f"Warning: the model lacks the classes {format_names(newer_classes)}. Their rows count "
+            "as defects."
+        )
     if images is None:
-        return _align_batch(classifier, batch).features, labels
+        return _align_batch(classifier, batch), labels, classes
     root, frames = images.image_root or file.parent, _FrameInput(classifier)
     files = [root / frame_id for frame_id in batch.frame_ids.to_pylist()]
-    features = [part.features for part in frames.read_images([root], files, images)]
+    extracted = concatenate_batches(list(frames.read_images([root], files, images)))
     if frames.total.rejected_count:
         raise InvalidInputError(
             f"{frames.total.rejected_count:,} images of {file} are unreadable in {root}"
         )
-    return np.concatenate(features), labels
+    return replace(extracted, group_ids=batch.group_ids or extracted.group_ids), labels, classes
 
 
 @click.command()
@@ -218,16 +236,18 @@ def evaluate(
     if recall and threshold is not None:
         raise click.UsageError("give --threshold or --recall, not both")
     classifier = OnnxModel(model_file.read_bytes())
-    features, labels = _read_test_set(file, classifier, images)
-    probabilities = classifier.predict_probabilities(features)
+    is_export = _has_column(file, "first_model_version")
+    batch, labels, classes = _read_test_set(file, classifier, images, is_export)
+    probabilities = classifier.predict_probabilities(batch.features)
+    group_ids = batch.group_ids.filter(labels > 0).to_pylist() if batch.group_ids else []
+    clip_length = compute_clip_length(group_ids)
     if recall:
         if not labels.any():
             raise InvalidInputError(f"--recall needs defects, and {file} has none")
         scores = decisions.compute_defect_probabilities(probabilities[labels > 0])
-        threshold = decisions.find_recall_threshold(scores, recall)
+        threshold = decisions.find_recall_threshold(scores, recall, clip_length)
     threshold = _choose_threshold(classifier, threshold)
     predictions = decisions.predict_classes(probabilities, threshold)
-    ranking, table = describe_ranking(classifier.classes, labels, probabilities, predictions)
-    is_export = _has_column(file, "first_model_version")
-    alarms, summary = describe_alarms(labels, predictions, threshold, is_export)
+    ranking, table = describe_ranking(classes, labels, probabilities, predictions)
+    alarms, summary = describe_alarms(labels, predictions, threshold, is_export, clip_length)
     print_result(ranking | alarms, f"{table}\n\n{summary}")

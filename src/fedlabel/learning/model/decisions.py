@@ -70,12 +70,15 @@ def estimate_threshold(probabilities: np.ndarray, labels: np.ndarray) -> float:
     return _round_threshold(expit(result.x[0]))
 
 
-def find_recall_threshold(defect_scores: np.ndarray, recall: float) -> float:
+def find_recall_threshold(
+    defect_scores: np.ndarray, recall: float, clip_length: float = 1
+) -> float:
     """Return the highest threshold that probably finds the share `recall` of other defects.
 
     The threshold that finds exactly this share of `defect_scores` would miss it half of the time.
+    Each `clip_length` scores count as one independent sample.
     """
-    count = len(defect_scores)
+    count = int(len(defect_scores) / clip_length)
     confidences = scipy.special.bdtrc(np.arange(count), count, 1 - recall)
     index = max(0, int(np.sum(confidences >= _RECALL_CONFIDENCE)) - 1)
-    return _round_threshold(np.sort(defect_scores)[index])
+    return _round_threshold(np.sort(defect_scores)[int(index * clip_length)])

@@ -99,11 +99,18 @@ def read_labeled_frames(
     `former_names` maps earlier names of classes to current ones. `options` are for `read_table`.
     """
     batch, texts = read_table(source, "label", feature_count, require_ids, **options)
+    return batch, encode_labels(texts, classes, former_names or {})
+
+
+def encode_labels(
+    texts: pa.StringArray, classes: Sequence[str], former_names: Mapping[str, str]
+) -> np.ndarray:
+    """Return the int64 class index of each of `texts`."""
     encoded = texts.dictionary_encode()
     class_indices = [
-        _find_class(text, classes, former_names or {}) for text in encoded.dictionary.to_pylist()
+        _find_class(text, classes, former_names) for text in encoded.dictionary.to_pylist()
     ]
-    return batch, np.array(class_indices, np.int64)[np.asarray(encoded.indices)]
+    return np.array(class_indices, np.int64).take(np.asarray(encoded.indices))
 
 
 def _decode_label_studio_ids(batch: FrameBatch) -> FrameBatch:

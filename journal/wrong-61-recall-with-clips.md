@@ -1,0 +1,10 @@
+# WRONG-61: `evaluate` treated the frames of a clip as independent
+
+- **Found by** a tester who read the code.
+- **Symptom.** On 50 files of 20 clips with 50 nearly equal frames each, `--recall 0.9` and the 95% bound each held
+  in 25 files. The manual promises 80% and 95%.
+- **Cause.** Both used the number of frames as the sample size.
+- **Fix.** The sample size is divided by the mean size of a defective frame's group, which is Kish's design effect
+  for equal frames.
+- **Cost.** Thresholds and bounds are lower than necessary if the frames of a group differ much.
+- **Test.** `test_recall_and_its_bound_hold_for_clips`.
