@@ -11,6 +11,7 @@ import pytest
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
 from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
+from fedlabel.services.site.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.services.worker.frame_registry import add_index_part
 from fedlabel.services.worker.manifest import ManifestStore
@@ -232,6 +233,43 @@ async def expire_pool(config):
             return not any(item.row_count for shard in manifest.shards for item in shard.segments)
 
         await wait_until_true(is_empty)
+
+
+@pytest.mark.parametrize(
+    "is_set_before_expiry",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="LEAK-22: an expired id has no group"
+            ),
+        ),
+    ],
+)
+def test_erasure_removes_expired_frames_from_a_test_file_without_groups(
+    running_cluster, client, tmp_path, is_set_before_expiry
+):
+    group_id = f"expired-{is_set_before_expiry}"
+    features = create_features(7100 + is_set_before_expiry, 3)
+    frame_ids, path = [f"{group_id}-{row}" for row in range(3)], tmp_path / "rows.csv"
+    client.upload_frames(write_table(path, features, frame_id=frame_ids, group_id=[group_id] * 3))
+    client.import_labels(f"frame_id,label\n{frame_ids[0]},normal\n".encode())
+    write_table(path, features, frame_id=frame_ids, label=["normal"] * 3)
+    if is_set_before_expiry:
+        client.set_test_file(path)
+    asyncio.run(expire_pool(get_server_config(running_cluster)))
+    if not is_set_before_expiry:
+        client.set_test_file(path)
+
+    async def erase_rows():
+        """Pass what an erasure finds once the workers have also deleted their unlisted files."""
+        async with open_store(get_server_config(running_cluster)) as store:
+            frame = Frame(hash_unit("", group_id), frame_ids[0], np.float32(features[0]))
+            await remove_held_out_rows(store, [frame])
+            return len((await read_held_out(store)).units)
+
+    assert asyncio.run(erase_rows()) == 0
 
 
 def test_any_order_of_operations_matches_the_reference_model(running_cluster, client, tmp_path):

@@ -12,6 +12,7 @@ from fedlabel.services.site.held_out import HELD_OUT_KEY, HeldOutSet, write_held
 from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
+from fedlabel.storage.tables.frames import FrameBatch
 
 MAX_TEST_VALUE_COUNT = 8_000_000
 
@@ -31,7 +32,7 @@ class QualityApi(SiteApi):
         if batch.features.size > MAX_TEST_VALUE_COUNT:
             max_row_count = MAX_TEST_VALUE_COUNT // batch.features.shape[1]
             raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
-        units = hash_batch(batch).units
+        units = await self._resolve_units(batch)
         held_out = HeldOutSet(units, batch.features.astype(np.float32), np.array(labels, np.int64))
         await write_held_out(self._services.store, held_out)
         return await self._services.monitor.refresh_report()
@@ -40,3 +41,14 @@ class QualityApi(SiteApi):
     async def remove_test_file(self) -> None:
         """Remove the test file, if there is one."""
         await write_held_out(self._services.store, HeldOutSet())
+
+    async def _resolve_units(self, batch: FrameBatch) -> np.ndarray:
+        """A row without `group_id` gets its pool frame's unit, which is unknown after expiry."""
+        hashes, frame_ids = hash_batch(batch), batch.frame_ids.to_pylist()
+        units, rows = hashes.units.copy(), np.flatnonzero(hashes.units == hashes.frame_ids)
+        if len(rows):
+            frames = await self._services.pool.find_frames([frame_ids[row] for row in rows])
+            pool_units = {frame.frame_id: frame.unit for frame in frames}
+            for row in rows:
+                units[row] = pool_units.get(frame_ids[row], units[row])
+        return units
