@@ -1,11 +1,13 @@
-# WRONG-44: a linked image directory got absolute ids without the usual warning
+# WRONG-44: images behind a link got absolute ids
 
 - **Found by** an independent tester of the clients.
 - **Symptom.** A label that named an image by its path through the link was "not in the pool".
-- **Cause.** The fix of WRONG-14 follows links, and only the top directory was checked against the image root.
-- **Fix.** Each directory that leaves the root through a link is named. **The ids stay absolute, so that part is open.**
-  Release 0.3.0 gave absolute ids to a link that was named on the command line. Other ids would give those groups
-  a second privacy budget.
-- **Cost.** None.
-- **Test.** `test_linked_image_directory_outside_the_root_is_named`.
-  `test_image_behind_a_link_has_the_id_of_its_path_in_the_root` is expected to fail.
+- **Cause.** The fix of WRONG-14 follows links, and the id was that of the resolved path, also outside the image
+  root.
+- **Fix.** The `frame_id` keeps the part of the path from the link that leaves the root. The `group_id` is still the
+  resolved directory, because another id would give stored groups a second privacy budget. `ingest` names each such
+  link.
+- **Cost.** Stored images keep their absolute ids, and count as duplicates by their features if they are ingested
+  again. A link that is later pointed at other images with the same names repeats their ids.
+- **Test.** `test_image_behind_a_link_has_the_id_of_its_path_in_the_root` and
+  `test_links_never_change_the_group_of_an_image`.

@@ -109,7 +109,6 @@ def test_linked_image_directory_outside_the_root_is_named(tmp_path, capsys):
     assert f"links to {volume}" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-44: the id is absolute")
 def test_image_behind_a_link_has_the_id_of_its_path_in_the_root(tmp_path):
     root, volume = tmp_path / "images", tmp_path / "volume"
     for directory in (root, volume):
@@ -118,6 +117,22 @@ def test_image_behind_a_link_has_the_id_of_its_path_in_the_root(tmp_path):
     extractor = SimpleNamespace(feature_count=2, compute_features=lambda _: np.ones(2))
     batch, _ = ImageReader(extractor, 1, root, root).read_images([root / "pack/1.png"])
     assert batch.frame_ids.to_pylist() == ["pack/1.png"]
+
+
+def test_links_never_change_the_group_of_an_image(tmp_path):
+    root, volume = tmp_path / "images", tmp_path / "volume"
+    for directory in (root / "pack-1", volume / "pack-2"):
+        directory.mkdir(parents=True)
+    (root / "latest").symlink_to(root / "pack-1")
+    (root / "disk").symlink_to(volume)
+    (tmp_path / "mount").symlink_to(root)
+    extractor = SimpleNamespace(feature_count=2, compute_features=lambda _: np.ones(2))
+    names = ["images/latest", "mount/disk/pack-2", "images/../volume/pack-2"]
+    paths = [tmp_path / name / "1.png" for name in names]
+    batch, _ = ImageReader(extractor, 1, root, root).read_images(paths)
+    expected = ["pack-1/1.png", "disk/pack-2/1.png", f"{volume}/pack-2/1.png"]
+    assert batch.frame_ids.to_pylist() == expected
+    assert batch.group_ids.to_pylist() == ["pack-1", f"{volume}/pack-2", f"{volume}/pack-2"]
 
 
 def test_resumed_images_retire_their_directory_and_themselves(stopped_cluster, tmp_path):

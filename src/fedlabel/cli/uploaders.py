@@ -166,8 +166,8 @@ class ImageUploader(Uploader):
             target = directory.resolve()
             if root and directory.is_relative_to(root) and not target.is_relative_to(root):
                 print_progress(
-                    f"Warning: {directory} links to {target}, which is not in {root}. Its images "
-                    "get absolute ids, and experts will not see them."
+                    f"Warning: {directory} links to {target}, which is not in {root}. Its groups "
+                    "get absolute ids, and experts will not see its images."
                 )
 
     def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:

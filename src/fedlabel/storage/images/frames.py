@@ -55,7 +55,7 @@ class ImageReader(NamedTuple):
         return FrameBatch(ids, features, pa.array(group_ids, pa.string()), image_uris=ids), failures
 
     def _read_image(self, path: Path) -> tuple[str, str | None, np.ndarray] | str:
-        frame_id = self._format_id(path.parent.resolve() / path.name)
+        frame_id = self._format_id(self._resolve_within_root(path))
         try:
             if len(frame_id.encode()) > MAX_ID_BYTES:
                 return f"its frame_id is longer than {MAX_ID_BYTES} bytes; see --image-root"
@@ -69,8 +69,20 @@ class ImageReader(NamedTuple):
         return frame_id, self.get_group_id(path.parent), features
 
     def get_group_id(self, directory: Path) -> str | None:
+        """All links are resolved, so that a directory is one privacy unit by any path."""
         directory = directory.resolve()
         return None if self.top_directory in (None, directory) else self._format_id(directory)
+
+    def _resolve_within_root(self, path: Path) -> Path:
+        """Resolve the directories of `path`, up to a link that leaves `root_directory`."""
+        path = path.absolute()
+        for parent in path.parents:
+            remainder = path.relative_to(parent)
+            if self.root_directory is None or ".." in remainder.parts:
+                break
+            if (target := parent.resolve()).is_relative_to(self.root_directory):
+                return target / remainder
+        return path.parent.resolve() / path.name
 
     def _format_id(self, path: Path) -> str:
         root = self.root_directory
