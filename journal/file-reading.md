@@ -88,7 +88,11 @@ now compared in NFC, and it prints each class with its row count, which also sho
 | 1M empty lines under 200 columns | Arrow expands each to 200 cells. | A second stream counts each block's lines first. |
 
 The tests bound the growth of the servers' peak memory to 600 MiB. List lengths are estimated by their
-mean in a row group, so one huge list among many short ones is still decoded whole.
+mean in a row group, so one huge list among many short ones was decoded whole (STALL-17). A file is now
+refused before any decoding if the metadata of a row group shows 16 million values more than its rows have
+features (`test_huge_feature_list_refuses_the_file_before_it_is_decoded`). The cost is that its valid rows are
+refused too. Many rows that are too short can still hide a huge list, and so can valid rows if the reader does
+not know the feature count. An exact bound needs the repetition levels, which pyarrow does not expose.
 
 ## Several rows for one group
 

@@ -6,6 +6,9 @@
 - **Fix.** Two such ids make the column text. A single one among more than ten, or one after the first block, refuses
   the file. **One case stays open:** a file without any such id looks exactly like pandas' output for integers.
   Always reading `17.0` as `17` would close it, but would give stored groups a second identity and privacy budget.
+- **Why no reader can close it.** pandas writes the same bytes for the integers 17 and 18 beside a missing value as for
+  the strings `17.0` and `18.0`. Always keeping the text brings back WRONG-31. Refusing `17.0` beside `17.1` would refuse
+  documented files, such as those whose frame ids are seconds in a clip.
 - **Cost.** Some ambiguous files are refused.
 - **Test.** `test_rare_revisions_keep_the_text_of_other_ids` and `test_single_fraction_among_float_ids_refuses_the_file`.
   `test_id_is_the_same_in_files_with_and_without_revisions` is expected to fail.

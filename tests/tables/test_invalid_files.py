@@ -144,3 +144,12 @@ def test_huge_list_among_short_ones_is_not_decoded(monkeypatch):
     with contextlib.suppress(InvalidInputError):
         for chunk in read_chunks(file.getvalue(), ["features"]):
             assert chunk.columns["features"].nbytes <= 2 * max_chunk_bytes
+
+
+def test_huge_feature_list_refuses_the_file_before_it_is_decoded(monkeypatch):
+    offsets = np.append(np.arange(0, 2000, 2), 20_000_000).astype(np.int32)
+    lists = pa.ListArray.from_arrays(offsets, np.zeros(offsets[-1], np.int8))
+    content = write_parquet(frame_id=range(len(lists)), features=lists)
+    monkeypatch.setattr(pq.ParquetFile, "iter_batches", lambda *_: pytest.fail("rows were decoded"))
+    with pytest.raises(InvalidInputError, match=r"rows 1 to 1000 have 20,000\.0 values .* most 2 "):
+        read_result(content)

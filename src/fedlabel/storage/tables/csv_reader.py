@@ -75,7 +75,11 @@ class CsvTable:
         )
 
     def read_chunks(
-        self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
+        self,
+        names: Sequence[str],
+        numeric_names: Collection[str],
+        max_row_count: int,
+        max_list_length: int,
     ) -> Iterator[TableChunk]:
         """An empty last chunk reports the remaining malformed rows, or is the only one."""
         layout, counter = self._layout, _RowCounter(self._layout)

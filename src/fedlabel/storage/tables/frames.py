@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from fedlabel.core.federation import MAX_FEATURE_COUNT
 from fedlabel.storage.tables.chunk import TableChunk, require_column
 from fedlabel.storage.tables.feature_columns import (
     DEFAULT_RULE,
@@ -186,7 +187,9 @@ class FrameReader:
         names = list(dict.fromkeys([*names, *feature_names, *extra_names]))
         if not names:
             require_column("features", self._table.column_types)
-        return self._table.read_chunks(names, () if is_list else feature_names, max_row_count)
+        numeric_names = () if is_list else feature_names
+        max_list_length = self._feature_count or MAX_FEATURE_COUNT
+        return self._table.read_chunks(names, numeric_names, max_row_count, max_list_length)
 
     def parse_chunk(self, chunk: TableChunk) -> FrameBatch:
         errors = RowErrors(len(chunk.row_numbers))

@@ -16,6 +16,8 @@ _READ_BUFFER_BYTES = 16 << 20
 """For all columns together."""
 _MAX_CHUNK_BYTES = 48 << 20
 _MAX_NUMBER_BYTES = 8
+_MAX_EXCESS_VALUE_COUNT = 1 << 24
+"""Of one column in one row group, beyond the values of valid lists."""
 
 
 class _PandasMetadata(msgspec.Struct):
@@ -40,9 +42,14 @@ class ParquetTable:
             self.column_types[name] = getattr(field.type, "storage_type", field.type)
 
     def read_chunks(
-        self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
+        self,
+        names: Sequence[str],
+        numeric_names: Collection[str],
+        max_row_count: int,
+        max_list_length: int,
     ) -> Iterator[TableChunk]:
         fields = {name: self._fields[name] for name in names if name in self._fields}
+        self._check_list_lengths({field.name for field in fields.values()}, max_list_length)
         first_row = 1
         for batch in self._read_batches(pa.schema(fields.values()), max_row_count):
             row_numbers = np.arange(first_row, first_row + len(batch))
@@ -52,6 +59,22 @@ class ParquetTable:
                 columns["frame_id"] = pa.array(start + step * (row_numbers - 1))
             yield TableChunk(columns, row_numbers)
             first_row += len(batch)
+
+    def _check_list_lengths(self, names: Collection[str], max_list_length: int) -> None:
+        """Arrow decodes whole rows, and one row may hold all excess values of its row group."""
+        for leaf, name in enumerate(self._leaf_owners):
+            if name not in names or not self._metadata.schema.column(leaf).max_repetition_level:
+                continue
+            end_row = 0
+            for group in map(self._metadata.row_group, range(self._metadata.num_row_groups)):
+                first_row, end_row = end_row + 1, end_row + group.num_rows
+                value_count = group.column(leaf).num_values
+                if value_count - group.num_rows * max_list_length > _MAX_EXCESS_VALUE_COUNT:
+                    raise InvalidInputError(
+                        f"rows {first_row} to {end_row} have {value_count / group.num_rows:,.1f} "
+                        f"values in column {name[:60]!r} on average; expected at most "
+                        f"{max_list_length} in each row"
+                    )
 
     def _open_file(self, leaf_count: int, read_dictionary: list[int] | None) -> pq.ParquetFile:
         return pq.ParquetFile(

@@ -12,6 +12,7 @@ from urllib.parse import unquote
 import msgspec
 import pyarrow as pa
 
+from fedlabel.core.federation import MAX_FEATURE_COUNT
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import TableChunk, normalize_name
 from fedlabel.storage.tables.csv_reader import CsvTable
@@ -48,11 +49,16 @@ class Table(Protocol):
     """By normalized name, in file order."""
 
     def read_chunks(
-        self, names: Sequence[str], numeric_names: Collection[str], max_row_count: int
+        self,
+        names: Sequence[str],
+        numeric_names: Collection[str],
+        max_row_count: int,
+        max_list_length: int,
     ) -> Iterator[TableChunk]:
         """Yield at least one chunk of the columns `names`, and decode no other column.
 
-        A format without types parses `numeric_names` as numbers.
+        A format without types parses `numeric_names` as numbers. Lists that exceed
+        `max_list_length` may refuse the file, if decoding them could exhaust memory.
         """
 
 
@@ -105,7 +111,9 @@ def check_group_partition(path: Path) -> None:
 def read_chunks(source: TableSource, names: Sequence[str]) -> Iterator[TableChunk]:
     """Yield the columns `names`, or all columns if it is empty. Those of a CSV file stay text."""
     with open_table(source, names) as table:
-        yield from table.read_chunks(names or list(table.column_types), (), 32_768)
+        yield from table.read_chunks(
+            names or list(table.column_types), (), 32_768, MAX_FEATURE_COUNT
+        )
 
 
 def _open_stream(source: TableSource, compression: str | None = None) -> pa.NativeFile:
