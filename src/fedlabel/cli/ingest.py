@@ -1,6 +1,7 @@
 """`fedlabel ingest`."""
 
 import contextlib
+import json
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -41,8 +42,8 @@ def _read_state(state_file: Path | None) -> FileVersions:
     if state_file is None or not state_file.exists():
         return {}
     try:
-        return msgspec.json.decode(state_file.read_bytes(), type=_WatchState).files
-    except msgspec.DecodeError as error:
+        return msgspec.convert(json.loads(state_file.read_bytes()), _WatchState).files
+    except (ValueError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"--state-file {state_file} is invalid: {error}") from error
 
 
@@ -75,7 +76,8 @@ def _watch_paths(
                 if state_file is not None:
                     names = uploaded.keys() - map(str, uploader.failed_files)
                     state = _WatchState({name: uploaded[name] for name in names})
-                    write_file(state_file, msgspec.json.encode(state))
+                    # Unlike msgspec, `json` escapes the surrogates of a name that is not UTF-8.
+                    write_file(state_file, json.dumps(msgspec.to_builtins(state)).encode())
         except UnavailableError as error:
             print_progress(f"Retrying in {interval_seconds:g} s: {error}")
         time.sleep(interval_seconds)
