@@ -1,6 +1,7 @@
 """Claims and labels. They need only the site store, so they continue during a partition."""
 
 import asyncio
+import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -33,6 +34,8 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
 _CLAIM_WINDOW_SIZE = 32
+_MAX_READS_PER_PICK = 5
+"""Bounds the time for one page of picks, which may be rare among imported labels."""
 
 AssignmentPage = tuple[list[Assignment], str | None]
 
@@ -221,7 +224,12 @@ class LabelingQueue:
         self, cursor: str | None = None, limit: int = 1000
     ) -> AssignmentPage:
         """List the frames that rounds have picked. Imported labels are not among them."""
-        return await self._list_page(cursor, limit, lambda record: record.round_index is not None)
+        return await self._list_page(
+            cursor,
+            limit,
+            lambda record: record.round_index is not None,
+            _MAX_READS_PER_PICK * limit,
+        )
 
     async def list_labels(self, cursor: str | None = None, limit: int = 1000) -> AssignmentPage:
         return await self._list_page(cursor, limit, lambda record: record.state == "labeled")
@@ -248,14 +256,19 @@ class LabelingQueue:
         return list(map(_require_item, await self._store.get_many(keys[:_CLAIM_WINDOW_SIZE])))
 
     async def _list_page(
-        self, cursor: str | None, limit: int, is_included: Callable[[Assignment], bool]
+        self,
+        cursor: str | None,
+        limit: int,
+        is_included: Callable[[Assignment], bool],
+        max_read_count: float = math.inf,
     ) -> AssignmentPage:
-        page = []
+        page, read_count = [], 0
         async for assignment in iterate_assignments(self._store, cursor or ""):
             if is_included(assignment):
                 page.append(assignment)
-                if len(page) == limit:
-                    return page, assignment.assignment_id
+            read_count += 1
+            if len(page) == limit or read_count >= max_read_count:
+                return page, assignment.assignment_id
         return page, None
 
 
