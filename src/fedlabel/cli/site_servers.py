@@ -39,10 +39,10 @@ def save_operator_token(directory: Path, token: str | None) -> list[str]:
     return [f"All tokens were revoked. {path} has a new operator token; add the accounts again."]
 
 
-def find_coordinator(directory: Path) -> NodeConfig:
+def find_coordinators(directory: Path) -> list[NodeConfig]:
     if get_description_file(directory).exists():
         directory /= COORDINATOR_PREFIX
-    for config in Organization(directory).read_configs():
-        if config.role == Role.COORDINATOR:
-            return config
+    configs = Organization(directory).read_configs()
+    if coordinators := [config for config in configs if config.role == Role.COORDINATOR]:
+        return coordinators
     raise InvalidInputError(f"{directory} holds no coordinator")

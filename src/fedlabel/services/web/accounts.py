@@ -132,8 +132,18 @@ class AccountRegistry:
     async def synchronize_copies(self) -> None:
         """Deliver the changes that a copy has missed, until cancelled."""
         await run_periodically(
-            "copying the accounts", self.propagate_changes, _SYNCHRONIZATION_SECONDS
+            "copying the accounts", self._synchronize_tables, _SYNCHRONIZATION_SECONDS
         )
+
+    async def _synchronize_tables(self) -> None:
+        """Also store what only the copies know, since the other replica may not read them."""
+        await self.propagate_changes()
+        if item := await self._store.get(ACCOUNTS_KEY):
+            stored = codec.decode(item.value, AccountTable)
+            if (merged := stored.merge_table(self._known_table)) != stored:
+                await self._store.commit(
+                    {item.key: item.revision}, {item.key: codec.encode(merged)}
+                )
 
     async def _exchange_copies(self) -> None:
         for exchange_table in self._copies:
