@@ -9,7 +9,7 @@ converts the labels of the others. It first blocks labels of those classes, also
 It then stores the new indexes as a plan, so that a repeat after a crash moves no label twice. A site whose file
 and labels disagree refuses rounds and such labels, and names the command.
 
-The conversion needs the running store, so it is an option of `install`. A test file with a class that moves
-must be replaced first.
+The conversion needs the running store, so it is an option of `install`. Since WRONG-49, it also converts
+the test file.
 
 Tests: those on reordering in `tests/site/test_pending_classes.py`.

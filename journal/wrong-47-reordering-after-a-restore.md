@@ -9,10 +9,9 @@ the converted indexes. Converting in the command would be too late: the ledger w
 labels would mix with old ones. The command refuses labels whose fixed index has another class. A server whose
 federation file orders the fixed classes differently refuses labels of those classes.
 
-Such a rejoin scans all assignments once, and is refused while the test file has a class that moves.
+Such a rejoin scans all assignments once. Since WRONG-49, it also converts the test file.
 
-Limits: a backup names the classes of its labels only if this release saved them. It does not name those that only
-its test file uses.
+Limits: a backup names the classes of its labels only if this release saved them. The same holds for its test file.
 
 Tests in `tests/site/test_pending_classes.py`:
 `test_restore_of_a_backup_from_before_a_reordering_keeps_the_class_of_its_labels` and

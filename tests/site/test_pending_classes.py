@@ -12,11 +12,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
+from fedlabel.operations.backup import bulk_writes
+from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment import membership
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_held_out
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.pending_classes import guard_label, register_class, reorder_classes
 from fedlabel.services.web.endpoints import WritePolicy
@@ -28,6 +31,7 @@ from fedlabel.storage.store.memory import MemoryStore
 from tests.support.commands import invoke_command
 from tests.support.protocol import create_alliance, create_member, get_label_versions
 from tests.support.restores import create_backup, list_trained_units, restore_backup
+from tests.support.store import FailingStore
 
 OPERATOR = SimpleNamespace(name="operator")
 
@@ -189,7 +193,6 @@ async def test_restore_of_a_backup_from_before_a_reordering_keeps_the_class_of_i
         await correct_through_api(site, previous, item.assignment_id, "crack")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-49: the merge keeps indexes")
 async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_labels():
     alliance = create_alliance()
     site, base = alliance.sites["a"], alliance.federation
@@ -206,7 +209,70 @@ async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_la
     await alliance.driver.check_site("a")
     await restore_backup(site, backup, is_store_lost=False)
     await alliance.driver.check_site("a")
-    assert await list_class_names(site.store, merged) == expected
+    # The first restore published the older answer, so the second one repeats it in the history.
+    answers = await list_class_names(site.store, merged)
+    assert [list(dict.fromkeys(names)) for names in answers] == expected
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    accounts = site.participant.log.state.ledger.labels
+    assert accounts.labels[accounts.units == item.frame.unit].tolist() == [3]
+
+
+async def write_test_file(store, federation):
+    labels = np.arange(len(federation.classes))
+    features = np.full((len(labels), 4), 0.5, np.float32)
+    await write_held_out(store, HeldOutSet(labels.astype(np.uint64) + 100, features, labels))
+
+
+async def list_test_file_classes(store, federation):
+    return tuple(federation.classes[label] for label in (await read_held_out(store)).labels)
+
+
+async def test_restored_site_converts_its_test_file_when_it_rejoins():
+    alliance = create_alliance()
+    site, base = alliance.sites["a"], alliance.federation
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    store, previous = MemoryStore(await create_backup(site)), append_classes(base, "crack")
+    await register_class(store, previous, 2)
+    await write_test_file(store, previous)
+    alliance.federation = merged = append_classes(base, "leak", "crack")
+    await alliance.run_next_round()
+    await restore_backup(site, await create_backup(SimpleNamespace(store=store)))
+    await alliance.driver.check_site("a")
+    assert await list_test_file_classes(site.store, merged) == previous.classes
+
+
+@pytest.mark.parametrize("is_backup_newer", [False, True])
+async def test_interrupted_merge_of_two_class_orders_keeps_every_class(
+    monkeypatch, is_backup_newer
+):
+    alliance = create_alliance()
+    site, base = alliance.sites["a"], alliance.federation
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    store, previous = MemoryStore(await create_backup(site)), append_classes(base, "crack", "leak")
+    await import_pending_labels(store, previous)
+    await write_test_file(store, previous)
+    expected = await list_class_names(store, previous)
+    alliance.federation = merged = append_classes(base, "leak", "crack")
+    await alliance.run_next_round()
+    copies = [await create_backup(SimpleNamespace(store=store)), await create_backup(site)]
+    current, backup = copies if is_backup_newer else reversed(copies)
+    monkeypatch.setattr(bulk_writes, "MAX_TRANSACTION_OPERATIONS", 3)
+    for write_count in itertools.count():
+        store, is_complete = FailingStore(current), False
+        store.write_count = write_count
+        with contextlib.suppress(UnavailableError):
+            await restore_store(store, backup, pool_sequence=1)
+            is_complete = True
+        store.write_count = FailingStore.write_count
+        await restore_store(store, backup, pool_sequence=1)
+        assert await list_class_names(store, merged) == expected
+        assert await list_test_file_classes(store, merged) == previous.classes
+        if is_complete:
+            break
+    assert write_count > 3
 
 
 async def test_reordering_refuses_labels_whose_index_a_round_has_given_another_class():

@@ -32,7 +32,6 @@ _MERGED_PREFIXES = (
     "models/",
     "labeling/published/",
     "labeling/cancellations/",
-    "labeling/pending_classes/",
     *REGISTRY_PREFIXES,
 )
 """Records that are valid with either copy's log."""

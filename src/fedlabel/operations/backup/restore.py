@@ -44,6 +44,7 @@ from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH, WATERMARK_PA
 from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store.interface import Store
 
@@ -82,7 +83,8 @@ async def restore_site(
         with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
             await migrate_site_store(store)
         restore = StagedRestore(snapshot.items, await store.read_snapshot())
-        base = await restore.select_newer_copy(snapshot.manifest)
+        former_class_names = watch_federation(config)().former_class_names
+        base = await restore.select_newer_copy(snapshot.manifest, former_class_names)
         merge_erased_units(config, await list_erased_units(restore.other))
         replica, sources = await _read_ledger_replica(links), SegmentSources(links, storage)
         pool_id = base.pool_id

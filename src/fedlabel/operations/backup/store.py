@@ -1,13 +1,14 @@
 """Replaces the content of a site store, and keeps whatever it holds that is newer than a backup."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
+from fedlabel.core.state import PublicState
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
 from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, WriteHistory
@@ -26,6 +27,7 @@ from fedlabel.services.site.ledger_recovery import (
     has_lost_label_steps,
 )
 from fedlabel.services.site.ledger_replication import get_label_bounds
+from fedlabel.services.site.pending_classes import ClassConversion, merge_classes
 from fedlabel.services.site.restore import (
     cancel_open_assignments,
     create_restore_record,
@@ -80,8 +82,12 @@ class StagedRestore:
         self.last_generation = max(self._staged_history.generation, self._other_history.generation)
         self._remerged_keys: list[str] = []
         """Index keys of the answers that an interrupted restore has merged, and not charged."""
+        self._conversion: ClassConversion | None = None
+        """It has converted `other` to the class order of `staging`."""
 
-    async def select_newer_copy(self, backup: Manifest) -> Manifest:
+    async def select_newer_copy(
+        self, backup: Manifest, former_class_names: Mapping[str, str]
+    ) -> Manifest:
         """Stage the copy with the newer log, merged with the other one. Return its manifest.
 
         The assignments are merged by `write_store`.
@@ -95,8 +101,21 @@ class StagedRestore:
             ]
         self._remerged_keys += await rebuild_indexes(self.staging)
         with contextlib.suppress(FormatError, UnavailableError):
+            await self._merge_classes(former_class_names)
+        with contextlib.suppress(FormatError, UnavailableError):
             await self._create_merger().merge_records()
         return manifest
+
+    async def _merge_classes(self, former_class_names: Mapping[str, str]) -> None:
+        public, other_public = (await open_site_log(self.staging).refresh()).public, PublicState()
+        with contextlib.suppress(FormatError, UnavailableError):
+            other_public = (await open_site_log(self.other).refresh()).public
+        conversion = await merge_classes(
+            self.staging, public, self.other, other_public, former_class_names
+        )
+        if conversion:
+            await conversion.convert_store(self.other)
+            self._conversion = conversion
 
     def _create_merger(self) -> StoreMerger:
         return StoreMerger(self.staging, self._staged_history, self.other, self._other_history)
@@ -150,6 +169,11 @@ class StagedRestore:
         first: dict[str, bytes | None] = dict.fromkeys(() if self.keeps_current else _ROOT_KEYS)
         if self._current_values.get(REGRESSION_KEY) != _RESTORE_MARKER:
             first[REGRESSION_KEY] = _RESTORE_MARKER
+        if self._conversion and not self.keeps_current:
+            # Otherwise, an interruption would leave records with both class orders in `store`.
+            await store.commit({}, {REGRESSION_KEY: _RESTORE_MARKER})
+            await self._conversion.convert_store(store)
+            self._current_values = {item.key: item.value async for item in iterate_items(store, "")}
         await store.commit({}, first)
         changes = {
             key: staged.get(key)
@@ -212,6 +236,6 @@ async def restore_store(
 ) -> None:
     """Restore the store of a site whose pool is not on workers, and needs no restore."""
     restore = StagedRestore(backup_items, [item async for item in iterate_items(store, "")])
-    await restore.select_newer_copy(_NO_POOL)
+    await restore.select_newer_copy(_NO_POOL, former_class_names={})
     await restore.staging.commit({}, {GENERATION_KEY: codec.encode(restore.last_generation + 1)})
     await restore.write_store(store, pool_sequence, replica)

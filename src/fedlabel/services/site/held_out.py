@@ -78,7 +78,27 @@ async def write_held_out(
     if written_at is None:
         written_at = max(time.time(), math.nextafter(decode_write_time(item), math.inf))
     is_kept = ~held_out.mask_units(await list_erased_units(store), await read_frame_index(store))
-    blob = await _replace_value(store, item, held_out.select_rows(is_kept), written_at)
+    await _replace_file(store, item, held_out.select_rows(is_kept), written_at)
+
+
+async def convert_held_out_labels(store: Store, indexes: Sequence[int], written_at: float) -> None:
+    """Replace class i by `indexes[i]`, if the test file is still the one from `written_at`."""
+    item = await store.get(HELD_OUT_KEY)
+    if item is None or decode_write_time(item) != written_at:
+        return
+    old = await _read_value(store, item)
+    labels = np.where(
+        old.labels < len(indexes), np.take(indexes, old.labels, mode="clip"), old.labels
+    )
+    if not np.array_equal(labels, old.labels):
+        new = HeldOutSet(old.units, old.features, labels)
+        await _replace_file(store, item, new, math.nextafter(written_at, math.inf))
+
+
+async def _replace_file(
+    store: Store, item: Item | None, held_out: HeldOutSet, written_at: float
+) -> None:
+    blob = await _replace_value(store, item, held_out, written_at)
     old_prefix = codec.decode(item.value, Blob).chunk_prefix if item else ""
     if old_prefix not in ("", blob.chunk_prefix):
         await _delete_unused_chunks(store, old_prefix)

@@ -6,7 +6,7 @@ that a leaving site accepts no label that its last round lacks, and the classes 
 
 import asyncio
 import contextvars
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -23,7 +23,7 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     update_assignments,
 )
-from fedlabel.services.site.held_out import read_held_out
+from fedlabel.services.site.held_out import HELD_OUT_KEY, convert_held_out_labels, decode_write_time
 from fedlabel.services.site.imports import LabelImporter
 from fedlabel.services.site.records import SavedLabel
 from fedlabel.services.web.fencing import get_request_fence
@@ -49,6 +49,8 @@ class _PendingClasses(msgspec.Struct, frozen=True):
     is_reordering: bool = False
     plan: Blob | None = None
     """The `_Plan` that converts the labels to the order of `names`."""
+    test_file_plan: tuple[tuple[int, ...], float] | None = None
+    """With `plan`: the new index of each class, and the write time of the unconverted test file."""
 
     def matches_file(self, federation: Federation) -> bool:
         return not self.is_reordering and federation.starts_with_classes(self.names)
@@ -162,6 +164,53 @@ async def adopt_class_order(
         await _convert_labels(store, fixed_count, record, revision, names, indexes)
 
 
+class ClassConversion(msgspec.Struct, frozen=True):
+    """Gives the labels of class i in one copy of a store the index `indexes[i]` in `names`."""
+
+    fixed_count: int
+    names: tuple[str, ...]
+    indexes: tuple[int, ...]
+
+    async def convert_store(self, store: Store) -> None:
+        """No server may use `store`. Call it once for each store with the content of that copy."""
+        record, revision = await _complete_plan(store, self.fixed_count, *await _read_record(store))
+        await _run_conversion(store, self.fixed_count, record, revision, self.names, self.indexes)
+
+
+async def merge_classes(
+    target: Store,
+    target_public: PublicState,
+    source: Store,
+    source_public: PublicState,
+    former_names: Mapping[str, str],
+) -> ClassConversion | None:
+    """Register the classes of `source` in `target`. Return the conversion that `source` needs."""
+    target_count = _count_fixed_classes(target_public)
+    fixed_count = min(target_count, _count_fixed_classes(source_public))
+    record, revision = await _complete_plan(target, target_count, *await _read_record(target))
+    source_record, _ = await _complete_plan(source, fixed_count, *await _read_record(source))
+
+    def list_pending_names(record: _PendingClasses, public: PublicState) -> list[str]:
+        return [former_names.get(name, name) for name in _list_names(record, public)[fixed_count:]]
+
+    source_names = list_pending_names(source_record, source_public)
+    target_names = list_pending_names(record, target_public)
+    merged_names = list(dict.fromkeys([*target_names, *source_names]))
+    known_names = _list_names(record, target_public) or _list_names(source_record, source_public)
+    names = (*known_names[:fixed_count], *merged_names)
+    if merged_names != target_names:
+        await _replace_record(target, replace(record, names=names), revision)
+    if merged_names[: len(source_names)] == source_names:
+        return None
+    indexes = (fixed_count + merged_names.index(name) for name in source_names)
+    return ClassConversion(fixed_count, names, (*range(fixed_count), *indexes))
+
+
+def _list_names(record: _PendingClasses, public: PublicState) -> tuple[str, ...]:
+    classes = public.federation.classes if public.federation else ()
+    return record.names + classes[len(record.names) :]
+
+
 async def read_converted_labels(
     store: Store, public: PublicState, labels: Sequence[SavedLabel]
 ) -> list[SavedLabel]:
@@ -191,7 +240,9 @@ async def _complete_plan(
 ) -> tuple[_PendingClasses, int]:
     if record.plan:
         await _apply_plan(store, record.plan, fixed_count, revision)
-        record = replace(record, is_reordering=False, plan=None)
+        if record.test_file_plan:
+            await convert_held_out_labels(store, *record.test_file_plan)
+        record = replace(record, is_reordering=False, plan=None, test_file_plan=None)
         revision = await _replace_record(store, record, revision)
     return record, revision
 
@@ -205,23 +256,35 @@ async def _convert_labels(
     indexes: Sequence[int],
 ) -> None:
     """Give the labels of class `record.names[i]` the index `indexes[i]` in `names`."""
-    test_labels = set((await read_held_out(store)).labels.tolist())
-    moved_labels = test_labels & {old for old, new in enumerate(indexes) if old != new}
-    if moved_names := [record.names[label] for label in sorted(moved_labels)]:
-        raise ConflictError(f"replace the test file by one without the classes {moved_names} first")
     record = replace(record, is_reordering=True)
     revision = await _replace_record(store, record, revision)
     await LabelImporter(store).wait_until_idle()
+    await _run_conversion(store, fixed_count, record, revision, names, indexes)
+
+
+async def _run_conversion(
+    store: Store,
+    fixed_count: int,
+    record: _PendingClasses,
+    revision: int,
+    names: tuple[str, ...],
+    indexes: Sequence[int],
+) -> None:
+    """Store the plan of `_convert_labels`, and apply it. No import may be running."""
     plan: _Plan = {}
     async for item in iterate_assignments(store, ""):
         old_labels = _list_labels(item)
         labels = [
-            indexes[label] if label and label >= fixed_count else label for label in old_labels
+            indexes[label] if label and fixed_count <= label < len(indexes) else label
+            for label in old_labels
         ]
         if labels != old_labels:
             plan[item.assignment_id] = labels
     blob = await write_blob(store, _CHUNK_PREFIX, codec.encode(plan))
-    record = replace(record, names=names, plan=blob)
+    test_file_plan = tuple(indexes), decode_write_time(await store.get(HELD_OUT_KEY))
+    record = replace(
+        record, names=names, is_reordering=True, plan=blob, test_file_plan=test_file_plan
+    )
     await _complete_plan(store, fixed_count, record, await _replace_record(store, record, revision))
     await delete_chunks(store, _CHUNK_PREFIX)
 
