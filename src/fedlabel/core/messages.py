@@ -48,6 +48,10 @@ class Reply(msgspec.Struct, frozen=True):
     """Random bytes that a restored site repeats until it has taken part in a round."""
     receipt: bytes = b""
     """A MAC of `next_index` and `time` for the site itself, which later proves a lost entry."""
+    missing_versions: tuple[int, ...] = ()
+    """The newest model versions that the site skipped by a restore or a suspension."""
+    model: bytes = b""
+    """The encoded lineage and classifier that a `VersionTransfer` asks for, if the site has them."""
 
 
 class Proposal(msgspec.Struct, frozen=True, dict=True):
@@ -94,6 +98,13 @@ class Snapshot(msgspec.Struct, frozen=True):
     """Of other members to the same request. Their tags cover the digest of their own state."""
 
 
+class VersionTransfer(msgspec.Struct, frozen=True):
+    """Asks for a published model version, or delivers another member's reply with it."""
+
+    version: int
+    source: Reply | None = None
+
+
 class SyncRequest(msgspec.Struct, frozen=True, tag="sync"):
     """Brings a site to the head of the log, between rounds. Its reply has no vector."""
 
@@ -105,6 +116,8 @@ class SyncRequest(msgspec.Struct, frozen=True, tag="sync"):
     snapshot: Snapshot | None = None
     restore_id: bytes = b""
     """That of another site, to which the reply attests the head of the log."""
+    transfer: VersionTransfer | None = None
+    """If set, the request does not concern the log."""
 
 
 Request = StepRequest | SyncRequest

@@ -40,6 +40,7 @@ from fedlabel.services.coordinator.rounds import (
     StoredRound,
     summarize_round,
 )
+from fedlabel.services.coordinator.version_relay import VersionRelay
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
 from fedlabel.services.protocol.holds import (
     MAX_BACKOFF_FACTOR,
@@ -114,7 +115,7 @@ class RoundDriver:
     ) -> None:
         self.log = open_alliance_log(store)
         self._get_federation = get_federation
-        self._link = link
+        self._link = VersionRelay(link)
         self._store = store
         self._rounds = RoundRegistry(store)
         self._waiting_for: dict[str, str] = {}
@@ -182,6 +183,11 @@ class RoundDriver:
                 if reply.status != "restored":
                     return
             await asyncio.sleep(IDLE_POLL_SECONDS)
+
+    async def transfer_versions(self) -> None:
+        """Give each member the model versions that it has reported as missing."""
+        site_names = self._get_federation().site_names
+        await self._link.transfer_versions(self._get_versions, site_names)
 
     async def get_round(self, round_index: int, wait_seconds: float = 0.0) -> RoundSummary:
         """Return a round, waiting up to `wait_seconds` for it to end.

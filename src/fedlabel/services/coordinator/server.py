@@ -29,6 +29,7 @@ from fedlabel.storage.store.etcd import EtcdStore, open_store
 
 _PAGE_DIRECTORY = Path(__file__).parent / "pages"
 _SCHEDULE_POLL_SECONDS = 0.5
+_TRANSFER_POLL_SECONDS = 0.2
 _TIMER_RESOLUTION_SECONDS = 0.002
 
 
@@ -75,6 +76,8 @@ class _Coordinator:
         ):
             tasks.create_task(self._accounts.synchronize_copies())
             tasks.create_task(self._driver.serve())
+            transfer = self._driver.transfer_versions
+            tasks.create_task(run_periodically("relaying models", transfer, _TRANSFER_POLL_SECONDS))
             await run_periodically("scheduling", self._start_due_round, _SCHEDULE_POLL_SECONDS)
 
     async def _start_due_round(self) -> None:

@@ -13,7 +13,13 @@ from fedlabel.core.lineage import Lineage
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.storage.store.blobs import Blob, read_blob, write_blob
-from fedlabel.storage.store.interface import ABSENT, Item, Store, format_descending_key
+from fedlabel.storage.store.interface import (
+    ABSENT,
+    Item,
+    Store,
+    format_descending_key,
+    iterate_items,
+)
 
 _LINEAGE_PREFIX = "models/lineage/"
 _CLASSIFIER_PREFIX = "models/classifiers/"
@@ -102,8 +108,25 @@ class ModelRegistry:
         key = format_descending_key(_LINEAGE_PREFIX, version)
         return codec.decode(await self._read_value(key, version), Lineage)
 
-    async def get_classifier(self, version: int) -> Classifier:
-        stored, arrays = await self._read_classifier(version)
+    async def count_missing_versions(self) -> int:
+        """Return how many versions before the latest are absent. A concurrent save can add 1."""
+        stored_count = await self._store.count_keys(_LINEAGE_PREFIX)
+        return (await self.get_latest_version() or 0) - stored_count
+
+    async def list_missing_versions(self, site_name: str, limit: int) -> tuple[int, ...]:
+        """Return the newest `limit` absent versions since `site_name` joined, newest first."""
+        missing: list[int] = []
+        newer_version = 0
+        async for item in iterate_items(self._store, _LINEAGE_PREFIX):
+            lineage = codec.decode(item.value, Lineage)
+            missing += range(newer_version - 1, lineage.version, -1)
+            if len(missing) >= limit or site_name not in lineage.sites:
+                return tuple(missing[:limit])
+            newer_version = lineage.version
+        return (*missing, *range(newer_version - 1, 0, -1))[:limit]
+
+    async def get_classifier(self, version: int, uses_approved_arrays: bool = True) -> Classifier:
+        stored, arrays = await self._read_classifier(version, uses_approved_arrays)
 
         def resolve_array(_: type, reference: Any) -> np.ndarray:
             return codec.decode(arrays.get(reference, reference), np.ndarray)
@@ -161,13 +184,33 @@ class ModelRegistry:
         await self._store.commit({}, {key: codec.encode(stored), **create_lineage_writes(lineage)})
         self._last_saved = lineage.version, stored
 
-    async def _read_classifier(self, version: int) -> tuple[_StoredClassifier, dict[str, bytes]]:
+    async def backfill_version(self, lineage: Lineage, classifier: Classifier | None) -> None:
+        """Store a version before the latest. `classifier` is `None` if its weights have expired.
+
+        Its arrays join the newest generation, so that no later version expires because of them.
+        """
+        writes = create_lineage_writes(lineage)
+        if classifier is not None:
+            (latest,) = await self._store.list_items(_CLASSIFIER_PREFIX, limit=1)
+            generation = codec.decode(latest.value, _StoredClassifier).generation
+            fields, arrays = _extract_arrays(classifier)
+            for name, data in arrays.items():
+                if not await self._store.get(key := _format_array_key(generation, name)):
+                    await self._save_array(key, data)
+            key = format_descending_key(_CLASSIFIER_PREFIX, lineage.version)
+            writes[key] = codec.encode(_StoredClassifier(fields, tuple(arrays), generation))
+        await self._store.commit({}, writes)
+
+    async def _read_classifier(
+        self, version: int, uses_approved_arrays: bool = True
+    ) -> tuple[_StoredClassifier, dict[str, bytes]]:
         data = await self._read_value(format_descending_key(_CLASSIFIER_PREFIX, version), version)
         stored = codec.decode(data, _StoredClassifier)
         keys = [_format_array_key(stored.generation, name) for name in stored.array_names]
         arrays = {}
         for name, item in zip(stored.array_names, await self._store.get_many(keys), strict=True):
-            item = item or await self._store.get(_APPROVED_ARRAY_PREFIX + name)
+            if item is None and uses_approved_arrays:
+                item = await self._store.get(_APPROVED_ARRAY_PREFIX + name)
             if item is None:
                 raise NotFoundError(
                     f"the weights of model version {version} are no longer retained; "

@@ -21,8 +21,8 @@ _ENCODER = msgspec.json.Encoder(enc_hook=_convert_numpy)
 class RecordingLink:
     """A `SiteLink` that writes one line for each log entry and one for each reply.
 
-    `write_line` receives one JSON document without a line terminator. Learner arrays are omitted,
-    because they follow from the opened sums, and so are the replies' authentication tags.
+    `write_line` receives one JSON document without a line terminator. Learner arrays and models are
+    omitted, because they follow from the opened sums, and so are the replies' tags.
     """
 
     def __init__(self, link: SiteLink, write_line: Callable[[str], object]) -> None:
@@ -45,7 +45,8 @@ class RecordingLink:
             "request": "step" if isinstance(request, StepRequest) else "sync",
             "reply_seconds": round(time.monotonic() - start_time, 6),
         }
-        self._write_event("reply", context | msgspec.structs.asdict(reply) | {"tags": None})
+        omitted = {"tags": None, "model": None}
+        self._write_event("reply", context | msgspec.structs.asdict(reply) | omitted)
         return reply
 
     def _write_event(self, kind: str, fields: dict[str, object]) -> None:

@@ -50,6 +50,7 @@ from fedlabel.services.site.reports import (
 from fedlabel.services.site.round_outputs import write_round_outputs
 from fedlabel.services.site.snapshots import has_lost_steps, prepare_installation
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
+from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
@@ -86,6 +87,7 @@ class Participant:
         self._pool = pool
         self._clock = clock
         self._models = ModelRegistry(store)
+        self._transfers = VersionTransferHandler(self.name, identity.get_key, self._models)
         self._publisher = LabelPublisher(store)
         self._backoff = HoldBackoff()
         self._lock = asyncio.Lock()
@@ -221,6 +223,10 @@ class Participant:
 
     async def _handle_sync(self, state: SiteState, request: SyncRequest, reply: Reply) -> Reply:
         reply, local = replace(reply, restore_id=state.restore_id), self._get_federation()
+        if request.transfer:
+            version = state.public.lineage.version
+            reply = replace(reply, restore_id=b"")
+            return await self._transfers.handle_transfer(request.transfer, reply, local, version)
         if request.restore_id and not state.can_attest:
             reply = replace(reply, status="restored")
             if self.name not in local.site_names:
@@ -245,7 +251,8 @@ class Participant:
                 if get_period(self._clock()) != get_period(reply.time):
                     raise UnavailableError("the admission period ended during the request")
                 await preparer.prepare_round(public.next_index, federation.timing, reply.time)
-        reply = replace(reply, next_index=public.next_index)
+        missing_versions = await self._transfers.list_missing_versions(public.lineage.version)
+        reply = replace(reply, next_index=public.next_index, missing_versions=missing_versions)
         context = compute_sync_context(public, opening, request.restore_id)
         return sign_reply(reply, context, federation, self._identity.get_key(federation))
 
