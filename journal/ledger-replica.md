@@ -80,6 +80,7 @@ If all sites are restored before any has rejoined, they still retire their pools
 matches the coordinator's head was considered and not built. The replica is best effort and the public state
 is then signed by nobody, so a coordinator could present an older head or lower cohort charges. That would
 trade P3 for one month's pool, in a case that a drill avoids by restoring one site at a time.
+[LOSS-15](loss-15-all-sites-restored.md) later removed both objections.
 
 A site that is restored while suspended lacks many entries, and has answered none of them. The public
 state records where each site left the roster, so that this does not count as a rollback.

@@ -67,3 +67,13 @@ async def test_labels_of_an_evicted_site_enter_a_version():
     alliance.federation = replace(alliance.federation, members=members[:3], evicted_sites=("d",))
     await run_round(alliance)
     assert await get_label_versions(alliance.sites["d"], labels) == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-15: the spend has no bound")
+async def test_labels_keep_a_budget_if_all_sites_are_restored_without_ledger_replicas():
+    alliance, _, site, _ = await start_alliance()
+    for other in alliance.sites.values():
+        await restore_backup(other, await create_backup(other))
+    await alliance.driver.check_site("a")
+    accounts = site.participant.log.state.ledger.labels
+    assert (accounts.charges < accounts.limits).any()

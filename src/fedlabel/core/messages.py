@@ -48,6 +48,8 @@ class Reply(msgspec.Struct, frozen=True):
     """Random bytes that a restored site repeats until it has taken part in a round."""
     receipt: bytes = b""
     """A MAC of `next_index` and `time` for the site itself, which later proves a lost entry."""
+    replica_digest: bytes = b""
+    """From a restored site: the digest of the public state at which its ledger replica ends."""
     missing_versions: tuple[int, ...] = ()
     """The newest model versions that the site skipped by a restore or a suspension."""
     model: bytes = b""

@@ -35,11 +35,15 @@ def verify_snapshot(
     name: str,
     get_key: Callable[[Federation], MaskingKey],
     restore_id: bytes = b"",
+    replica_digest: bytes = b"",
 ) -> Literal["attested", "all_restored", "unsigned"]:
     """Return whether a member that this site's own file pins has signed the snapshot.
 
     A restored site passes its `restore_id`, so that no older snapshot can be replayed. All members
     must sign the same state in the prepare phase, before the site sends any vector.
+
+    If all members were restored, their ledger replicas attest the snapshot only unanimously,
+    because a single replica may lack steps. `replica_digest` is that of this site.
     """
     assert request.snapshot is not None
     state, replies, opening = request.snapshot.state, request.snapshot.replies, request.opening
@@ -59,13 +63,14 @@ def verify_snapshot(
     pinned_keys = {site.masking_key for site in local.members if site.name != name}
     if any(federation.get_member(signer).masking_key in pinned_keys for signer in signers):
         return "attested"
-    restored_names = {
-        name,
-        *list_signers(replies, compute_restored_context(restore_id), local, name, key),
-    }
-    if restore_id and restored_names >= set(local.select_active().site_names):
+    digests = {name: replica_digest}
+    for sender, reply in replies.items():
+        context = compute_restored_context(restore_id, reply.replica_digest)
+        if list_signers({sender: reply}, context, local, name, key):
+            digests.setdefault(sender, reply.replica_digest)
+    if restore_id and digests.keys() >= set(local.select_active().site_names):
         _verify_unsigned_state(own, state, local)
-        return "all_restored"
+        return "attested" if set(digests.values()) == {state.digest} else "all_restored"
     return "unsigned"
 
 

@@ -101,7 +101,7 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
 
     @functools.cached_property
     def digest(self) -> bytes:
-        """Compared only between members of equal versions, and never stored."""
+        """Comparable only between members of equal versions."""
         return codec.compute_digest(self)
 
     @property

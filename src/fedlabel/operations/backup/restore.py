@@ -93,6 +93,8 @@ async def restore_site(
         await sources.locate_files(snapshot.list_file_names(), pool_id)
         if are_workers_intact:
             _check_workers_intact(links.list_worker_names(), sources.holders, base)
+        elif replica:  # Workers that may have been rolled back cannot attest the head of the log.
+            replica = replace(replica, state_digest=b"")
         if pool_id != base.pool_id:  # An earlier restore has replaced the backup's pool.
             base = replace(base, obsolete_pool_ids=(*base.obsolete_pool_ids, base.pool_id))
         hints, now = SegmentStorage(config.data_directory), create_clock(config.clock_file)()

@@ -36,7 +36,10 @@ def get_label_bounds(public: PublicState) -> tuple[int, int]:
 
 def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerReplica:
     position = state.public.next_index, (opening or state.public).round_index
-    return LedgerReplica(state.ledger, position, get_label_bounds(state.public))
+    digest = state.public.digest if state.can_attest and not state.public.round else b""
+    return LedgerReplica(
+        state.ledger, position, get_label_bounds(state.public), state_digest=digest
+    )
 
 
 async def transfer_replica(links: WorkerLinks, removed_worker: str) -> None:

@@ -231,7 +231,8 @@ class Participant:
             reply = replace(reply, status="restored")
             if self.name not in local.site_names:
                 return reply  # A leaving site's key is pinned in no file, so nobody needs its tags.
-            context = compute_restored_context(request.restore_id)
+            reply = replace(reply, replica_digest=state.replica_digest)
+            context = compute_restored_context(request.restore_id, reply.replica_digest)
             return sign_reply(reply, context, local, self._identity.get_key(local))
         caught_up = await self._catch_up(state, request)
         if isinstance(caught_up, str):
@@ -320,7 +321,13 @@ class Participant:
         if state.restore or has_joined:
             restore_id = state.restore.restore_id if state.restore else b""
             verdict = verify_snapshot(
-                own, request, local, self.name, self._identity.get_key, restore_id
+                own,
+                request,
+                local,
+                self.name,
+                self._identity.get_key,
+                restore_id,
+                state.replica_digest,
             )
             if verdict == "unsigned":
                 return "restored" if state.restore else "behind"

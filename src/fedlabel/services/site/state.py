@@ -44,6 +44,11 @@ class SiteState(msgspec.Struct, frozen=True):
     def restored_sequence(self) -> int | None:
         return self.restore.sequence if self.restore else None
 
+    @property
+    def replica_digest(self) -> bytes:
+        """Until a restored site rejoins: the `state_digest` of its workers' ledger replica."""
+        return self.restore.replica.state_digest if self.restore and self.restore.replica else b""
+
 
 def open_site_log(store: Store) -> ReplicatedLog[SiteState, SiteRecord]:
     record_type: Any = SiteRecord

@@ -45,6 +45,8 @@ class LedgerReplica(msgspec.Struct, frozen=True):
     sequence: int = 0
     fingerprint_counts: list[int] = []
     """Those of the pool at `sequence`. A shard that now has fewer was rolled back."""
+    state_digest: bytes = b""
+    """Between rounds: the digest of the public state, if the site could attest it."""
 
     def extract_changes(self, base: "LedgerReplica") -> "LedgerReplica":
         new, old = self.ledger, base.ledger
