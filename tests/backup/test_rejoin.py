@@ -1,10 +1,14 @@
 """What restored sites may conclude from their ledger replicas when they rejoin."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.messages import Snapshot, SyncRequest
+from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
+from fedlabel.services.site.api.status import StatusApi
 from tests.support.protocol import get_label_versions
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
 
@@ -56,3 +60,27 @@ async def test_restored_sites_trust_no_snapshot_that_differs_from_one_replica(fa
         ledger = site.participant.log.state.ledger
         assert ledger.retired_sequence == 1
         assert (ledger.labels.charges == ledger.labels.limits).all()
+
+
+async def get_reported_epsilon(site):
+    api = StatusApi(SimpleNamespace(participant=site.participant, queue=site.queue))
+    return (await api.get_privacy()).epsilon_spent
+
+
+async def test_restore_reports_the_exact_spend_unless_charges_were_lost():
+    alliance, observer, site, _ = await start_alliance()
+    old_backup, cap = await create_backup(site), alliance.federation.privacy.epsilon
+    await observer.run_rounds(1)
+    new_backup, spent = await create_backup(site), await get_reported_epsilon(site)
+    assert spent < cap - 0.01
+    for backup, has_replica, expected in [
+        (new_backup, True, spent),
+        (old_backup, True, spent),
+        (old_backup, False, cap),
+        (new_backup, True, cap),  # A reported spend never falls.
+    ]:
+        await restore_backup(site, backup, replica=observer.replicas["a"] if has_replica else None)
+        with pytest.raises(UnavailableError):
+            await get_reported_epsilon(site)
+        await alliance.driver.check_site("a")
+        assert await get_reported_epsilon(site) == pytest.approx(expected)

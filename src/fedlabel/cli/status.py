@@ -49,6 +49,7 @@ def _format_site(status: JsonObject) -> list[str]:
     pool, protocol, privacy = status["pool"], status["protocol"], status["privacy"]
     counts, uploads, quality = status["labeling"], status["uploads"], status["quality"]
     coverage = f"{protocol['coverage']:.0%} of the shards in the last scan"
+    epsilon = "{epsilon_spent:.2f} of {epsilon_cap:g} at delta {delta:g}".format(**privacy)
     summary = [
         ("Site", status["site"]),
         ("Queue", f"{counts['queued_count']:,} queued, {counts['claimed_count']:,} with experts"),
@@ -67,7 +68,7 @@ def _format_site(status: JsonObject) -> list[str]:
         ("Quality", _describe_quality(quality)),
         *_list_budget_rows(protocol["batch"]),
         ("Software", _format_versions(protocol["versions"])),
-        ("Epsilon", "{epsilon_spent:.2f} of {epsilon_cap:g} at delta {delta:g}".format(**privacy)),
+        ("Epsilon", "unknown until the site rejoins" if privacy.get("is_provisional") else epsilon),
         ("Exhausted units", f"{privacy['exhausted_unit_count']:,}"),
     ]
     spends = [

@@ -9,6 +9,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.entries import Abort, Step, list_queries
 from fedlabel.core.ledger import Contribution, Ledger
@@ -84,6 +85,9 @@ async def recover_ledger(
     elif tail_charge:
         tail_charge += ledger.get_lost_tail_charge(current)
         ledger = replace(ledger, lost_tail_charge=(current.round_index, tail_charge))
+    if not is_attested or newest.position[0] < current.next_index or len(ledger.reserved.units):
+        # Some charges are unknown, and the reported spend must not understate them.
+        ledger = replace(ledger, max_charges=compute_budgets(current.get_federation().privacy))
     if ledger.pins.round_indexes[-1] < current.round_index:
         ledger = ledger.admit_uploads(current, sequence)
     batch, budget, picks = current.batch, current.budget, ledger.reserved

@@ -167,6 +167,7 @@ class Participant:
         ledger = state.ledger
         if state.restore or await self._store.get(REGRESSION_KEY):  # The ledger may lack charges.
             ledger = replace(ledger, max_charges=compute_budgets(federation.privacy))
+            return replace(create_privacy_report(ledger, federation.privacy), is_provisional=True)
         return create_privacy_report(ledger, federation.privacy)
 
     async def get_status(self) -> ParticipantStatus:

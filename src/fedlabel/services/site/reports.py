@@ -32,6 +32,8 @@ class PrivacyReport(msgspec.Struct, frozen=True):
     spend_by_purpose: dict[str, PurposeSpend]
     exhausted_unit_count: int
     """Unassigned units that have spent their budget for tail sums. They can still be picked."""
+    is_provisional: bool = False
+    """The spend is unknown until a restore has recovered the ledger. The caps stand in for it."""
 
 
 class ParticipantStatus(msgspec.Struct, frozen=True):

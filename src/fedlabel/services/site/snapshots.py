@@ -1,8 +1,5 @@
 """Snapshot installation, for a site that joins, resumes, was restored or was upgraded."""
 
-from msgspec.structs import replace
-
-from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Step
 from fedlabel.core.messages import SyncRequest
 from fedlabel.core.snapshots import has_missed_last_commit
@@ -42,7 +39,8 @@ async def prepare_installation(
         )
     elif has_missed_last_commit(state.public, public, site_name):
         ledger = ledger.close_round(state.public, is_committed=True)
-    if state.restore and public.federation:
-        # The site has reported the cap since the restore, and a reported spend never falls.
-        ledger = replace(ledger, max_charges=compute_budgets(public.federation.privacy))
+    if state.restore and state.restore.replica:  # The site may have reported either spend.
+        for source in state.ledger, state.restore.replica.ledger:
+            for purpose, charge in source.max_charges.items():
+                ledger = ledger.raise_max_charge(purpose, charge)
     return SnapshotRecord(public, ledger, is_attested)

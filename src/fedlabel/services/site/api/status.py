@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 from prometheus_client.core import Metric
 
+from fedlabel.errors import UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.warnings import (
     list_guard_warnings,
@@ -67,8 +68,14 @@ class StatusApi:
 
     @endpoint("GET", "/v1/privacy", OBSERVER)
     async def get_privacy(self) -> PrivacyReport:
-        """Return the site's privacy spend: a bound over all of its units."""
-        return await self._services.participant.get_privacy_report()
+        """Return the site's privacy spend: a bound over all of its units.
+
+        Gives 503 from a rollback or a restore until the site has rejoined.
+        """
+        report = await self._services.participant.get_privacy_report()
+        if report.is_provisional:
+            raise UnavailableError("the spend is unknown until this site is restored and rejoins")
+        return report
 
     @endpoint("GET", "/v1/status", OBSERVER)
     async def get_status(self) -> SiteStatus:
@@ -78,7 +85,7 @@ class StatusApi:
             self._counts.read(),
             services.pool.get_status(),
             services.participant.get_status(),
-            self.get_privacy(),
+            services.participant.get_privacy_report(),
             probe_nodes(services.config),
         )
         nodes += [
@@ -143,6 +150,7 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         "unavailable": pool.unavailable_shard_count,
     }
     spends = {purpose: spend.rho_spent for purpose, spend in privacy.spend_by_purpose.items()}
+    epsilon, spends = (None, {}) if privacy.is_provisional else (privacy.epsilon_spent, spends)
     links, uploads = status.coordinator_links, status.uploads
     rows = {
         "accepted": uploads.accepted_count,
@@ -162,7 +170,7 @@ def _create_gauges(status: SiteStatus) -> list[Metric]:
         create_gauge("coverage_ratio", "Share of the shards in the last scan.", protocol.coverage),
         create_gauge("round_index", "The open or the last round.", protocol.round_index),
         create_gauge("model_version", "The latest version at this site.", protocol.model_version),
-        create_gauge("epsilon_spent", "Bound on any unit's spend.", privacy.epsilon_spent),
+        create_gauge("epsilon_spent", "Bound on any unit's spend.", epsilon),
         create_gauge("epsilon_cap", "Lifetime cap of each unit.", privacy.epsilon_cap),
         create_labeled_gauge("rho_spent", "Largest zCDP spend of a unit.", "purpose", spends),
         create_gauge("exhausted_units", "Units out of budget.", privacy.exhausted_unit_count),

@@ -68,7 +68,7 @@ function renderFigures({ labeling, pool, privacy, protocol }) {
     ),
     createFigure(
       "Privacy spend",
-      `ε = ${privacy.epsilon_spent.toFixed(2)}`,
+      `ε ${privacy.is_provisional ? "≤" : "="} ${privacy.epsilon_spent.toFixed(2)}`,
       `of ${privacy.epsilon_cap} at δ = ${privacy.delta.toExponential()}`,
     ),
   ];
