@@ -53,7 +53,7 @@ class Reply(msgspec.Struct, frozen=True):
     missing_versions: tuple[int, ...] = ()
     """The newest model versions that the site skipped by a restore or a suspension."""
     model: bytes = b""
-    """The encoded lineage and classifier that a `VersionTransfer` asks for, if the site has them."""
+    """The encoded lineage and classifier that a `VersionTransfer` asks for, if they exist."""
 
 
 class Proposal(msgspec.Struct, frozen=True, dict=True):

@@ -40,7 +40,7 @@ class VersionTransferHandler:
         self._missing_versions: tuple[int, ...] = ()
 
     async def list_missing_versions(self, latest_version: int) -> tuple[int, ...]:
-        """Return `Reply.missing_versions`. Without a gap, it reads the store once for each version."""
+        """Return `Reply.missing_versions`. Without a gap, only a new version causes a read."""
         if self._missing_versions or latest_version != self._checked_version:
             missing_count = await self._models.count_missing_versions()
             if missing_count != self._missing_count:
