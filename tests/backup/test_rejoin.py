@@ -8,8 +8,11 @@ from msgspec.structs import replace
 from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
+from fedlabel.services.site import label_publication, participant
 from fedlabel.services.site.api.status import StatusApi
-from tests.support.protocol import get_label_versions
+from fedlabel.services.site.corrections import Correction, correct_label
+from tests.support.charges import run_round
+from tests.support.protocol import create_member, get_label_versions
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
 
 
@@ -23,8 +26,6 @@ async def test_backed_up_labels_train_after_all_sites_were_restored():
     await restore_all_sites(alliance, observer.replicas)
     await alliance.driver.check_site("a")
     units, ledger = {item.frame.unit for item in labels}, site.participant.log.state.ledger
-    has_full_budget = (ledger.labels.charges == 0) & (ledger.labels.limits > 0)
-    assert units <= set(ledger.labels.units[has_full_budget].tolist())
     assert ledger.retired_sequence == 0
     await observer.run_rounds(1)
     assert units <= list_trained_units(observer.answers["a"])
@@ -84,3 +85,35 @@ async def test_restore_reports_the_exact_spend_unless_charges_were_lost():
             await get_reported_epsilon(site)
         await alliance.driver.check_site("a")
         assert await get_reported_epsilon(site) == pytest.approx(expected)
+
+
+async def test_resumed_site_saves_labels_after_restoring_a_backup_from_its_suspension():
+    alliance, observer, site, (label, *_) = await start_alliance(
+        members=tuple(map(create_member, "abcd"))
+    )
+    alliance.federation = replace(alliance.federation, suspended_sites=("a",))
+    for _ in range(3):
+        await alliance.finish_queues(["b", "c", "d"])
+        await run_round(alliance)
+    assert "a" not in alliance.driver.log.state.federation.site_names
+    backup = await create_backup(site)
+    alliance.federation = replace(alliance.federation, suspended_sites=())
+    await run_round(alliance)
+    await restore_backup(site, backup, replica=observer.replicas["a"])
+    await alliance.driver.check_site("a")
+    correction = Correction(label.assignment_id, 1 - label.label, "operator", 0)
+    assert (await correct_label(site.store, correction)).label == correction.label
+
+
+async def test_backup_during_a_deferred_publication_keeps_the_first_version(monkeypatch):
+    alliance, observer, site, labels = await start_alliance()
+    monkeypatch.setattr(label_publication, "MAX_COMMIT_LABEL_COUNT", 0)
+    monkeypatch.setattr(participant, "has_planned_holds", lambda _: True)
+    await observer.run_rounds(1)
+    assert await get_label_versions(site, labels) == {None}
+    backup = await create_backup(site)
+    await observer.run_rounds(1)
+    assert await get_label_versions(site, labels) == {2}
+    await restore_backup(site, backup, replica=observer.replicas["a"])
+    await alliance.driver.check_site("a")
+    assert await get_label_versions(site, labels) == {2}

@@ -22,6 +22,7 @@ from fedlabel.services.site.assignments import (
     FormerAnswer,
     iterate_assignments,
 )
+from fedlabel.services.site.label_publication import LabelPublisher
 from fedlabel.services.site.ledger_recovery import (
     charge_lost_steps,
     has_lost_label_steps,
@@ -100,6 +101,10 @@ class StagedRestore:
                 item.key async for item in items if item.revision > marker.revision
             ]
         self._remerged_keys += await rebuild_indexes(self.staging)
+        for copy in self.staging, self.other:
+            with contextlib.suppress(FormatError, UnavailableError):
+                state = await open_site_log(copy).refresh()
+                await LabelPublisher(copy).publish_deferred_labels(state)
         with contextlib.suppress(FormatError, UnavailableError):
             await self._merge_classes(former_class_names)
         with contextlib.suppress(FormatError, UnavailableError):

@@ -16,6 +16,7 @@ from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import (
     DEPARTURE_KEY,
     LAST_ERASURE_KEY,
+    Assignment,
     advance_cutoff,
     format_assignment_id,
     read_assignments,
@@ -35,21 +36,28 @@ def _list_keys(labels: LabelAccounts) -> list[tuple[int, ...]]:
     return [key if key[2] else key[:2] for key in zip(*columns, strict=True)]
 
 
+def _is_withdrawn(item: Assignment, label: int, correction_count: int) -> bool:
+    """Return whether a restore has replaced this answer by one without a class."""
+    index = item.find_answer_index(label, correction_count) if item.history else None
+    return index is not None and None in (item.label, *(old.label for old in item.history[index:]))
+
+
 async def read_features(store: Store, labels: LabelAccounts, cached: Features) -> Features:
     keys = _list_keys(labels)
     features = {key: cached[key] for key in keys if key in cached}
     missing_rows = {key[0]: row for row, key in enumerate(keys) if key not in cached}
     for item in await read_assignments(store, list(map(format_assignment_id, missing_rows))):
         row = missing_rows[item.frame.unit]
-        frame = item.find_frame(labels.labels.item(row), labels.correction_counts.item(row))
-        features[keys[row]] = frame.features
+        label, count = labels.labels.item(row), labels.correction_counts.item(row)
+        values = item.find_frame(label, count).features
+        features[keys[row]] = values[:0] if _is_withdrawn(item, label, count) else values
     return features
 
 
 def sum_labels(
     public: PublicState, query: LabelQuery, labels: LabelAccounts, features: Features
 ) -> tuple[np.ndarray, Contribution]:
-    """Sum over those of `labels` that have `features`. An erased unit has none."""
+    """Sum over those of `labels` that have `features`. An erased or withdrawn label has none."""
     federation = public.get_federation()
     learner = get_learner(federation)
     rows = [features.get(key, ()) for key in _list_keys(labels)]

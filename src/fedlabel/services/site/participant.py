@@ -353,6 +353,8 @@ class Participant:
             writes = await create_release_writes(self._store, public, self.name, time)
         if self.name in public.departed_sites:
             writes[DEPARTURE_KEY] = codec.encode(public.next_index)
+        elif is_member and self.name not in public.leaving_sites:
+            writes[DEPARTURE_KEY] = None  # A skipped opening may have ended a suspension.
         return await self._append_record(state, record, writes)
 
     async def _apply_proposal(

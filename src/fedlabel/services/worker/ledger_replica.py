@@ -47,6 +47,8 @@ class LedgerReplica(msgspec.Struct, frozen=True):
     """Those of the pool at `sequence`. A shard that now has fewer was rolled back."""
     state_digest: bytes = b""
     """Between rounds: the digest of the public state, if the site could attest it."""
+    has_label_cutoff: bool = False
+    """`ledger` has an account for every label that the open round can use."""
 
     def extract_changes(self, base: "LedgerReplica") -> "LedgerReplica":
         new, old = self.ledger, base.ledger
