@@ -8,11 +8,10 @@ answers and the old approval, and omitted models.
 **Fix.** Models, approvals, label samples, cancellations, picks and the test file are merged too. Each
 restore stores a version vector of the copies that it merged, which orders keys without a clock, also in
 older backups. That failed for answers, because a rejoin rewrites them, so a replacement now records
-`replaced_at`. A newer answer whose predecessor was trained on becomes a correction. Two limits remain:
-a newer answer without a class does not remove the older class from training, and a store that d8993fb
+`replaced_at`. A newer answer whose predecessor was trained on becomes a correction. If it has no class,
+later sums omit the unit until it is corrected again. One limit remains: a store that d8993fb
 restored has no version vector, so any backup counts as newer than the keys that it inherited.
 
 **Test.** `tests/backup/test_store_merge.py::test_newer_backup_over_an_older_one_restores_answers_models_and_approval`
 
-The first limit is open, and no fix was tried. `tests/backup/test_lost_answers.py` shows it, as an
-expected failure.
+`tests/backup/test_lost_answers.py` shows the answer without a class.

@@ -6,10 +6,12 @@ of an "other defect" answer trained.
 **Cause.** One unanswered label step retired all answers without a class.
 
 **Fix.** They stay trainable if the restored log reaches into the aborted round, lacks only its last
-step, and is as new as the ledger replica. If the store was lost during a label step, they are still
-retired.
+step, and is as new as the ledger replica. They also stay trainable if the store was lost, and the replica
+lacks only the last step and holds the round's first label step, which creates all of the round's accounts.
 
 **Test.** `tests/backup/test_store_merge.py::test_restore_of_an_intact_store_in_a_training_round_keeps_reviews_trainable`
 
-The case of the lost store is open, and no fix was tried. `tests/backup/test_lost_answers.py` shows it, as
-an expected failure.
+**Open.** If the store is lost during that first step, nothing shows whether a lost correction was in it. One
+attempt charged every such answer the step's public maximum instead of retiring it. In the test's round that left
+1.2% of the budget, for one more table in the ledger, so it was dropped. More could exceed the cap.
+`tests/backup/test_lost_answers.py` shows both cases, this one as an expected failure.

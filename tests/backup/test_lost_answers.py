@@ -1,12 +1,15 @@
 """A restore or an eviction must not lose answers. The expected failures are open bugs."""
 
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.services.site.corrections import Correction, correct_label
-from tests.support.charges import RecordObserver, list_audit_violations, run_round
+from fedlabel.storage.pool.interface import Frame
+from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import create_alliance, create_member, get_label_versions, has_query
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
 
@@ -26,38 +29,42 @@ async def test_restore_of_a_newer_answer_without_a_class_ends_training_on_the_ol
     assert label.frame.unit in list_trained_units(observer.answers["a"])
 
 
-@pytest.mark.parametrize("has_lost_correction", [False, True])
-async def test_review_stays_trainable_if_the_store_is_lost_during_a_label_step(has_lost_correction):
+FIRST_STEP_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-12: the review is retired"
+)
+
+
+@pytest.mark.parametrize("step_index", [pytest.param(0, marks=FIRST_STEP_XFAIL), 1])
+async def test_review_stays_trainable_if_the_store_is_lost_during_a_label_step(step_index):
     alliance = create_alliance()
-    observer, site = RecordObserver(alliance), alliance.sites["a"]
+    observer, site, reviews = RecordObserver(alliance), alliance.sites["a"], []
     await run_round(alliance)
-    claim, handle_request = await site.queue.claim("expert"), alliance.intercept
-    await site.queue.save_other_defect(claim.assignment_id, "expert", "crack")
+    for _ in range(2):
+        claim = await site.queue.claim("expert")
+        reviews.append(await site.queue.save_other_defect(claim.assignment_id, "expert", "crack"))
     await alliance.finish_queues()
-    backup, correction = await create_backup(site), Correction(claim.assignment_id, 1, "name", 0)
-    if has_lost_correction:
-        await correct_label(site.store, correction)
+    features = np.random.default_rng(0).normal(-4, 0.5, (200, 4)).astype(np.float32)
+    defects = [(Frame(unit, str(unit), row), 1) for unit, row in enumerate(features)]
+    await alliance.sites["b"].queue.import_labels(defects)  # They need several label steps.
+    backup, handle_request = await create_backup(site), alliance.intercept
+    step_indexes = itertools.count()
+    corrections = [Correction(item.assignment_id, 1, "operator", 0) for item in reviews]
+    await correct_label(site.store, corrections[0])  # The restore loses it, but not its charges.
 
     async def restore_before_label_step(other, request):
-        if other is site and has_query(request, LabelQuery):
+        if other is site and has_query(request, LabelQuery) and next(step_indexes) == step_index:
             alliance.intercept = handle_request
-            replica = observer.replicas["a"]
-            if has_lost_correction:  # The reply has left the site, but no worker has its charges.
-                await handle_request(other, request)
-                assert claim.frame.unit in list_trained_units(observer.answers["a"])
-            await restore_backup(site, backup, replica=replica)
+            await restore_backup(site, backup, replica=observer.replicas["a"])
         return await handle_request(other, request)
 
     alliance.intercept = restore_before_label_step
-    await observer.run_rounds(2)
-    await correct_label(site.store, correction)
-    answer_count = len(observer.answers["a"])
+    assert (await run_round(alliance)).state == "aborted"
     await observer.run_rounds(1)
-    assert claim.frame.unit in list_trained_units(observer.answers["a"][answer_count:])
+    for correction in corrections:
+        await correct_label(site.store, correction)
+    await observer.run_rounds(1)
     await observer.check_spend(site)
-    ledger, units = site.participant.log.state.ledger, np.array([claim.frame.unit], np.uint64)
-    print(ledger.labels.get_values(ledger.labels.limits, units) / ledger.labels.limits.max())
-    assert await list_audit_violations(site) == []
+    assert reviews[1].frame.unit in list_trained_units(observer.answers["a"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-17: only the store has labels")

@@ -70,8 +70,11 @@ async def recover_ledger(
         and restore.replica.position <= own.position
         and _bound_tail_charge(own, current, last_proposals) is not None
     )
-    ledger = await _recover_labels(store, backup, newest, current, is_attested, has_all_corrections)
     tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
+    has_all_accounts = is_attested and newest.has_label_cutoff and tail_charge is not None
+    ledger = await _recover_labels(
+        store, backup, newest, current, is_attested, has_all_corrections, has_all_accounts
+    )
     if tail_charge is None and restore.accepts_uploads:
         # The workers were rolled back, so they may lack uploads that the lost rounds have used.
         manifest = await ManifestStore(store, dict).update(
@@ -132,6 +135,7 @@ async def _recover_labels(
     current: PublicState,
     is_attested: bool,
     has_all_corrections: bool,
+    has_all_accounts: bool,
 ) -> Ledger:
     """Return the ledger of `newest` with an account for every label of the restored store."""
     assert backup.restore is not None
@@ -140,7 +144,7 @@ async def _recover_labels(
     has_retired_labels = ledger.first_retained_version > start.lineage.version + 1
     if has_retired_labels or has_lost_label_steps(ledger, start):
         # A label without an account in `ledger` may have been trained on since the backup.
-        bounds = get_label_bounds(start)
+        bounds, has_all_accounts = get_label_bounds(start), False
         picks, old_picks = (
             item.units.units[item.units.is_assigned] for item in (ledger, backup.ledger)
         )
@@ -156,7 +160,9 @@ async def _recover_labels(
         # An answer without a class may have been corrected after the backup, and then trained on.
         is_spent = (labels.charges >= labels.limits) & (labels.versions > current.lineage.version)
         spent_ids = map(format_assignment_id, labels.units[is_spent].tolist())
-        unlabeled_ids = [] if has_all_corrections else backup.restore.unlabeled_ids
+        unlabeled_ids = (
+            [] if has_all_corrections or has_all_accounts else backup.restore.unlabeled_ids
+        )
         retired_ids = sorted({*unlabeled_ids, *spent_ids})
         await update_assignments(store, retired_ids, _retire_answer)
     loss_index = ledger.label_loss_index or 0

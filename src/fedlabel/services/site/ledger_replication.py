@@ -38,7 +38,11 @@ def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerRe
     position = state.public.next_index, (opening or state.public).round_index
     digest = state.public.digest if state.can_attest and not state.public.round else b""
     return LedgerReplica(
-        state.ledger, position, get_label_bounds(state.public), state_digest=digest
+        state.ledger,
+        position,
+        get_label_bounds(state.public),
+        state_digest=digest,
+        has_label_cutoff=bool(state.public.round and state.public.round.has_label_step),
     )
 
 
