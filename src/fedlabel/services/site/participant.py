@@ -224,6 +224,8 @@ class Participant:
 
     async def _handle_sync(self, state: SiteState, request: SyncRequest, reply: Reply) -> Reply:
         reply, local = replace(reply, restore_id=state.restore_id), self._get_federation()
+        if request.transfer and state.restore:  # "ok" would replicate its unrecovered ledger.
+            return replace(reply, status="restored")
         if request.transfer:
             version = state.public.lineage.version
             reply = replace(reply, restore_id=b"")
