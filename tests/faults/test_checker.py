@@ -1,5 +1,6 @@
 """Each check fails on a correct run whose history or records were altered."""
 
+import asyncio
 import copy
 from unittest import mock
 
@@ -8,13 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
+from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import label_sums
+from fedlabel.services.site.assignments import iterate_assignments
+from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation
 from fedlabel.tools.faults.history import (
+    Cancellation,
     Claim,
     Erasure,
     Fault,
@@ -26,21 +32,31 @@ from fedlabel.tools.faults.history import (
     RosterChange,
     SentMessage,
     SentReply,
+    SiteRestore,
     Upload,
     select_events,
 )
 from fedlabel.tools.faults.schedules import runner
 from fedlabel.tools.faults.schedules.injection import Schedule
+from fedlabel.tools.faults.schedules.variants import VARIANTS
+from fedlabel.tools.faults.schedules.workload import Workload
 
 SITE = "large"
 LATER = 1e12
 
 
+def record_run():
+    """Return the violations, the evidence and the history of a schedule without faults."""
+    with mock.patch.object(runner, "check_promises", wraps=check_promises) as check:
+        violations = runner.run_schedule(Schedule(0, {})).violations
+    return violations, *check.call_args.args
+
+
 @pytest.fixture(scope="module")
 def correct_run():
-    with mock.patch.object(runner, "check_promises", wraps=check_promises) as check:
-        assert runner.run_schedule(Schedule(0, {})).violations == []
-    return check.call_args.args
+    violations, evidence, history = record_run()
+    assert violations == []
+    return evidence, history
 
 
 def find_published(site):
@@ -81,6 +97,14 @@ def repeat_generation_often(site, history):
     """A label of so short a run can spend as little as a tenth of its budget."""
     for _ in range(11):
         repeat_generation(site, history)
+
+
+def draw_second_wait(site, _):
+    """Repeat a test of the barrier with other noise, for the same release."""
+    records = site.generations[0].records
+    for record in list(records):
+        if any(isinstance(query, BarrierQuery) for query, _ in record.list_paid_queries()):
+            records.append(replace(record, contribution=Contribution(wait_slot_count=0.5)))
 
 
 def add_events(*events):
@@ -130,6 +154,7 @@ ALTERATIONS = {
     ),
     "its budget for statistics": repeat_generation,
     "its budget for tails and training": repeat_generation_often,
+    "its budget for barrier": draw_second_wait,
     "but spent": add_events(PrivacyRead(0, LATER, SITE, 1.0, is_final=True)),
     "refused a valid request": add_events(RefusalPeriod(0, 1, SITE), Refusal(2, 3, SITE, "409")),
     "no operator installed": change_roster,
@@ -156,13 +181,82 @@ def test_an_alteration_is_reported(correct_run, expected_text):
     assert any(expected_text in item.message for item in check_promises(evidence, history))
 
 
-def test_a_label_whose_budget_was_taken_away_is_reported(monkeypatch):
+@pytest.fixture(scope="module")
+def run_without_budgets():
     async def find_cancelled_batches(store, labels):
         return np.array([item.round_index for item in labels], np.int64)
 
-    monkeypatch.setattr(label_sums, "find_cancelled_batches", find_cancelled_batches)
+    with mock.patch.object(label_sums, "find_cancelled_batches", find_cancelled_batches):
+        return record_run()[1:]
+
+
+def list_reduced_ids(evidence, history):
+    messages = [item.message for item in check_promises(evidence, history)]
+    return {text.split()[3] for text in messages if "less than the training budget" in text}
+
+
+def test_a_label_whose_budget_was_taken_away_is_reported(run_without_budgets):
+    assert list_reduced_ids(*run_without_budgets)
+
+
+@pytest.mark.parametrize("batch_index", [0, 1])
+def test_a_cancellation_exempts_only_its_own_batch_and_site(run_without_budgets, batch_index):
+    evidence, history = run_without_budgets
+    release = [item for item in evidence.transitions if item.releases_picks][batch_index]
+    cancellation = Cancellation(SITE, release.after.next_index, release.after.next_index)
+    assignments = evidence.sites[SITE].assignments
+    expected = {key for key, item in assignments.items() if item.round_index == release.round_index}
+    reported_ids = list_reduced_ids(evidence, [*history, cancellation])
+    assert list_reduced_ids(evidence, history) - reported_ids == expected != set()
+
+
+def test_a_restore_exempts_no_label_that_trained_before_it(run_without_budgets):
+    evidence, history = run_without_budgets
+    expected = list_reduced_ids(evidence, history)
+    assert list_reduced_ids(evidence, [*history, SiteRestore(LATER, LATER, SITE)]) == expected
+
+
+@pytest.mark.parametrize("is_ignored", [False, True])
+def test_a_correction_with_budget_left_needs_a_non_zero_vector(monkeypatch, is_ignored):
+    variant = VARIANTS["basic"]._replace(round_count=4)
+    learner_type = type(get_learner(variant.create_federation()))
+    wait_for_next_round, corrections = Workload.wait_for_next_round, []
+    compute_label_vectors = learner_type.compute_label_vectors
+
+    async def correct_label_and_wait(workload, must_finish):
+        store, now = workload._nodes.alliance.sites[SITE].store, asyncio.get_running_loop().time()
+        async for item in iterate_assignments(store, ""):
+            if item.first_model_version and not corrections:
+                key, label = item.assignment_id, 1 - item.label
+                corrections.append(await correct_label(store, Correction(key, label, "name", now)))
+                workload._nodes.history.append(LabelSave(now, now, SITE, key, label))
+        await wait_for_next_round(workload, must_finish)
+
+    def ignore_corrections(learner, state, query, batch):
+        is_original = batch.labels == (batch.features[:, 0] > 1)
+        blocks = compute_label_vectors(learner, state, query, batch)
+        return [block._replace(left=block.left * is_original[:, None]) for block in blocks]
+
+    monkeypatch.setitem(VARIANTS, "basic", variant)
+    monkeypatch.setattr(Workload, "wait_for_next_round", correct_label_and_wait)
+    if is_ignored:
+        monkeypatch.setattr(learner_type, "compute_label_vectors", ignore_corrections)
     violations = runner.run_schedule(Schedule(0, {})).violations
-    assert any("less than the training budget" in text for text in violations)
+    assert corrections
+    assert ["is missing from version" in text for text in violations] == [True] * is_ignored
+
+
+@pytest.mark.parametrize("is_operator_label_stored", [False, True])
+def test_an_operator_overrules_an_overlapping_expert(correct_run, is_operator_label_stored):
+    evidence, history = copy.deepcopy(correct_run)
+    stored = find_published(evidence.sites[SITE])
+    labels = (stored.label, 7) if is_operator_label_stored else (7, stored.label)
+    features = tuple(stored.frame.features.tolist())
+    history += [
+        LabelSave(LATER, LATER + 2, SITE, stored.assignment_id, labels[0], features=features),
+        LabelSave(LATER + 1, LATER + 3, SITE, stored.assignment_id, labels[1]),
+    ]
+    assert (check_promises(evidence, history) == []) == is_operator_label_stored
 
 
 def test_a_failure_that_only_a_defect_would_cause_is_reported(monkeypatch):

@@ -57,7 +57,7 @@ class LabelSave(Operation, frozen=True):
     is_trainable: bool = True
     """False for a correction of which the site said that no model will learn from it."""
     features: tuple[float, ...] = ()
-    """Of an imported label, which has no claim."""
+    """Set only for an operator's import or correction, which may have no claim."""
 
 
 class Erasure(Operation, frozen=True):
@@ -135,6 +135,14 @@ class RosterChange(Event, frozen=True):
     """Operators installed a federation of `sites`. The initial one is recorded too."""
 
     sites: tuple[str, ...]
+
+
+class Cancellation(Event, frozen=True):
+    """An operator cancelled the picks of `site`. Its log had these lengths before and after."""
+
+    site: str
+    start_log_length: int
+    end_log_length: int
 
 
 class SiteRestore(Operation, frozen=True):

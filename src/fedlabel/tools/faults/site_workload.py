@@ -119,6 +119,9 @@ class SiteWorkload:
     def fetch_queued_count(self) -> int:
         return int(self.clients.call(Client.get_queue)[2]["queued_count"])
 
+    def fetch_log_length(self) -> int:
+        return int(self.clients.call(Client.get_status)[2]["protocol"]["log_length"])
+
     def read_privacy(self, is_final: bool = False) -> None:
         start_time, end_time, report = self.clients.call(Client.get_privacy)
         epsilon = report["epsilon_spent"]

@@ -56,8 +56,13 @@ def _group_saves(history: Sequence[Event]) -> dict[tuple[str, str], list[LabelSa
 
 
 def _list_possible_labels(saves: list[LabelSave], durable: list[LabelSave]) -> list[int | None]:
-    """A save is overwritten only by a durable one that began after its end."""
+    """A durable save overwrites those that ended before it began. An operator's also overwrites
+    an expert's that overlaps it.
+    """
     last_start_time = max(save.start_time for save in durable)
+    operator_labels = {save.label for save in saves if save.features}
+    if any(save.label in operator_labels and save.end_time >= last_start_time for save in durable):
+        saves = [save for save in saves if save.label in operator_labels]
     return [save.label for save in saves if save.end_time >= last_start_time]
 
 

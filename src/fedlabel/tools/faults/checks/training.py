@@ -20,16 +20,19 @@ from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
-from fedlabel.tools.faults.evidence import Evidence, Transition
+from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, Transition
 from fedlabel.tools.faults.history import (
+    Cancellation,
     Claim,
-    Command,
     Event,
     LabelSave,
     SiteRestore,
     list_erased_assignments,
     select_events,
 )
+
+_MIN_TRAINABLE_SHARE = 0.01
+"""Of the training budget. The API promises no training for a correction that has less left."""
 
 
 @dataclass
@@ -70,29 +73,46 @@ class TrainingReplay:
         self._active: dict[str, _ActiveLabel] = {}
         self._paid_ids: set[str] = set()
         self._restored_sites = {item.site for item in select_events(history, SiteRestore)}
-        commands = select_events(history, Command)
-        self._has_cancellation = any(item.name == "queue cancel" for item in commands)
+        self._cancellations = select_events(history, Cancellation)
         self._has_full_budget: dict[str, bool] = {}
         """Of one site's labels, when each entered its first sum."""
 
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
             self._active, self._has_full_budget = {}, {}
+            exempt_ids = self._list_picks_of_cancelled_batches(name, site)
             for generation in site.generations:
                 stored_ids = {
                     key for key in generation.assignments if (name, key) not in self._erased
                 }
                 for record in generation.records:
                     self._apply_record(name, record, stored_ids)
-            is_cancelled = any(item.state == "cancelled" for item in site.list_all_assignments())
-            if not (name in self._restored_sites or (self._has_cancellation and is_cancelled)):
-                for key in (key for key, is_full in self._has_full_budget.items() if not is_full):
+                # A restore charges these units for the steps that it may have lost.
+                exempt_ids |= generation.assignments.keys() - self._has_full_budget.keys()
+            for key, is_full in self._has_full_budget.items():
+                if not (is_full or key in exempt_ids):
                     yield f"the label of {key} at {name} got less than the training budget"
         for item in self._transitions:
             index = item.entry.index - 1
             opened = _select_label_part(item.before.pending_query, item.entry.total)
             if len(opened) and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
                 yield f"the training sum of entry {index} is not that of the recorded labels"
+
+    def _list_picks_of_cancelled_batches(self, name: str, site: SiteEvidence) -> set[str]:
+        """A batch counts if it was in force at the site during one of its cancellations."""
+        first_round_indexes = {
+            step.after.batch.first_round_index
+            for item in self._cancellations
+            if item.site == name
+            for step in self._transitions[item.start_log_length - 1 : item.end_log_length]
+        }
+        round_indexes = {
+            step.round_index
+            for step in self._transitions
+            if step.releases_picks and step.after.batch.first_round_index in first_round_indexes
+        }
+        assignments = site.list_all_assignments()
+        return {item.assignment_id for item in assignments if item.round_index in round_indexes}
 
     def _apply_record(self, name: str, record: SiteRecord, stored_ids: set[str]) -> None:
         if isinstance(record, SnapshotRecord):
@@ -114,7 +134,7 @@ class TrainingReplay:
                 budget = compute_budgets(step.during.get_federation().privacy)[Purpose.TRAINING]
                 for key, row in _convert_accounts(new_labels).items():
                     self._has_full_budget.setdefault(key, row.remaining_charge >= budget)
-                corrected_ids = self._add_labels(new_labels)
+                exhausted_ids = self._add_labels(new_labels, _MIN_TRAINABLE_SHARE * budget)
                 # Only the record tells from which step on a label was erased, or lost by a restore.
                 skipped_ids = self._active.keys() - stored_ids
                 if name not in self._restored_sites:
@@ -125,15 +145,16 @@ class TrainingReplay:
                 if record.message is not None:
                     noise = _select_label_part(step.after.pending_query, record.noise)
                     self._site_sums[index].append(vector + noise)
-                    self._mark_trained(name, paid_ids + corrected_ids, step)
+                    self._mark_trained(name, paid_ids + exhausted_ids, step)
 
-    def _add_labels(self, accounts: LabelAccounts) -> list[str]:
-        """Return the corrections. They must enter a sum, but may have no budget left for it."""
+    def _add_labels(self, accounts: LabelAccounts, min_charge: float) -> list[str]:
+        """Return the corrections with less than `min_charge` left, whose vector may be zero."""
         rows = _convert_accounts(accounts)
         for assignment_id, row in rows.items():
             row.remaining_charge = self._active.get(assignment_id, row).remaining_charge
         self._active |= rows
-        return list(self._paid_ids.intersection(rows))
+        corrected_ids = self._paid_ids.intersection(rows)
+        return [key for key in corrected_ids if rows[key].remaining_charge < min_charge]
 
     def _mark_trained(self, name: str, assignment_ids: list[str], step: Transition) -> None:
         """An abort discards the pending sum, and also the effect of the last opened one."""
