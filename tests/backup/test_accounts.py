@@ -7,12 +7,18 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
+from fedlabel.operations.backup.accounts import (
+    add_fallback_operator,
+    read_account_table,
+    recover_accounts,
+)
 from fedlabel.services.web import accounts
 from fedlabel.storage.node.accounts import AccountTable
-from fedlabel.storage.node.config import InitialToken, Role
+from fedlabel.storage.node.config import InitialToken, Role, hash_token
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.api import send_request
 from tests.support.commands import run_json_command
+from tests.support.restores import create_backup, restore_backup, start_alliance
 from tests.support.sites import OperatedSite
 
 ACCOUNTS = [InitialToken(name, "operator", name) for name in "abcde"]
@@ -47,6 +53,25 @@ async def test_dropping_old_revocations_revives_no_token(monkeypatch):
     assert max(len(table.revoked_hashes) for table in copies) == 3
     last_account = await registry.authenticate_token(tokens[-1])
     assert await registry.list_accounts() == [ACCOUNTS[1], last_account]
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+async def test_rollback_with_suspended_uploads_keeps_only_the_last_restores_token(
+    stopped_cluster, is_restored_again
+):
+    """The first restore has `--workers-intact`, and the second one does not."""
+    config = stopped_cluster.configs[stopped_cluster.find_nodes(Role.SITE_SERVER)[0]]
+    alliance, observer, site, _ = await start_alliance()
+    backup = await create_backup(site)
+    await observer.run_rounds(2)
+    await restore_backup(site, backup)
+    token = await add_fallback_operator(site.store)
+    if is_restored_again:
+        config = replace(config, is_local_cluster=False)
+        token = await recover_accounts(config, site.store, [], are_copies_current=False)
+    await alliance.driver.check_site(site.name)
+    valid_accounts = (await read_account_table(site.store)).list_accounts(config.initial_tokens)
+    assert [item.token_hash for item in valid_accounts] == [hash_token(token)]
 
 
 @pytest.mark.parametrize("is_local_cluster", [True, False], ids=["local_cluster", "deployment"])

@@ -1,11 +1,14 @@
 """Restores that overlap with imports, rollbacks and other restores, on real processes."""
 
+import asyncio
 import json
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.errors import ConflictError
+from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.operations.backup import restore
 from fedlabel.storage.node.config import Role
 from tests.support.api import send_request
 from tests.support.cluster import create_test_cluster, wait_until
@@ -160,6 +163,14 @@ def test_false_claim_of_intact_workers_revives_no_token(stopped_cluster, tmp_pat
     cluster.create_coordinator_client().run_round()
     copy_disks(cluster, nodes, "copy", "data")
     cluster.stop(site.servers)
+    with (
+        mock.patch.object(restore.StagedRestore, "write_store", side_effect=UnavailableError("x")),
+        pytest.raises(UnavailableError, match=r"^x$"),
+    ):
+        config = cluster.configs[site.servers[0]]
+        asyncio.run(restore.restore_site(config, backup, are_workers_intact=True))
+    # The store lacks the token of a failed restore, so client.json must not be written.
+    assert not (directory / "client.json").exists()
     run_command("restore", backup, "--workers-intact", "--directory", directory)
     cluster.start()
     revoked_token = description.expert_tokens[0]

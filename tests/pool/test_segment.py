@@ -4,7 +4,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fedlabel.core import codec
 from fedlabel.errors import FormatError
+from fedlabel.services.worker.manifest import Manifest, SegmentEntry, Shard, describe_segment
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.lookup import find_frames
 from fedlabel.storage.pool.memory import MemoryPool
@@ -96,6 +98,19 @@ def test_splitting_a_shard_partitions_its_content(overlapping_segments):
     halves = [merge_segments(overlapping_segments, 2, (index, 2)) for index in range(2)]
     assert all(half.row_count and len(half.expired.units) for half in halves)
     assert merge_segments(halves, 2).digest == whole.digest
+
+
+def test_fingerprint_count_holds_after_expiry_and_for_old_entries(overlapping_segments):
+    """A restore compares this count to detect rolled-back workers."""
+    entries = [describe_segment(segment, 0) for segment in overlapping_segments]
+    # Release 0.2.0 stored the first 8 fields.
+    old_fields = [codec.decode(codec.encode(entry), list)[:8] for entry in entries]
+    old_entries = codec.decode(codec.encode(old_fields), list[SegmentEntry])
+    merged_entry = describe_segment(merge_segments(overlapping_segments, 2), 0)
+    assert merged_entry.expired_count
+    expected = sum(len(segment.fingerprints) for segment in overlapping_segments)
+    for segments in entries, old_entries, [merged_entry]:
+        assert Manifest("pool", (Shard((), tuple(segments)),)).count_fingerprints() == [expected]
 
 
 def test_merge_policy_bounds_segment_count_and_rewritten_bytes():

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedlabel.core.batches import Batch, Release
 from fedlabel.core.federation import Federation, Member, Shift
@@ -36,15 +37,20 @@ async def create_queue(public, units):
     await store.commit({}, await create_release_writes(store, public, "a", MIDNIGHT))
     for index in range(13):
         await LabelingQueue(store).claim(f"expert_{index}", MIDNIGHT)
-    frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in units]
-    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
-    await create_assignments(store, picks)
-    await store.commit({}, await create_release_writes(store, public, "a", MIDNIGHT))
+    await release_picks(store, public, units, MIDNIGHT)
     return store
 
 
+async def release_picks(store, public, units, time):
+    frames = [Frame(unit, str(unit), np.ones(1, np.float32)) for unit in units]
+    fields = "queued", public.batch.release_id, 0
+    picks = [Assignment(format_assignment_id(item.unit), item, *fields) for item in frames]
+    await create_assignments(store, picks)
+    await store.commit({}, await create_release_writes(store, public, "a", time))
+
+
 async def trace_counts(
-    fields, answer_seconds, start_seconds, poll_seconds, test_seconds, rests=False
+    fields, answer_seconds, start_seconds, poll_seconds, test_seconds, rests=False, release_seconds=()
 ):
     """Return the count at each test. An expert who `rests` saves at once, and pauses afterwards."""
     store = await create_queue(public := create_public_state(fields), answer_seconds)
@@ -52,9 +58,16 @@ async def trace_counts(
     events = [
         (MIDNIGHT + start, f"expert_{index}", "") for index, start in enumerate(start_seconds)
     ]
+    events += [(MIDNIGHT + seconds, "release", "") for seconds in release_seconds]
     events = sorted(events + [(MIDNIGHT + seconds, "test", "") for seconds in test_seconds])
     while len(counts) < len(test_seconds):
         time, name, open_id = heapq.heappop(events)
+        if name == "release":
+            releases = (*public.batch.releases, Release(time, RELEASES[0].forecast))
+            public = replace(public, batch=replace(BATCH, releases=releases))
+            answer_seconds = answer_seconds | (units := dict.fromkeys(range(time, time + 10), 30))
+            await release_picks(store, public, units, time)
+            continue
         if name == "test":
             open_count, count = await read_progress(store, public, "a", BarrierQuery(time, True))
             counts.append(0 if open_count else count)
@@ -94,6 +107,20 @@ def test_one_of_13_experts_works_at_any_constant_pace(frame_seconds, rests):
 def test_experts_on_call_pause_after_each_answer(frame_seconds):
     fields = {"expert_count": 13, "hourly_label_capacity": 240}
     check_removal(fields, [frame_seconds] * 40, [0, 100], 4, range(0, 6000, 40), True)
+
+
+@pytest.mark.parametrize("release_seconds", [600, 1185, 1500])
+async def test_pick_changes_the_counts_of_two_releases_by_one_slot_in_all(release_seconds):
+    """A pick pays for one wait. The first queue lasts 1,200 s, and each wait has its own noise."""
+    test_seconds = np.arange(7, 9000, 30)
+    schedule = [0], 5, test_seconds.tolist(), False, [release_seconds]
+    present, absent = [
+        await trace_counts({"expert_count": 13}, dict.fromkeys(range(start, 40), 30), *schedule)
+        for start in (0, 1)
+    ]
+    first, second = np.split(np.abs(absent - present), [np.sum(test_seconds < release_seconds)])
+    assert (present[0], present[-1]) == (1, MAX_WAIT)
+    assert np.hypot(first.max(), second.max()) <= 1.001
 
 
 async def test_frame_that_was_open_at_the_tests_time_counts_if_the_request_comes_later():
