@@ -170,7 +170,10 @@ ALTERATIONS = {
     ),
     "answered no claim": cut_off_site(),
     "withheld its queued frames": cut_off_site(Claim(LATER + 8, LATER + 9, SITE, "expert")),
-    "saved no label": cut_off_site(Claim(LATER + 8, LATER + 9, SITE, "expert", "assignment")),
+    "saved no label": cut_off_site(
+        Claim(LATER + 8, LATER + 9, SITE, "expert", "assignment"),
+        LabelSave(LATER + 8, LATER + 9, SITE, "import", 0),
+    ),
 }
 
 

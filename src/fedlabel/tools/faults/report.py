@@ -10,6 +10,7 @@ from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.catalog import PROCEDURES
 from fedlabel.tools.faults.checker import Violation, check_client_failures, check_promises
 from fedlabel.tools.faults.checks.assignments import count_daily_assignments
+from fedlabel.tools.faults.checks.availability import count_labeled_frames
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import Event, Fault, Operation, select_events
 
@@ -72,6 +73,7 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
     saves = select_events(history, events.LabelSave)
     messages = Counter(select_events(history, events.SentMessage))
     faults, commands = select_events(history, Fault), select_events(history, events.Command)
+    partitions = [fault for fault in faults if fault.is_site_cut_off]
     transitions = evidence.transitions
     publications = [item for item in transitions if item.published_version]
     return {
@@ -79,7 +81,11 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
         "procedures": sum(fault.kind in PROCEDURES for fault in faults),
         "commands": len(commands),
         "killed_commands": sum(command.was_killed for command in commands),
-        "partitions_with_queued_frames": sum(fault.queued_count > 0 for fault in faults),
+        "site_partitions": len(partitions),
+        "partitions_with_queued_frames": sum(fault.queued_count > 0 for fault in partitions),
+        "frames_labeled_in_partitions": sum(
+            count_labeled_frames(history, fault) for fault in partitions
+        ),
         "rounds": len(_list_rounds(history)),
         "rounds_with_picks": sum(item.releases_picks for item in transitions),
         "aborted_rounds": sum(isinstance(item.entry.action, Abort) for item in transitions),

@@ -14,14 +14,13 @@ from fedlabel.tools.faults.history import Fault, RosterChange, SiteRestore, Unex
 from fedlabel.tools.faults.injection import Target
 from fedlabel.tools.faults.procedures import labels, maintenance, membership
 from fedlabel.tools.faults.procedures.commands import Operator
-from fedlabel.tools.faults.testbed import Testbed
+from fedlabel.tools.faults.testbed import BATCH_TIMEOUT_SECONDS, Testbed
 
 _MAX_EXTRA_FAULT_SECONDS = 2.0
 _MAX_PROCEDURE_DELAY_SECONDS = 8.0
 _OVERLAP_COUNT = 3
 _TARGET_ATTEMPT_COUNT = 20
 _POLL_SECONDS = 0.1
-_MAX_BACKLOG_WAIT_SECONDS = 30.0
 
 
 class FaultRunner:
@@ -127,15 +126,15 @@ class FaultRunner:
         """The experts leave their queue for the second half, and then work outside shifts too."""
         kind, target = FAULT_KINDS[name], self._choose_target(name)
         site = self._testbed.workload.sites[str(target.site)]
-        site.are_claims_paused, deadline = True, time.monotonic() + _MAX_BACKLOG_WAIT_SECONDS
-        while not site.fetch_queued_count() and time.monotonic() < deadline:
+        deadline = time.monotonic() + BATCH_TIMEOUT_SECONDS  # A tiny site may get no picks.
+        while not site.retain_queue() and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
         self._testbed.start_requests(site.name)
         start_time, shifts, site.shifts = time.time(), site.shifts, ()
         with kind.inject_fault(target):
             time.sleep((kind.min_seconds + self._draw_extra_seconds()) / 2)
             queued_count, elapsed_seconds = site.fetch_queued_count(), time.time() - start_time
-            site.are_claims_paused = False
+            site.resume_claims()
             time.sleep(elapsed_seconds)
         end_time, site.shifts = start_time + 2 * elapsed_seconds, shifts
         self._record(Fault(start_time, end_time, name, site.name, target.nodes, True, queued_count))

@@ -29,6 +29,8 @@ _OFF_SHIFT_STEP_SECONDS = 600
 _ABSENCE_PROBABILITY = 0.03
 _ABSENCE_SECONDS = 7 * 3600
 _INITIAL_UPLOAD_COUNT = 10
+_MIN_RETAINED_COUNT = 3
+"""The operator's imports can take two frames out of the queue during a partition."""
 
 
 def is_in_shift(shifts: Sequence[Shift], unix_time: float) -> bool:
@@ -51,6 +53,7 @@ class SiteWorkload:
         self.clients = Clients(cluster, history, name)
         self.shifts: Sequence[Shift] = ()
         self.are_claims_paused = False
+        self.pauses_at_next_frame = False
         self.allows_absence = True
         self.busy_time = 0.0
         """When an expert last received a frame."""
@@ -119,6 +122,18 @@ class SiteWorkload:
     def fetch_queued_count(self) -> int:
         return int(self.clients.call(Client.get_queue)[2]["queued_count"])
 
+    def retain_queue(self) -> bool:
+        """Pause the claims at the next frame. Poll it until it returns that frames stay queued."""
+        if self.are_claims_paused and all(self._idle_times):
+            if self.fetch_queued_count() >= _MIN_RETAINED_COUNT:
+                return True
+            self.are_claims_paused = False
+        self.pauses_at_next_frame = True
+        return False
+
+    def resume_claims(self) -> None:
+        self.pauses_at_next_frame = self.are_claims_paused = False
+
     def fetch_log_length(self) -> int:
         return int(self.clients.call(Client.get_status)[2]["protocol"]["log_length"])
 
@@ -162,6 +177,8 @@ class SiteWorkload:
             self._idle_times[expert_index] = start_time
             self._busy_experts.discard(expert_index)
             return False
+        if self.pauses_at_next_frame:
+            self.are_claims_paused = True
         if self._idle_times[expert_index] and not expert_index:
             for event in self._wake_events:
                 event.set()

@@ -11,15 +11,25 @@ def check_availability(_evidence: Evidence, history: Sequence[Event]) -> Iterato
     for fault in select_events(history, Fault):
         if not (fault.is_site_cut_off and fault.site):
             continue
-        claims = [item for item in select_events(history, Claim) if _is_in_second_half(item, fault)]
-        saves = [item for item in select_events(history, LabelSave) if item.is_acknowledged]
+        claims = _list_claims(history, fault)
         name = f"while cut off at time {fault.start_time:.1f}, {fault.site}"
         if not claims:
             yield f"{name} answered no claim"
         elif fault.queued_count and not any(claim.assignment_id for claim in claims):
             yield f"{name} withheld its queued frames"
-        elif fault.queued_count and not any(_is_in_second_half(save, fault) for save in saves):
+        elif fault.queued_count and not count_labeled_frames(history, fault):
             yield f"{name} saved no label"
+
+
+def count_labeled_frames(history: Sequence[Event], fault: Fault) -> int:
+    """Count the frames that were both claimed and answered in the second half of `fault`."""
+    saves = [item for item in select_events(history, LabelSave) if item.is_acknowledged]
+    saved_ids = {save.assignment_id for save in saves if _is_in_second_half(save, fault)}
+    return len(saved_ids & {claim.assignment_id for claim in _list_claims(history, fault)})
+
+
+def _list_claims(history: Sequence[Event], fault: Fault) -> list[Claim]:
+    return [item for item in select_events(history, Claim) if _is_in_second_half(item, fault)]
 
 
 def _is_in_second_half(operation: Claim | LabelSave, fault: Fault) -> bool:
