@@ -12,7 +12,7 @@ from fedlabel.core.batches import Batch, Budget, Release
 from fedlabel.core.federation import WEEKDAYS, Federation, Member, Shift
 from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning import batching
+from fedlabel.learning import batching, capacity
 from fedlabel.learning.cadence import find_rota, forecast_cadence
 from fedlabel.learning.calendars import compute_working_days, validate_calendar
 
@@ -85,6 +85,12 @@ def test_cadence_of_nine_unequal_teams(federation, min_models_per_day, min_budge
     assert cadence.models_per_day >= min_models_per_day
     assert cadence.budget_share >= min_budget_share
     assert cadence.limiting_site == "0"
+
+
+@pytest.mark.parametrize("shifts", [([0], 24), ([0, 8, 16], 8)])
+def test_only_the_margin_of_daily_batches_takes_the_share_below_90_percent(monkeypatch, shifts):
+    monkeypatch.setattr(capacity, "_DAILY_BATCH_MARGIN_STDS", capacity._BATCH_MARGIN_STDS)
+    assert forecast_cadence(create_federation(*shifts), MONDAY).budget_share >= 0.9
 
 
 def plan_batch(federation, time, previous=None):

@@ -36,9 +36,20 @@ def test_batches_have_the_expected_size_and_late_ones_fill_the_limit(monkeypatch
         errors.append(len(rows) - run.forecast.pick_count)
         assert 0 < fetched_counts[-1] < 50_000
     assert min(expected_counts) > 0.999 * MIN_COUNT_SHARE * LIMITS.max_count
+    assert np.diff(expected_counts).min() > -1e-6
     assert expected_counts[-4:] == pytest.approx([LIMITS.max_count] * 4)
     assert np.abs(errors).max() < 3.5 * np.hypot(10, 600**0.5)
     assert abs(sum(errors)) < 0.05 * sum(expected_counts)
+
+
+@pytest.mark.parametrize("strategy", ["default", "margin", "random"])
+def test_every_batch_fills_the_limit_if_fewer_picks_would_not_raise_the_class_limit(strategy):
+    features, labels = draw_defects(20_000, defect_rate=0.04)
+    run = LearnerRun(features, labels, strategy=strategy)
+    for _ in range(8):
+        rows = run.run_round(LIMITS._replace(site_capacities=np.array([1e4])), days=1 / 3)
+        assert run.forecast.pick_count == pytest.approx(LIMITS.max_count)
+        assert abs(len(rows) - LIMITS.max_count) < 3.5 * np.hypot(10, 600**0.5)
 
 
 def count_class_picks(run, labels, round_count, limits, **options):

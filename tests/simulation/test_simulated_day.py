@@ -56,8 +56,11 @@ def test_site_quotas_follow_the_expert_counts(directory):
 
 def test_default_strategy_beats_random(directory, default_run):
     test_set = load_test_set(directory, default_run.scenario)
-    default_quality, random_quality = (
-        evaluate_version(result, result.version_count, test_set).macro_average_precision
+    default_first_day_quality, default_quality, random_first_day_quality, random_quality = (
+        evaluate_version(result, version, test_set).macro_average_precision
         for result in (default_run, run_day(directory, "random", strategy="random"))
+        for version in (2, result.version_count)
     )
+    assert default_run.version_rounds[2] < 48
+    assert default_first_day_quality > 1.5 * random_first_day_quality
     assert default_quality > random_quality + 0.3
