@@ -1,4 +1,7 @@
-"""Short fault runs on real processes. docs/faults.md has the long form."""
+"""Short fault runs on real processes. docs/faults.md has the long form.
+
+tests/docs/test_commands.py runs that page's example with the default reply holds.
+"""
 
 import json
 import os
@@ -27,7 +30,7 @@ EXPECTED_VIOLATIONS = {
 
 def run_command(directory, kinds, **environment):
     command = [Path(sys.executable).with_name("fedlabel"), "faults", "run", "--json"]
-    command += ["--experts=24", f"--directory={directory}"]
+    command += ["--experts=24", "--max-hold-factor=0", f"--directory={directory}"]
     command += [f"--kind={kind}" for kind in kinds]
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
@@ -51,7 +54,9 @@ def test_a_bug_against_each_promise_is_detected(tmp_path):
         FEDLABEL_TEST_BUGS=",".join(EXPECTED_VIOLATIONS),
     )
     assert result.returncode == 1 and result.stdout, result.stderr
-    violations = json.loads(result.stdout)["violations"]
+    report = json.loads(result.stdout)
+    counts, violations = report["counts"], report["violations"]
+    assert counts["site_partitions"] == counts["partitions_with_queued_frames"] == 1
     for bug, text in EXPECTED_VIOLATIONS.items():
         promise = "P1" if bug == "corrections" else bug
         messages = [item["message"] for item in violations if item["promise"] == promise]

@@ -13,6 +13,7 @@ import click
 
 from fedlabel.cli.options import SITE_COUNT, FiniteFloatRange, processes_option
 from fedlabel.cli.output import print_progress, print_result
+from fedlabel.core.federation import TimingSettings
 from fedlabel.tools.audit.statistics import run_trials
 from fedlabel.tools.faults.catalog import FAULT_NAMES, plan_faults
 from fedlabel.tools.faults.history import HistoryFile, read_history
@@ -33,9 +34,11 @@ def faults() -> None:
 @click.option("--faults", "fault_count", type=click.IntRange(0), help="Default: every kind once.")
 @click.option("--minutes", type=FiniteFloatRange(0), help="Start no fault after this time.")
 @click.option("--manual-rounds", is_flag=True, help="Start rounds on request, not on a schedule.")
-# Each fault makes replies overrun, so the default of a deployment would soon make a round take a
-# minute. Use 1 to test with the holds of a healthy site. See journal/fault-campaign.md.
-@click.option("--max-hold-factor", default=0.0, help="As in the federation file.")
+@click.option(
+    "--max-hold-factor",
+    default=TimingSettings().max_hold_factor,
+    help="As in the federation file. With 0, rounds are several times as fast.",
+)
 @click.option("--sites", "site_count", type=SITE_COUNT, default=3)
 @click.option("--experts", "expert_count", type=click.IntRange(1, 1000), default=120)
 @click.option("--workers", "worker_count", type=click.IntRange(2), default=2, help="At each site.")

@@ -59,7 +59,10 @@ class HoldBackoff:
             return
         if logged_round_index != self._last_round_index:
             self._round_count += 1
+            previous_factor = self.factor
             self._cpu_percents.append(psutil.cpu_percent())
+            if self.factor > previous_factor:
+                _logger.info("the CPU is saturated; holds are now %d times as long", self.factor)
         round_index, self._last_round_index = self._round_count, logged_round_index
         if is_overrun and 0 < round_index - self._overrun_round_index <= _REPEAT_ROUND_COUNT:
             self._overrun_factor = min(2 * self.factor, MAX_BACKOFF_FACTOR)

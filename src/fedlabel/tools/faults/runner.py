@@ -113,7 +113,7 @@ class FaultRunner:
             for name, target in targets.values():
                 stack.enter_context(self._inject_fault(name, name, target))
             if count_effects:
-                testbed.wait_until(
+                testbed.wait_for_rounds(
                     f"{name} takes effect", lambda: count_effects(target) > initial_count
                 )
             for _ in range(2 * FAULT_KINDS[name].requires_progress):  # The first began earlier.
@@ -126,7 +126,8 @@ class FaultRunner:
         """The experts leave their queue for the second half, and then work outside shifts too."""
         kind, target = FAULT_KINDS[name], self._choose_target(name)
         site = self._testbed.workload.sites[str(target.site)]
-        deadline = time.monotonic() + BATCH_TIMEOUT_SECONDS  # A tiny site may get no picks.
+        # This timeout is no violation, because a small site may get too few picks.
+        deadline = time.monotonic() + BATCH_TIMEOUT_SECONDS * self._testbed.read_hold_factor()
         while not site.retain_queue() and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
         self._testbed.start_requests(site.name)
@@ -184,7 +185,7 @@ def finish_history(testbed: Testbed) -> None:
         testbed.wait_for_version()
     for clients in workload.list_clients():
         clients.join_loops()
-    testbed.wait_until("the last round is delivered", lambda: workload.read_round()["is_delivered"])
+    testbed.wait_for_rounds("the last round is delivered", lambda: workload.read_round()["is_delivered"])
     testbed.collector.read_logs()
     uploads = testbed.history.read_events(Upload)
     for name, site in workload.sites.items():

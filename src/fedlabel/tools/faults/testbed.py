@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import statistics
 import threading
 import time
@@ -11,6 +12,7 @@ from functools import partial
 
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
+from fedlabel.operations.deployment.processes import get_log_file
 from fedlabel.storage.node.config import Role
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.clocks import ClusterClocks
@@ -32,6 +34,7 @@ BATCH_TIMEOUT_SECONDS = 300.0
 _LABELING_FAULT_PROBABILITY = 0.3
 _TYPICAL_REQUEST_SECONDS = 0.25
 _POLL_SECONDS = 0.1
+_BACKOFF_PATTERN = re.compile(rb"holds are now (\d+) times as long")
 
 
 class Testbed:
@@ -115,16 +118,19 @@ class Testbed:
         condition: str,
         is_reached: Callable[[], object],
         timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
+        get_timeout_factor: Callable[[], float] = lambda: 1.0,
     ) -> None:
-        start_time, reason = time.time(), ""
+        start_time, reason, factor = time.time(), "", 1.0
         while not self.has_failed:
             try:
                 if is_reached():
                     return
             except UnavailableError as error:
                 reason = f" ({error})"
-            if time.time() > start_time + timeout_seconds:
-                break
+            if (elapsed_seconds := time.time() - start_time) > factor * timeout_seconds:
+                factor = get_timeout_factor()
+                if elapsed_seconds > factor * timeout_seconds:
+                    break
             time.sleep(_POLL_SECONDS)
         else:
             raise StallError
@@ -132,6 +138,24 @@ class Testbed:
             reason += f"; the round waits for {self.fetch_waiting_reasons() or 'no site'}"
         self.history.append_event(Stall(start_time, time.time(), condition + reason))
         raise StallError
+
+    def wait_for_rounds(
+        self,
+        condition: str,
+        is_reached: Callable[[], object],
+        timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
+    ) -> None:
+        """`is_reached` needs rounds, so `timeout_seconds` grows with the servers' reply holds."""
+        self.wait_until(condition, is_reached, timeout_seconds, self.read_hold_factor)
+
+    def read_hold_factor(self) -> float:
+        """Return the largest backoff of reply holds that a site server has logged, or else 1."""
+        factors = [1.0]
+        for name in self.cluster.find_nodes(Role.SITE_SERVER):
+            with contextlib.suppress(FileNotFoundError, KeyError):  # The site is joining or left.
+                content = get_log_file(self.cluster.configs[name]).read_bytes()
+                factors += map(float, _BACKOFF_PATTERN.findall(content))
+        return max(1.0, min(max(factors), self.cluster.federation.timing.max_hold_factor))
 
     def has_shifts(self) -> bool:
         return any(site.shifts != ALL_DAY["shifts"] for site in self.cluster.federation.members)
@@ -146,7 +170,7 @@ class Testbed:
     def wait_for_activity(self) -> None:
         """Return at a random step of a round, or while the experts label the last one's picks."""
         if self.random.random() > _LABELING_FAULT_PROBABILITY:
-            self.wait_until("a round starts", lambda: self.workload.is_round_running)
+            self.wait_for_rounds("a round starts", lambda: self.workload.is_round_running)
             time.sleep(self.random.uniform(0, statistics.median(self.workload.round_seconds)))
 
     def start_requests(self, site: str | None) -> None:
@@ -162,18 +186,18 @@ class Testbed:
         def is_committed() -> bool:
             return workload.committed_round_index > round_index
 
-        self.wait_until("a round starts", lambda: workload.is_round_running or is_committed())
-        self.wait_until("a round commits", is_committed, timeout_seconds)
+        self.wait_for_rounds("a round starts", lambda: workload.is_round_running or is_committed())
+        self.wait_for_rounds("a round commits", is_committed, timeout_seconds)
 
     def wait_for_version(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
         workload, version = self.workload, self.workload.latest_version
-        self.wait_until(
+        self.wait_for_rounds(
             "a version is published", lambda: workload.latest_version > version, timeout_seconds
         )
 
     def wait_for_frame(self, site: str, start_time: float) -> None:
         workload, condition = self.workload.sites[site], f"an expert at {site} receives a frame"
-        self.wait_until(condition, lambda: workload.busy_time > start_time, BATCH_TIMEOUT_SECONDS)
+        self.wait_for_rounds(condition, lambda: workload.busy_time > start_time, BATCH_TIMEOUT_SECONDS)
 
     def wait_for_recovery(self) -> None:
         """A second disk may fail only when every copy of the data has been restored."""
@@ -181,7 +205,7 @@ class Testbed:
         start_time, workload = time.time(), self.workload
         seconds = BATCH_TIMEOUT_SECONDS if self.has_shifts() else RECOVERY_TIMEOUT_SECONDS
         self.wait_for_version(seconds)
-        self.wait_until("picks are released", lambda: workload.release_time > start_time, seconds)
+        self.wait_for_rounds("picks are released", lambda: workload.release_time > start_time, seconds)
         for name in self.workload.sites:
             is_replicated = partial(self._is_pool_replicated, name)
             self.wait_until(f"every shard of {name} has all its replicas", is_replicated)

@@ -101,7 +101,7 @@ class Operator:
     def wait_for_federation(self) -> None:
         """As in the manual, a leaving site may be shut down after this."""
         coordinator = self.testbed.workload.coordinator
-        self.testbed.wait_until(
+        self.testbed.wait_for_rounds(
             "the installed federation is in force",
             lambda: not coordinator.get_connection().get_status()["is_federation_pending"],
             2 * BATCH_TIMEOUT_SECONDS,

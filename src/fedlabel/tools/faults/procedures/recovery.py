@@ -181,7 +181,7 @@ def _is_log_diverged(testbed: Testbed) -> bool:
     def has_symptom() -> bool:
         return "diverged_log" in testbed.fetch_waiting_reasons().values()
 
-    testbed.wait_until(
+    testbed.wait_for_rounds(
         "a round commits, or waits with diverged_log",
         lambda: workload.committed_round_index > round_index or has_symptom(),
     )
