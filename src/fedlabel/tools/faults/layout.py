@@ -24,7 +24,10 @@ from fedlabel.tools.faults.network import PORT_FILE_NAME, move_listeners
 
 _ROUND_SECONDS = 6 * 3600
 """Four rounds use up a day's budget: most rounds pick frames, and most days reach the limit."""
-_DAILY_LABEL_BUDGET = 240
+_MIN_DAILY_LABEL_BUDGET = 240
+_MAX_DAILY_LABEL_BUDGET = 600
+_DAILY_LABELS_PER_EXPERT = 5
+"""A run with few experts gets a smaller budget, because its timeouts include their labeling."""
 _JOINING_EXPERT_COUNT = 12
 ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 600, "hourly_label_capacity": None}
 """What each site declares, except under the procedure `shifts`."""
@@ -85,7 +88,9 @@ def open_cluster(
     ]
     scale = 3 if manual_rounds else 1  # Rounds without the barrier's wait can be more frequent.
     timing = TimingSettings(_ROUND_SECONDS // scale, manual_rounds, max_hold_factor=max_hold_factor)
-    overrides = {"timing": timing, "daily_label_budget": scale * _DAILY_LABEL_BUDGET}
+    budget = max(_MIN_DAILY_LABEL_BUDGET, _DAILY_LABELS_PER_EXPERT * expert_count)
+    budget = scale * min(budget, _MAX_DAILY_LABEL_BUDGET)
+    overrides = {"timing": timing, "daily_label_budget": budget}
     cluster = LocalCluster.create(directory, ClusterSpec(CLASSES, FEATURE_COUNT, sites, overrides))
     for site in [None, *names]:
         _separate_organization(cluster, site)
