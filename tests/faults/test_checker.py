@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
@@ -93,10 +94,18 @@ def repeat_generation(site, _):
     site.generations.append(Generation(records, first.assignments, first.unit_sequences))
 
 
-def repeat_generation_often(site, history):
-    """A label of so short a run can spend as little as a tenth of its budget."""
-    for _ in range(11):
-        repeat_generation(site, history)
+def repeat_generation_that_spends_half(site, history):
+    """Each label pays 51% of its budget for tails and training in its first step, and no more."""
+    budgets, paid_units = compute_budgets(VARIANTS["basic"].create_federation().privacy), []
+    charge = int(0.51 * (budgets[Purpose.TAILS] + budgets[Purpose.TRAINING]))
+
+    def charge_new_labels(paid):
+        is_new = ~np.isin(paid.units, np.array(paid_units, np.uint64))
+        paid_units.extend(paid.units)
+        return replace(paid, charges=is_new * charge)
+
+    alter_label_steps(charge_new_labels)(site, history)
+    repeat_generation(site, history)
 
 
 def draw_second_wait(site, _):
@@ -153,7 +162,7 @@ ALTERATIONS = {
         lambda item: replace(item, charges=item.charges + 2**52)
     ),
     "its budget for statistics": repeat_generation,
-    "its budget for tails and training": repeat_generation_often,
+    "its budget for tails and training": repeat_generation_that_spends_half,
     "its budget for barrier": draw_second_wait,
     "but spent": add_events(PrivacyRead(0, LATER, SITE, 1.0, is_final=True)),
     "refused a valid request": add_events(RefusalPeriod(0, 1, SITE), Refusal(2, 3, SITE, "409")),

@@ -7,6 +7,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.entries import Commit
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, StepRequest
@@ -90,9 +91,11 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
         await site.create_participant().handle(request)
         assert intervals[-1] == intervals[-2] >= (0.7 if has_query(request, PoolQuery) else 0.3)
         reads_labels = has_query(request, LabelQuery)
-        assert intervals[-1] < (
-            (5.5 if site.name in trained_names else 21) if reads_labels else 2.5
-        )
+        is_commit = any(isinstance(item.entry.action, Commit) for item in request.proposals)
+        # These parts of a hold cover imports, erasures and uploads.
+        unplanned_seconds = reads_labels * (3 if site.name in trained_names else 18)
+        unplanned_seconds += is_commit or has_query(request, PoolQuery)
+        assert intervals[-1] < 1.5 + unplanned_seconds
         trained_names.extend([site.name] * reads_labels)
         return reply
 
