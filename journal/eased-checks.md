@@ -1,0 +1,62 @@
+# Checks that had been eased
+
+A review listed checks that were relaxed while the product changed. A developer who had written none of those
+changes restored each, or checked its replacement.
+
+## Reply holds in fault runs
+
+`faults run` had no planned reply holds by default. It now has a deployment's `max_hold_factor` of 8, and so has
+the manual's example in CI. The two runs of `tests/faults/test_runner.py` keep the factor 0 and their limits.
+
+Since the fix of LEAK-5, a training round is held for about 26 s, and a backoff multiplies that. With `slow-site` on
+an overloaded machine, a server reached the factor 4, a round had run for 104 s, and the wait for a version timed
+out after 120 s. Fixed limits therefore report the documented backoff as a stall. **The limits of waits for rounds
+are now multiplied by the largest factor that a server has logged.** They are unchanged until a backoff, with a
+`max_hold_factor` of 0 or 1, and for all other waits. After a backoff they are generous, because a part of each hold
+only doubles, and a restarted server returns to the factor 1. `tests/faults/test_timeouts.py` checks the rule.
+
+## P5
+
+Only 3 partitions in 357 faults had met a queued frame. The runner paused the site's experts and waited 30 s for
+picks, but paused experts do not serve the barrier's wait, which delays the next batch. They now work until one of
+them receives a frame, and the partition begins once three frames stay queued. In the first run, 6 of 6 partitions
+met queued frames, and 88 frames were labeled in them. The report gives those three counts. An operator's import of
+an unrelated frame no longer counts as a saved label.
+
+## The checker
+
+Each of the first four rows has a test in `tests/faults/test_checker.py` that fails with the former checker.
+
+| It accepted | Now |
+|---|---|
+| A reduced budget throughout the run, at a site that had cancelled picks | Only for picks of a batch that was in force at that site during the command. |
+| The same at a restored site | Only for a unit that was assigned before a restore and first trained after it. |
+| Any correction with a zero vector | Only one with under 1% of the training budget left, for which the API promises no training. |
+| Overlapping saves in either order | The operator's label must prevail. The order of the replies, which an earlier checker used, does not show the order of the writes. |
+| One barrier charge for each release, instead of each batch | Kept, because each release starts a new count with new noise. A new test removes one pick on the real queue: the counts of two releases changed by at most 0.25 slots, and a pick pays for 1. Another shows that the checker reports a second wait in one release. A long answer whose queue lasts into the next release is not covered, as the manual says. |
+
+## Workloads and tests
+
+| Change | Verdict |
+|---|---|
+| The fault runs' daily budget fell from 600 to 240. | Weaker: the fullest day of a run had 189 assignments, so an excess of a quarter would pass. The default of 120 experts has 600 again. Runs with up to 48 experts, as in CI, keep 240. |
+| `test_picks.py` required only the last four batches to be full. | The learner shrinks early batches on purpose, to raise the class limit. A new test requires all eight to be full where that gains nothing, and sizes may never fall. |
+| The calendar test fell from 90% to 85% of the budget. | The product changed: the forecast is 85.2% with the [margin of daily batches](attendance.md), and 90.1% without it. A new test keeps 90% for the latter. |
+| The attribution classifier and its test were deleted. | Kept. It needed only a lower bound below 50% in 24 trials. The paired replay bounds the divergence of the opened sums by 0.0001 for any classifier, and has a positive control. `test_coordinator_view.py` covers the masks and the sizes of replies. |
+| Quality was compared after two days instead of one. | The first day is checked again, but less strictly: 1.5 times the precision of random picks, instead of 0.1 more. Over six seeds, the gain was 0.02 to 0.17 and the ratio at least 1.8, so the former margin held for only four. |
+| `test_outbound.py` allowed holds of 2.5 to 21 s. | Each request has 1.5 s again, plus only its own part of the holds of LEAK-5. |
+| `test_checker.py` needed 12 generations to exceed a budget. | Two again, each of which spends 51%. |
+| A migrated spend may fall by 1e-12. | Kept. That is a rounding error of the conversion to epsilon. |
+| The benchmark's test runs 26 rounds instead of 18. | Kept. The same assertions cover more rounds. |
+| `lost-replies` counts retries with other bytes. | Kept. The count only ends the fault. P3 still compares the bytes, and the clean run must still contain an identical retry. |
+
+## Four fixes without a test
+
+All are from the review of the restore for release 0.3.0. Each test failed with a fault put into its fix.
+
+| Fix | Test |
+|---|---|
+| A detected rollback revokes tokens even if uploads are already suspended. | `test_rollback_with_suspended_uploads_keeps_only_the_last_restores_token` |
+| A restore deletes an earlier restore's fallback accounts. | Its second case |
+| `client.json` is written after the store. | `test_false_claim_of_intact_workers_revives_no_token` |
+| Fingerprints are counted for segments of release 0.2.0 too, and without expired groups. | `test_fingerprint_count_holds_after_expiry_and_for_old_entries` |
