@@ -50,7 +50,13 @@ async def release_picks(store, public, units, time):
 
 
 async def trace_counts(
-    fields, answer_seconds, start_seconds, poll_seconds, test_seconds, rests=False, release_seconds=()
+    fields,
+    answer_seconds,
+    start_seconds,
+    poll_seconds,
+    test_seconds,
+    rests=False,
+    release_seconds=(),
 ):
     """Return the count at each test. An expert who `rests` saves at once, and pauses afterwards."""
     store = await create_queue(public := create_public_state(fields), answer_seconds)

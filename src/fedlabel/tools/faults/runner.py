@@ -185,7 +185,9 @@ def finish_history(testbed: Testbed) -> None:
         testbed.wait_for_version()
     for clients in workload.list_clients():
         clients.join_loops()
-    testbed.wait_for_rounds("the last round is delivered", lambda: workload.read_round()["is_delivered"])
+    testbed.wait_for_rounds(
+        "the last round is delivered", lambda: workload.read_round()["is_delivered"]
+    )
     testbed.collector.read_logs()
     uploads = testbed.history.read_events(Upload)
     for name, site in workload.sites.items():

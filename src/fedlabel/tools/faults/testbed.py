@@ -197,7 +197,9 @@ class Testbed:
 
     def wait_for_frame(self, site: str, start_time: float) -> None:
         workload, condition = self.workload.sites[site], f"an expert at {site} receives a frame"
-        self.wait_for_rounds(condition, lambda: workload.busy_time > start_time, BATCH_TIMEOUT_SECONDS)
+        self.wait_for_rounds(
+            condition, lambda: workload.busy_time > start_time, BATCH_TIMEOUT_SECONDS
+        )
 
     def wait_for_recovery(self) -> None:
         """A second disk may fail only when every copy of the data has been restored."""
@@ -205,7 +207,9 @@ class Testbed:
         start_time, workload = time.time(), self.workload
         seconds = BATCH_TIMEOUT_SECONDS if self.has_shifts() else RECOVERY_TIMEOUT_SECONDS
         self.wait_for_version(seconds)
-        self.wait_for_rounds("picks are released", lambda: workload.release_time > start_time, seconds)
+        self.wait_for_rounds(
+            "picks are released", lambda: workload.release_time > start_time, seconds
+        )
         for name in self.workload.sites:
             is_replicated = partial(self._is_pool_replicated, name)
             self.wait_until(f"every shard of {name} has all its replicas", is_replicated)
