@@ -1,13 +1,41 @@
 # WRONG-27: Swapped classes and features can go unnoticed
 
-Found by a review of the journal and the manual. It is open, and no new fix was tried.
+Found by a review of the journal and the manual. Three of its four parts are partly fixed.
 
-| Case | Cause |
-|---|---|
-| The [import guard](import-guard.md) missed 46 of 296 class swaps. | It needs both classes to rank first in the file. A third class that the model takes for one of them prevents that. The test confirms this on constructed probabilities, but not for those 46 files. |
-| Sites can order positional features differently. | A list has no names to compare. See [feature order](feature-order.md). |
-| A label file's features bypass the extractor check. | An import names no extractor. |
-| `defects list` can omit suspect packs above about 300,000 frames. | A linear scan selects the frames that the model sees. See [the defect list](defect-list.md). |
+## The import guard missed class swaps
 
-**Test.** `tests/lifecycle/test_known_issues.py` shows the first case, as an expected failure. The guard finds
-the same swap in a file without the third class.
+- **Cause.** The [guard](import-guard.md) needed both classes to rank first in the whole file. A third class that the
+  model takes for one of them prevented that.
+- **Fix.** It also tests each pair of defects among the normal rows alone. A class needs 10 rows for that, and the file
+  twice as many normal rows, since two unlearned classes can look swapped if they are compared only with each other.
+- **Result.** `benchmarks.lifecycle.import_guard` on new runs of letter, letter_rare, nonlinear, shuttle and time_zones:
+  the missed swaps fell from 72 to 15 of 2,112. None of 320 correct files was refused, before or after.
+- **Open.** 14 of the 15 are one pair in early versions of shuttle. One class's probability ranks the other class's rows
+  above its own there, so the model agrees with half of the swap.
+- **Cost.** One median for each class of a file, and a ranking for each suspect pair.
+- **Test.** `test_guard_finds_a_swap_of_two_learned_classes_beside_an_unlearned_one`.
+
+## A label file's features bypassed the extractor check
+
+- **Cause.** An import names no extractor.
+- **Fix.** With a pinned extractor, the file's features for stored frames are compared with the site's. If most differ by
+  over 20% of their norm, and the file adds frames, it needs `confirm`.
+- **Open.** A file without any stored frame gives no evidence, and test files are not compared. Requiring the extractor's
+  settings would refuse the documented import of `labels export`, and every existing program that imports features.
+- **Test.** `test_label_file_with_features_of_another_extractor_is_refused`, whose second case is an expected failure.
+
+## `defects list` can omit suspect packs above about 300,000 frames
+
+- **Cause.** A linear scan selects the frames that the model sees. See [the defect list](defect-list.md).
+- **Fix.** The count of suspects was shown as exact also for a shortlist, or with missing shards. `has_more_suspects` is
+  now set in both cases, so the command and the dashboard say "at least".
+- **Open.** The omission itself. An exact list of 40 million frames takes minutes of the workers' CPU time for each
+  request, which rounds need for their scans.
+- **Tests.** `test_suspect_count_of_a_shortlist_is_a_lower_bound`, and an expected failure in
+  `test_defect_search_finds_the_best_frame_of_the_best_groups`.
+
+## Sites can order positional features differently
+
+This part is open. A list has no names to compare, and swapping two features with equal distributions changes no
+statistic of the pool. For unequal ones, a swap looks like a camera's offset, which sites must accept. See
+[feature order](feature-order.md). `test_sites_share_the_order_of_numbered_columns` is an expected failure.

@@ -106,3 +106,17 @@ def test_csv_export_keeps_the_order_of_declared_numbered_names(tmp_path):
         inspect.unwrap(export_labels.callback)(client, path := tmp_path / "export.csv")
     (batch,) = FeatureOrder(names).read_batches(path, 3)
     assert batch.features.tolist() == [row["features"]]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-27: numbered columns are positional"
+)
+def test_sites_share_the_order_of_numbered_columns(tmp_path):
+    order, table = FeatureOrder((), tmp_path / "order.bin"), create_labeled_table(100, 0)
+    names = table.column_names
+    reversed_table = table.select([names[0], *names[-2:0:-1], names[-1]]).rename_columns(names)
+    features = []
+    for site_table in table, reversed_table:
+        pq.write_table(site_table, path := tmp_path / "frames.parquet")
+        features += [batch.features for batch in order.read_batches(path, len(NAMES))]
+    np.testing.assert_array_equal(*features)

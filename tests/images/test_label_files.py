@@ -1,9 +1,13 @@
 """Image trees and label files as cameras and annotation tools write them."""
 
+import numpy as np
+import pyarrow as pa
 import pytest
 import tifffile
 
 from fedlabel.errors import ConflictError
+from fedlabel.storage.images.extractor import Extractor
+from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.commands import run_command, run_json_command
 from tests.support.extractors import write_extractor
 from tests.support.thermal_files import encode_flir_jpeg, render_celsius
@@ -113,3 +117,38 @@ def test_pack_that_was_imported_as_normal_can_be_corrected(site):
         site.client.import_labels(encode_labels("later", images))
     site.client.import_labels(encode_labels("later", images), replace=True)
     assert list(site.get_labels("later").values()) == ["hot_spot"]
+
+
+@pytest.mark.parametrize(
+    "ingested_count",
+    [
+        2,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="WRONG-27: no stored frame shows the file's extractor",
+            ),
+        ),
+    ],
+)
+def test_label_file_with_features_of_another_extractor_is_refused(site, ingested_count):
+    names = [f"features-{ingested_count}/{index}.tif" for index in range(3)]
+    site.write_images(
+        {name: ("normal", 400 + 10 * ingested_count + index) for index, name in enumerate(names)}
+    )
+    paths, extractor = [site.root / name for name in names], Extractor(site.image_options[1], None)
+    if ingested_count:
+        run_command("ingest", *paths[:ingested_count], *site.image_options)
+    features = np.float32([extractor.compute_features(path) for path in paths])
+
+    def import_features(values):
+        content = FrameBatch(pa.array(names), values).encode_parquet(label=pa.array(["normal"] * 3))
+        return site.client.import_labels(content)
+
+    with pytest.raises(ConflictError, match="differ from the extractor's"):
+        import_features(
+            np.float32(np.random.default_rng(ingested_count).normal(size=features.shape))
+        )
+    assert import_features(features)["imported_count"] == 3

@@ -38,9 +38,9 @@ def draw_features(row_count, seed):
     return np.random.default_rng(seed).standard_normal((row_count, FEATURE_COUNT), np.float32)
 
 
-def create_classifier(seed, classes=(1, 2)):
+def create_classifier(seed, classes=(1, 2), has_products=False):
     zeros, identity = np.zeros(FEATURE_COUNT, np.float32), np.eye(FEATURE_COUNT, dtype=np.float32)
-    embedding = Embedding(zeros, zeros + 1, identity / 2, zeros)
+    embedding = Embedding(zeros, zeros + 1, identity / 2, zeros, has_products=has_products)
     weights = 6 * draw_features(embedding.output_count, seed)[:, :2]
     return Classifier(embedding, weights, np.full(2, -3, np.float32), np.array(classes))
 
@@ -67,6 +67,13 @@ def test_guard_accepts_a_class_that_the_model_has_not_learned():
     )
     assert find_contradictions(as_other_class, known=as_other_class) == []
     assert find_contradictions(as_other_class, known=as_own_class) == [(2, 1)]
+
+
+def test_guard_needs_normal_rows_to_compare_two_of_several_defects():
+    labels = np.repeat([1, 2, 3], 40)
+    probabilities = np.array([[0.8, 0, 0.2, 0], [0.8, 0.2, 0, 0], [0.4, 0.3, 0.3, 0]])[labels - 1]
+    rows = ScoredLabels(labels, probabilities)
+    assert find_contradictions(rows, known=rows) == []
 
 
 @pytest.mark.parametrize("shift", [0, 1])
@@ -115,12 +122,28 @@ def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
         assert bool(scorer.describe_drop(scores)) == has_drop
 
 
-@pytest.mark.parametrize("value_count", [20_000, 10**9])
-async def test_defect_search_finds_the_best_frame_of_the_best_groups(monkeypatch, value_count):
+@pytest.mark.parametrize(
+    ("value_count", "has_products"),
+    [
+        (20_000, False),
+        (10**9, False),
+        (10**9, True),
+        pytest.param(
+            2000,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="WRONG-27: the shortlist omits suspects"
+            ),
+        ),
+    ],
+)
+async def test_defect_search_finds_the_best_frame_of_the_best_groups(
+    monkeypatch, value_count, has_products
+):
     monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", value_count)
     pool, classifier, features = (
         MemoryPool(FEATURE_COUNT),
-        create_classifier(0),
+        create_classifier(0, has_products=has_products),
         draw_features(30_000, 1),
     )
     groups, view = np.random.default_rng(2).integers(0, 10_000, len(features)), PoolView(1, 3)

@@ -8,7 +8,9 @@ from sklearn.metrics import f1_score, precision_recall_curve, precision_score, r
 
 from fedlabel.errors import ForbiddenError
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.api import upload_sample_frames
+from tests.support.cluster import FEATURE_COUNT
 from tests.support.commands import create_labeled_table, run_command, run_json_command
 from tests.support.pages import check_layout, open_site_dashboard
 
@@ -114,3 +116,13 @@ def test_the_suspect_list_gives_its_total_its_labels_and_an_outage(page, cluster
     expect(page.locator("main > .notice", has_text="Down or unhealthy")).to_be_visible()
     expect(page.locator("main > .notice", has_text="uploads")).to_contain_text("uploads fail")
     check_layout(page, "workers-down")
+
+
+def test_suspect_count_of_a_shortlist_is_a_lower_bound(cluster):
+    operator, row_count = cluster.create_site_client("site_2"), 1_000_000
+    assert not operator.list_defects(threshold=1)["has_more_suspects"]
+    features = np.random.default_rng(0).standard_normal((row_count, FEATURE_COUNT), np.float32)
+    frame_ids = pyarrow.array(np.arange(row_count)).cast(pyarrow.string())
+    operator.upload_frames(FrameBatch(frame_ids, features).encode_parquet())
+    result = operator.list_defects(threshold=1)
+    assert result["suspect_count"] < 1000 and result["has_more_suspects"]

@@ -3,6 +3,7 @@
 See journal/import-guard.md for the thresholds.
 """
 
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,7 @@ _MIN_PRECISION_GAP = 0.3
 _MAX_AGREEING_SHARE = 0.05
 _MIN_LEARNED_RECALL = 0.7
 _MIN_LEARNED_ROW_COUNT = 10
+_MIN_NORMAL_RATIO = 2
 
 
 class ScoredLabels(NamedTuple):
@@ -52,6 +54,26 @@ def _find_permuted_classes(rows: ScoredLabels) -> set[tuple[int, int]]:
     return {(label, key) for key, label in found_labels.items() if is_in_cycle(key)}
 
 
+def _find_swapped_pairs(rows: ScoredLabels) -> set[tuple[int, int]]:
+    """Test pairs of defects among the normal rows, where no third defect can dilute their ranks."""
+    counts = np.bincount(rows.labels, minlength=1)
+    # Without enough normal rows, two classes that the model has not learned can look swapped.
+    is_testable = (counts >= _MIN_LEARNED_ROW_COUNT) & (_MIN_NORMAL_RATIO * counts <= counts[0])
+    medians = {
+        label: np.median(rows.probabilities[rows.labels == label], axis=0)
+        for label in np.flatnonzero(is_testable).tolist()
+    }
+    swapped_pairs = set()
+    for first, second in itertools.combinations(medians, 2):
+        pair = {(first, second), (second, first)}
+        if all(medians[label][other] > medians[other][other] for label, other in pair):
+            mask = np.isin(rows.labels, (0, first, second))
+            subset = ScoredLabels(rows.labels[mask], rows.probabilities[mask])
+            if _find_permuted_classes(subset) == pair:
+                swapped_pairs |= pair
+    return swapped_pairs
+
+
 def _find_unrecognized_classes(rows: ScoredLabels, known: ScoredLabels) -> set[tuple[int, int]]:
     """Find classes that the model recognizes in `known`, but takes for one other in `rows`."""
     confusion, known_confusion = rows.count_confusion(), known.count_confusion()
@@ -69,4 +91,5 @@ def find_contradictions(rows: ScoredLabels, known: ScoredLabels) -> list[tuple[i
     `known` are labels that the site already has. A class that the model has yet to learn is never
     a contradiction.
     """
-    return sorted(_find_permuted_classes(rows) | _find_unrecognized_classes(rows, known))
+    permuted = _find_permuted_classes(rows) | _find_swapped_pairs(rows)
+    return sorted(permuted | _find_unrecognized_classes(rows, known))

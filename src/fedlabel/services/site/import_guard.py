@@ -11,10 +11,13 @@ from fedlabel.learning.model.contradictions import ScoredLabels, find_contradict
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.tables.frames import FrameBatch
 
 _KNOWN_LABEL_COUNT = 3000
 """Assignments are ordered by a hash, so the first ones are a uniform sample."""
 _CHUNK_ROW_COUNT = 1000
+_MAX_RELATIVE_ERROR = 0.2
+"""Between two vectors of one image. It is far above the error of the pool's quantization."""
 
 
 def _score_rows(
@@ -37,6 +40,33 @@ def _format_confusion(confusion: np.ndarray, classes: Sequence[str]) -> str:
     ]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.rjust, row, widths)) for row in rows)
+
+
+def check_extractor_features(
+    batch: FrameBatch, stored_frames: Sequence[Frame], imported_frames: Sequence[Frame]
+) -> None:
+    """Raise `ConflictError` if the import would store features from another extractor.
+
+    A label file names no extractor, so the evidence is its rows for the `stored_frames`.
+    """
+    stored = {frame.frame_id: frame.features for frame in stored_frames if len(frame.features)}
+    if not batch.features.size or all(frame.frame_id in stored for frame in imported_frames):
+        return
+    rows = zip(batch.frame_ids.to_pylist(), batch.features, strict=True)
+    shared_rows = [(frame_id, features) for frame_id, features in rows if frame_id in stored]
+    mismatched_ids = [
+        frame_id
+        for frame_id, features in shared_rows
+        if np.linalg.norm(features - stored[frame_id])
+        > _MAX_RELATIVE_ERROR * np.linalg.norm(stored[frame_id])
+    ]
+    if 2 * len(mismatched_ids) > len(shared_rows):
+        raise ConflictError(
+            f"nothing was imported, because the file's features differ from the extractor's for "
+            f"{len(mismatched_ids):,} stored frames, such as frame_id {mismatched_ids[0]!r}. "
+            "Ingest the other images with --extractor first. If their features are right, repeat "
+            "the import with --confirm (confirm=true in the API)"
+        )
 
 
 async def check_against_model(

@@ -78,14 +78,17 @@ class DefectApi(SiteApi):
         encoder = get_learner(public.get_federation()).create_scorer(public.learner).encoder
         limit = max(top, _MIN_SEARCHED_COUNT)
         async with services.model_lock:
-            frames, coverage = await services.pool.find_defects(encoder, classifier, limit)
+            frames, coverage, is_exhaustive = await services.pool.find_defects(
+                encoder, classifier, limit
+            )
         if not coverage:
             raise UnavailableError("no worker of this site answers; start the workers")
         features = np.reshape([frame.features for frame in frames], (-1, classifier.feature_count))
         probabilities = await asyncio.to_thread(predict_probabilities, classifier, features)
         items = await self._describe_frames(frames[:top], probabilities[:top], threshold)
         count = int(np.sum(compute_defect_probabilities(probabilities) >= threshold))
-        return DefectList(items, None, version, coverage, threshold, count, count == limit)
+        is_lower_bound = count == limit or coverage < 1 or not is_exhaustive
+        return DefectList(items, None, version, coverage, threshold, count, is_lower_bound)
 
     async def _describe_frames(
         self, frames: list[Frame], probabilities: np.ndarray, threshold: float

@@ -26,7 +26,7 @@ from fedlabel.services.site.frame_lookup import (
     list_matching_frames,
     look_up_frames,
 )
-from fedlabel.services.site.import_guard import check_against_model
+from fedlabel.services.site.import_guard import check_against_model, check_extractor_features
 from fedlabel.services.site.import_registration import register_import
 from fedlabel.services.site.import_rows import select_unit_labels
 from fedlabel.services.site.imports import (
@@ -121,6 +121,9 @@ class ImportApi(SiteApi):
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         if not confirm:
             rows = new_rows + [(frame, label) for _, frame, label in changed]
+            if await asyncio.to_thread(services.get_extractor_pin().get_settings):
+                frames = [frame for frame, _ in rows]
+                await asyncio.to_thread(check_extractor_features, batch, known_frames, frames)
             await check_against_model(services.models, services.queue, classes, rows)
         await register_import(services, [frame for frame, _ in new_rows])
         accounts = (await services.participant.log.refresh()).ledger.labels

@@ -123,13 +123,16 @@ class WorkerPool:
 
     async def find_defects(
         self, encoder: Encoder, classifier: Classifier, limit: int
-    ) -> tuple[list[Frame], float]:
-        """Return the result of `search_defects`, and the share of the shards that answered."""
+    ) -> tuple[list[Frame], float, bool]:
+        """Return the found frames, the share of shards that answered, and whether it was exact."""
         manifest = await self._manifests.read()
         view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
         shard_count, coverages = manifest.shard_count, [1.0]
+        is_exhaustive = False
 
         async def rank_units(units: np.ndarray | None) -> list[Frame]:
+            nonlocal is_exhaustive
+            is_exhaustive |= units is None
             queries = {}
             for index in range(shard_count):
                 own = None if units is None else units[get_shards(units, shard_count) == index]
@@ -142,7 +145,7 @@ class WorkerPool:
         frames = await search_defects(
             self, rank_units, view, manifest.count_frames(), encoder, classifier, limit
         )
-        return frames, min(coverages)
+        return frames, min(coverages), is_exhaustive
 
     async def run_maintenance(
         self, verify_store: Callable[[], Awaitable[None]] | None = None

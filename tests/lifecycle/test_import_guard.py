@@ -1,4 +1,4 @@
-"""Open bugs of label imports. Each test asserts the promised behavior."""
+"""The import guard on a model that confuses an unlearned class with a learned one."""
 
 import numpy as np
 import pytest
@@ -17,7 +17,6 @@ def draw_scored_labels(class_counts, seed):
     return ScoredLabels(labels, probabilities)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-27: the swap is accepted")
 def test_guard_finds_a_swap_of_two_learned_classes_beside_an_unlearned_one():
     known = draw_scored_labels([2000, 50, 50, 5], seed=0)
     for label in 1, 2:
