@@ -39,7 +39,7 @@ Each of the first four rows has a test in `tests/faults/test_checker.py` that fa
 
 | Change | Verdict |
 |---|---|
-| The fault runs' daily budget fell from 600 to 240. | Weaker: the fullest day of a run had 189 assignments, so an excess of a quarter would pass. The default of 120 experts has 600 again. Runs with up to 48 experts, as in CI, keep 240. |
+| The fault runs' daily budget fell from 600 to 240. | Weaker: the fullest days of three runs had 179 to 217 assignments, so the budget check would miss an excess of 10% to 34%. The default of 120 experts has 600 again. Runs with up to 48 experts, as in CI, keep 240. |
 | `test_picks.py` required only the last four batches to be full. | The learner shrinks early batches on purpose, to raise the class limit. A new test requires all eight to be full where that gains nothing, and sizes may never fall. |
 | The calendar test fell from 90% to 85% of the budget. | The product changed: the forecast is 85.2% with the [margin of daily batches](attendance.md), and 90.1% without it. A new test keeps 90% for the latter. |
 | The attribution classifier and its test were deleted. | Kept. It needed only a lower bound below 50% in 24 trials. The paired replay bounds the divergence of the opened sums by 0.0001 for any classifier, and has a positive control. `test_coordinator_view.py` covers the masks and the sizes of replies. |

@@ -194,11 +194,17 @@ def test_an_alteration_is_reported(correct_run, expected_text):
 
 
 @pytest.fixture(scope="module")
-def run_without_budgets():
+def reduced_budget_run():
     async def find_cancelled_batches(store, labels):
         return np.array([item.round_index for item in labels], np.int64)
 
-    with mock.patch.object(label_sums, "find_cancelled_batches", find_cancelled_batches):
+    async def find_norm_divisors(store, labels, batches):
+        return np.full(len(labels), 2)
+
+    with (
+        mock.patch.object(label_sums, "find_cancelled_batches", find_cancelled_batches),
+        mock.patch.object(label_sums, "find_norm_divisors", find_norm_divisors),
+    ):
         return record_run()[1:]
 
 
@@ -207,13 +213,13 @@ def list_reduced_ids(evidence, history):
     return {text.split()[3] for text in messages if "less than the training budget" in text}
 
 
-def test_a_label_whose_budget_was_taken_away_is_reported(run_without_budgets):
-    assert list_reduced_ids(*run_without_budgets)
+def test_a_label_whose_budget_was_taken_away_is_reported(reduced_budget_run):
+    assert list_reduced_ids(*reduced_budget_run)
 
 
 @pytest.mark.parametrize("batch_index", [0, 1])
-def test_a_cancellation_exempts_only_its_own_batch_and_site(run_without_budgets, batch_index):
-    evidence, history = run_without_budgets
+def test_a_cancellation_exempts_only_its_own_batch_and_site(reduced_budget_run, batch_index):
+    evidence, history = reduced_budget_run
     release = [item for item in evidence.transitions if item.releases_picks][batch_index]
     cancellation = Cancellation(SITE, release.after.next_index, release.after.next_index)
     assignments = evidence.sites[SITE].assignments
@@ -222,8 +228,8 @@ def test_a_cancellation_exempts_only_its_own_batch_and_site(run_without_budgets,
     assert list_reduced_ids(evidence, history) - reported_ids == expected != set()
 
 
-def test_a_restore_exempts_no_label_that_trained_before_it(run_without_budgets):
-    evidence, history = run_without_budgets
+def test_a_restore_exempts_no_label_that_trained_before_it(reduced_budget_run):
+    evidence, history = reduced_budget_run
     expected = list_reduced_ids(evidence, history)
     assert list_reduced_ids(evidence, [*history, SiteRestore(LATER, LATER, SITE)]) == expected
 
