@@ -247,3 +247,23 @@ def test_label_studio_url_may_have_a_host_or_a_windows_path(url):
     text = f"annotation_id,choice,image\n1,normal,{url}\n"
     batch, _ = read_table(text.encode(), require_ids=True, require_features=False)
     assert batch.frame_ids.to_pylist() == ["pack 1/1.tif"]
+
+
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("frame_id,f0,f1,label", "1,9001,0.5,0.25,"),
+        ("frame_id,f0,f1,group_id,note", "1,9001,0.5,0.25,,"),
+        ("frame_id,f0,f1,", "1,9001,0.5,0.25,"),
+        ("f0,f1,frame_id,note", "1,0.5,0.25,a,"),
+        ("frame_id,f0,f1,captured_at,group_id", "a,1,2,2027-03-14 08:30:00,123,"),
+    ],
+)
+def test_extra_field_before_an_empty_last_column_is_refused(header, row):
+    with pytest.raises(InvalidInputError, match=r"line 2 has .* a column may have no name"):
+        read_frames(f"{header}\n{row}\n".encode())
+
+
+def test_label_column_may_precede_a_trailing_delimiter():
+    _, labels = read_table(b"frame_id,label\n7,1,\n", require_ids=True, require_features=False)
+    assert labels.to_pylist() == ["1"]

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from fedlabel.errors import InvalidInputError
 
+OPTIONAL_COLUMNS = ("group_id", "captured_at", "image_uri")
 # The row index that pandas or R adds, after `normalize_name`.
 _INDEX_COLUMN = re.compile(r"|index_level_\d+|unnamed:_\d+")
 _LABEL_STUDIO_COLUMNS = {"image": "frame_id", "choice": "label"}

@@ -9,7 +9,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import normalize_name, select_columns
+from fedlabel.storage.tables.chunk import OPTIONAL_COLUMNS, normalize_name, select_columns
 from fedlabel.storage.tables.numbers import (
     NumberFormat,
     check_decimal_mark,
@@ -45,6 +45,23 @@ class CsvLayout(NamedTuple):
             column = (row[self.column_indices[name]] for row in self.sample_rows.values())
             check_decimal_mark(name, column, number_format)
         return number_format
+
+    def check_extra_fields(self, names: Collection[str], numeric_names: Collection[str]) -> None:
+        """Raise if a trailing delimiter may be the empty last column of a shifted row."""
+        if self.field_count <= self.header_field_count or not self.column_indices:
+            return
+        name, index = max(self.column_indices.items(), key=lambda item: item[1])
+        is_required = name in names and name not in OPTIONAL_COLUMNS
+        follows_feature = index - 1 in map(self.column_indices.get, numeric_names)
+        for line, row in self.sample_rows.items():
+            is_aligned = is_required or (follows_feature and not is_number(row[index]))
+            has_unnamed_value = "".join(row[index + 1 : self.header_field_count]).strip()
+            if has_unnamed_value or not is_aligned:
+                raise InvalidInputError(
+                    f"line {line} has {self.field_count} fields, but the header has "
+                    f"{self.header_field_count}, so a column may have no name; name each column, "
+                    "quote values that contain the delimiter, or remove the trailing delimiters"
+                )
 
 
 def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:

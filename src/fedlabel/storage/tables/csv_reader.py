@@ -83,6 +83,7 @@ class CsvTable:
     ) -> Iterator[TableChunk]:
         """An empty last chunk reports the remaining malformed rows, or is the only one."""
         layout, counter = self._layout, _RowCounter(self._layout)
+        layout.check_extra_fields(names, numeric_names)
         number_format = layout.detect_number_format(numeric_names)
         indices = [layout.column_indices[name] for name in names]
         indices += range(layout.header_field_count, layout.field_count)

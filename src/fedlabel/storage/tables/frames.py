@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedlabel.core.federation import MAX_FEATURE_COUNT
-from fedlabel.storage.tables.chunk import TableChunk, require_column
+from fedlabel.storage.tables.chunk import OPTIONAL_COLUMNS, TableChunk, require_column
 from fedlabel.storage.tables.feature_columns import (
     DEFAULT_RULE,
     FeatureColumns,
@@ -27,7 +27,7 @@ from fedlabel.storage.tables.validation import RowErrors
 
 MAX_REPORTED_REJECTIONS = 100
 _MAX_REPORTED_COLUMNS = 100
-_FRAME_COLUMNS = ("frame_id", "group_id", "captured_at", "image_uri")
+_FRAME_COLUMNS = ("frame_id", *OPTIONAL_COLUMNS)
 RESERVED_COLUMNS = frozenset({*_FRAME_COLUMNS, "features", "label"})
 _SUMMARY_ROW_NAMES = ("Total", "TOTAL", "Grand Total", "Sum", "Average")
 _BATCH_VALUE_COUNT = 1 << 23
