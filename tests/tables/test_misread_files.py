@@ -267,3 +267,17 @@ def test_extra_field_before_an_empty_last_column_is_refused(header, row):
 def test_label_column_may_precede_a_trailing_delimiter():
     _, labels = read_table(b"frame_id,label\n7,1,\n", require_ids=True, require_features=False)
     assert labels.to_pylist() == ["1"]
+
+
+@pytest.mark.parametrize(
+    "first_file",
+    ["frame_id,f0,f1\na,1,2\n", "frame_id;f0;f1\n\na;1;2;\n", "frame_id,x,y\na,1,2\n"],
+)
+def test_rows_above_a_second_header_refuse_the_file(first_file):
+    with pytest.raises(InvalidInputError, match=r"lines 2 and \d are both headers"):
+        read_frames(f"Title\n{first_file}".encode() + format_csv([["b", 3, 4, "x"]]))
+
+
+def test_title_lines_may_contain_column_names():
+    titles = b"group_id,pack-7,,\nnote,night shift,,\n,features,,label\n,,,\n"
+    assert len(read_frames(titles + b"frame_id,f0,f1,label\na,1,2,normal\n")) == 1

@@ -69,6 +69,7 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
     lines = io.StringIO(sample, newline=None).readlines()
     header_index, delimiter = _find_header(lines[:_MAX_TITLE_LINE_COUNT], text_columns)
     header = _split_line(lines[header_index], delimiter)
+    _check_title_lines(lines[:header_index], header)
     column_indices = select_columns(header)
     reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
     rows, line = {}, header_index + 1
@@ -137,6 +138,19 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
     if header is None or not lines[header[0]].strip():
         raise InvalidInputError("the file is empty; expected Parquet, or CSV with a header line")
     return header
+
+
+def _check_title_lines(lines: list[str], header: list[str]) -> None:
+    """Raise if the `lines` above `header` include another header and a row, which would be lost."""
+    header_names = {normalize_name(field.lstrip("\ufeff")) for field in header}
+    indices = [index for index, line in enumerate(lines) if line.strip(f'{_DELIMITERS} "\n')]
+    for index, delimiter in itertools.product(indices[:-1], _DELIMITERS):
+        names = set(map(normalize_name, _split_line(lines[index], delimiter))) - {""}
+        if len(names & header_names) > 1 or ("frame_id" in names and len(names) > 2):
+            raise InvalidInputError(
+                f"lines {index + 1} and {len(lines) + 1} are both headers, as in concatenated "
+                "files; save each table as a separate file"
+            )
 
 
 def _is_numeric(cells: list[str]) -> bool:

@@ -1,0 +1,9 @@
+# LOSS-31: rows above a second, wider header were dropped
+
+- **Found by** an independent tester of the clients.
+- **Symptom.** Of two concatenated files with 60 rows, `ingest` and `labels import` stored 20 and reported no error.
+- **Cause.** The line with the most names among the first 50 is the header, and all lines above it were titles.
+- **Fix.** The file is refused if a title line is a header too, and text follows it. Such a line shares two names
+  with the header, or has `frame_id` and two other names.
+- **Cost.** A title that lists the columns as separate fields refuses the file, unless it is the last title.
+- **Test.** `test_rows_above_a_second_header_refuse_the_file`.
