@@ -281,3 +281,20 @@ def test_rows_above_a_second_header_refuse_the_file(first_file):
 def test_title_lines_may_contain_column_names():
     titles = b"group_id,pack-7,,\nnote,night shift,,\n,features,,label\n,,,\n"
     assert len(read_frames(titles + b"frame_id,f0,f1,label\na,1,2,normal\n")) == 1
+
+
+@pytest.mark.parametrize("row_count", [120, 300])
+@pytest.mark.parametrize(("cell", "appended_cell"), [("35,19", "42.503"), ("35.19", "42,503")])
+def test_rows_with_another_decimal_mark_refuse_the_file(row_count, cell, appended_cell):
+    cells = [cell] * row_count + [appended_cell] * 40
+    data = format_csv([[index, 1, text, ""] for index, text in enumerate(cells)], ";")
+    with pytest.raises(InvalidInputError, match=f"'{appended_cell}' is ambiguous.* column 'f1'"):
+        read_frames(data)
+
+
+@pytest.mark.parametrize(
+    ("cell", "last_cell"), [("950", "1.234"), ("1.000,5", "1.234"), ("950,5", "1.234,0")]
+)
+def test_thousands_separator_is_read_after_the_sample(cell, last_cell):
+    rows = [[index, "0,5", text, ""] for index, text in enumerate([cell] * 300 + [last_cell])]
+    assert read_frames(format_csv(rows, ";")).features[300].tolist() == [0.5, 1234]

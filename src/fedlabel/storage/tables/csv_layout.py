@@ -14,6 +14,7 @@ from fedlabel.storage.tables.numbers import (
     NumberFormat,
     check_decimal_mark,
     detect_number_format,
+    has_ungrouped_decimals,
     is_number,
 )
 
@@ -45,6 +46,15 @@ class CsvLayout(NamedTuple):
             column = (row[self.column_indices[name]] for row in self.sample_rows.values())
             check_decimal_mark(name, column, number_format)
         return number_format
+
+    def find_ungrouped_columns(self, names: Collection[str], mark: str) -> set[str]:
+        """Return the `names` whose sample has the decimal `mark` and no thousands separator."""
+        rows = self.sample_rows.values()
+        return {
+            name
+            for name in names
+            if has_ungrouped_decimals((row[self.column_indices[name]] for row in rows), mark)
+        }
 
     def check_extra_fields(self, names: Collection[str], numeric_names: Collection[str]) -> None:
         """Raise if a trailing delimiter may be the empty last column of a shifted row."""

@@ -12,7 +12,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import MalformedRow, TableChunk, join_short_columns
 from fedlabel.storage.tables.csv_layout import CsvLayout, detect_layout
 from fedlabel.storage.tables.csv_quotes import QuoteChecker
-from fedlabel.storage.tables.numbers import parse_numbers
+from fedlabel.storage.tables.numbers import check_grouping, parse_numbers
 from fedlabel.storage.tables.texts import TextColumnParser, trim_texts
 
 _SAMPLE_BYTES = 1 << 20
@@ -85,6 +85,8 @@ class CsvTable:
         layout, counter = self._layout, _RowCounter(self._layout)
         layout.check_extra_fields(names, numeric_names)
         number_format = layout.detect_number_format(numeric_names)
+        mark = number_format.decimal_mark
+        ungrouped_names = layout.find_ungrouped_columns(numeric_names, mark)
         indices = [layout.column_indices[name] for name in names]
         indices += range(layout.header_field_count, layout.field_count)
         schema = pa.schema([(str(index), pa.string()) for index in indices])
@@ -94,8 +96,11 @@ class CsvTable:
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
             trailing_columns, batch = batch.columns[len(names) :], batch.select(range(len(names)))
             texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
-            numbers = []
+            numbers: list[pa.Array] = []
             for joined, count in join_short_columns([texts.pop(name) for name in numeric_names]):
+                if number_format.allows_grouping:
+                    joined_names = list(numeric_names)[len(numbers) : len(numbers) + count]
+                    check_grouping(joined, joined_names, ungrouped_names, mark)
                 values = parse_numbers(joined, number_format)
                 numbers += [values.slice(index * row_count, row_count) for index in range(count)]
             columns = {name: parsers[name].parse_texts(column) for name, column in texts.items()}

@@ -1,9 +1,10 @@
 """Numbers written as text, with a decimal point or a decimal comma."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -87,6 +88,36 @@ def check_decimal_mark(name: str, cells: Iterable[str], number_format: NumberFor
         raise InvalidInputError(
             f"column {name!r} has the decimal mark {_OTHER_MARK[mark]!r}, and other features "
             f"have {mark!r}; use one mark for all"
+        )
+
+
+def has_ungrouped_decimals(cells: Iterable[str], mark: str) -> bool:
+    """Return whether `cells` have the decimal `mark`, and none proves a thousands separator."""
+    texts = list(filter(_NUMBERS_BY_MARK[mark].fullmatch, map(str.strip, cells)))
+    return any(mark in text for text in texts) and not any(
+        _OTHER_MARK[mark] in text and not _AMBIGUOUS_NUMBER.fullmatch(text) for text in texts
+    )
+
+
+def check_grouping(
+    texts: pa.Array, names: Sequence[str], ungrouped_names: Collection[str], mark: str
+) -> None:
+    """Raise if a column in `ungrouped_names` has a value such as 42.503 beside 35,19.
+
+    `texts` is the concatenation of the columns `names`, whose decimal mark is `mark`.
+    """
+    other_mark = _OTHER_MARK[mark]
+    if ord(other_mark) not in np.frombuffer(texts.buffers()[2] or b"", np.uint8):
+        return
+    texts = trim_texts(texts)
+    is_ambiguous = pc.match_substring_regex(texts, f"^{_AMBIGUOUS_NUMBER.pattern}$")
+    mask = np.asarray(pc.and_(is_ambiguous, pc.match_substring(texts, other_mark)))
+    is_ungrouped = np.repeat([name in ungrouped_names for name in names], len(texts) // len(names))
+    for index in np.flatnonzero(mask & is_ungrouped):
+        raise InvalidInputError(
+            f"{texts[index].as_py()!r} is ambiguous, because other rows of column "
+            f"{names[index * len(names) // len(texts)]!r} have the decimal mark {mark!r}; use one "
+            "mark in all rows, and no thousands separators"
         )
 
 
