@@ -298,3 +298,11 @@ def test_rows_with_another_decimal_mark_refuse_the_file(row_count, cell, appende
 def test_thousands_separator_is_read_after_the_sample(cell, last_cell):
     rows = [[index, "0,5", text, ""] for index, text in enumerate([cell] * 300 + [last_cell])]
     assert read_frames(format_csv(rows, ";")).features[300].tolist() == [0.5, 1234]
+
+
+def test_group_id_is_read_from_a_range_index():
+    columns = {"frame_id": list("abc"), "f0": range(3), "f1": range(3)}
+    table = pa.Table.from_pandas(pd.DataFrame(columns, pd.RangeIndex(10, 16, 2, name="Group ID")))
+    assert read_frames(encode_parquet(table)).group_ids.to_pylist() == ["10", "12", "14"]
+    with pytest.raises(InvalidInputError, match="group_id is stored only as a pandas index"):
+        read_frames(encode_parquet(table.slice(1)))

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import TableChunk, normalize_name, select_columns
 
+_INDEX_NAMES = {"frame_id", "group_id", "captured_at"}
 _READ_BUFFER_BYTES = 16 << 20
 """For all columns together."""
 _MAX_CHUNK_BYTES = 48 << 20
@@ -34,10 +35,9 @@ class ParquetTable:
             name: schema.field(index) for name, index in select_columns(schema.names).items()
         }
         self._leaf_owners = [path[0] for path in file.reader.column_paths]
-        self._id_range = (
-            None if "frame_id" in self._fields else _find_id_range(schema, file.metadata.num_rows)
-        )
-        self.column_types = {"frame_id": pa.int64()} if self._id_range else {}
+        missing_names = _INDEX_NAMES - self._fields.keys()
+        self._ranges = _find_index_ranges(schema, missing_names, file.metadata.num_rows)
+        self.column_types = dict.fromkeys(self._ranges, pa.int64())
         for name, field in self._fields.items():
             self.column_types[name] = getattr(field.type, "storage_type", field.type)
 
@@ -54,9 +54,8 @@ class ParquetTable:
         for batch in self._read_batches(pa.schema(fields.values()), max_row_count):
             row_numbers = np.arange(first_row, first_row + len(batch))
             columns = {name: _unwrap_extension(batch[field.name]) for name, field in fields.items()}
-            if self._id_range:
-                start, step = self._id_range
-                columns["frame_id"] = pa.array(start + step * (row_numbers - 1))
+            for name, values in self._ranges.items():
+                columns[name] = pa.array(values.start + values.step * (row_numbers - 1))
             yield TableChunk(columns, row_numbers)
             first_row += len(batch)
 
@@ -131,19 +130,21 @@ def _unwrap_extension(column: pa.Array) -> pa.Array:
     return column.storage
 
 
-def _find_id_range(schema: pa.Schema, row_count: int) -> tuple[int, int] | None:
-    """pandas stores an index of evenly spaced frame ids as a start and step, without a column."""
+def _find_index_ranges(
+    schema: pa.Schema, names: Collection[str], row_count: int
+) -> dict[str, range]:
+    """pandas stores an index of evenly spaced integers as a start and step, without a column."""
     metadata = (schema.metadata or {}).get(b"pandas", b"{}")
     for index in msgspec.json.decode(metadata, type=_PandasMetadata).index_columns:
         match index:
             case {"name": str(name), "start": int(start), "stop": int(stop), "step": int(step)} if (
-                normalize_name(name) == "frame_id"
-            ):
+                name := normalize_name(name)
+            ) in names:
                 if not step or len(range(start, stop, step)) != row_count:
                     raise InvalidInputError(
-                        f"frame_id is stored only as a pandas index from {start} to {stop}, which "
+                        f"{name} is stored only as a pandas index from {start} to {stop}, which "
                         f"does not match the file's {row_count:,} rows, as after splitting or "
                         "filtering it; call reset_index() before you write the original table"
                     )
-                return start, step
-    return None
+                return {name: range(start, stop, step)}
+    return {}
