@@ -16,7 +16,7 @@ _GROUP_SEPARATORS = "'\u2019 \u00a0\u202f"
 _ANY_NUMBER = re.compile(
     rf"[+\-\u2212]?([.,]?\d[\d.,{_GROUP_SEPARATORS}]*(e[+-]?\d+)?|nan|inf(inity)?)", re.IGNORECASE
 )
-_AMBIGUOUS_NUMBER = re.compile(r"[+\-\u2212]?[1-9]\d{0,2}([.,])\d{3}")
+_AMBIGUOUS_NUMBER = re.compile("[-+\u2212]?[1-9][0-9]{0,2}([.,])[0-9]{3}")
 _OTHER_MARK = {".": ",", ",": "."}
 _NUMBERS_BY_MARK = {
     mark: re.compile(
@@ -113,7 +113,7 @@ def check_grouping(
     is_ambiguous = pc.match_substring_regex(texts, f"^{_AMBIGUOUS_NUMBER.pattern}$")
     mask = np.asarray(pc.and_(is_ambiguous, pc.match_substring(texts, other_mark)))
     is_ungrouped = np.repeat([name in ungrouped_names for name in names], len(texts) // len(names))
-    for index in np.flatnonzero(mask & is_ungrouped):
+    for index in np.flatnonzero(mask & is_ungrouped).tolist():
         raise InvalidInputError(
             f"{texts[index].as_py()!r} is ambiguous, because other rows of column "
             f"{names[index * len(names) // len(texts)]!r} have the decimal mark {mark!r}; use one "
