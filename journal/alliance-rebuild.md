@@ -36,5 +36,5 @@ The sites' records end up byte-identical to those of a run without faults.
 
 An entry that no site received is lost, and its step runs again from the stored messages. If it was a
 commit, the coordinator shows that round as running again until it has recommitted the same weights.
-A rolled-back coordinator that aborts a round can split the sites between two entries; the command
-refuses that, and one side must be evicted.
+A rolled-back coordinator that aborted a round could split the sites between two entries, until
+[STALL-17](stall-17-abort-after-rollback.md) was fixed.

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
@@ -114,9 +115,45 @@ async def test_sites_refuse_a_rebuild_from_old_checkpoints():
     assert (await alliance.run_next_round()).round_index == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ConflictError, reason="STALL-17: an abort after a rollback forks the log"
-)
+async def wait_for_calls(alliance, site_name, absent_name=""):
+    """Return once the driver has called `site_name` 3 times after logging the round's abort."""
+    call_count, is_complete = itertools.count(1), asyncio.Event()
+
+    async def intercept(site, request):
+        if site.name == site_name and not alliance.driver.log.state.round and next(call_count) == 3:
+            is_complete.set()
+        if site.name == absent_name:
+            raise UnavailableError(f"{site.name} is cut off")
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    await asyncio.wait_for(is_complete.wait(), 60)
+
+
+@pytest.mark.parametrize("is_evicted", [False, True])
+async def test_restarted_coordinator_delivers_its_abort_after_a_return_or_eviction(is_evicted):
+    alliance = create_alliance(tuple(map(create_member, "abcd")))
+    await alliance.run_next_round()
+    alliance.cut_off("d", BarrierQuery)
+    (await alliance.start_blocked_round()).cancel()
+    await abort_after_restart(alliance, "d")
+    if is_evicted:
+        members = alliance.federation.members[:3]
+        alliance.federation = replace(alliance.federation, members=members, evicted_sites=("d",))
+    else:
+        alliance.intercept = None
+    assert (await alliance.run_next_round()).state == "committed"
+
+
+async def abort_after_restart(alliance, absent_name):
+    alliance.driver = alliance.create_driver()
+    alliance.cut_off(absent_name)
+    blocked_round = await alliance.start_blocked_round()
+    await alliance.rounds.request_abort(alliance.driver.log.state.round_index)
+    await wait_for_calls(alliance, absent_name, absent_name)
+    blocked_round.cancel()
+
+
 async def test_rolled_back_coordinator_that_aborts_can_be_rebuilt():
     alliance, copies = create_alliance(), []
 
@@ -131,15 +168,15 @@ async def test_rolled_back_coordinator_that_aborts_can_be_rebuilt():
     alliance.intercept = intercept
     (await alliance.start_blocked_round()).cancel()
     alliance.store, alliance.rounds = copies[0], RoundRegistry(copies[0])
-    alliance.driver = alliance.create_driver()
-    alliance.cut_off("a")
-    blocked_round = await alliance.start_blocked_round()
-    await alliance.rounds.request_abort(0)
-    async with asyncio.timeout(30):
-        while alliance.sites["b"].participant.log.state.public.round:
-            await asyncio.sleep(0.01)
-    blocked_round.cancel()
+    await abort_after_restart(alliance, "a")
+    calls = alliance.run_next_round(), alliance.driver.check_site("b")
+    tasks = list(map(asyncio.create_task, calls))
+    await wait_for_calls(alliance, "a")
+    assert alliance.driver.waiting_reasons["a"] == "diverged_log"
+    for task in tasks:
+        task.cancel()
     await replace_store(alliance, await read_checkpoints(alliance))
+    assert (await alliance.run_next_round()).model_version == 1
 
 
 async def test_incomplete_foreign_or_forked_checkpoints_are_refused():

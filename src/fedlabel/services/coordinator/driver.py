@@ -31,6 +31,7 @@ from fedlabel.core.validation import compute_entry_time, validate_entry
 from fedlabel.errors import UnavailableError
 from fedlabel.learning import planner
 from fedlabel.learning.settings import get_versions
+from fedlabel.services.coordinator.abort_guard import AbortGuard
 from fedlabel.services.coordinator.exchange import Exchange
 from fedlabel.services.coordinator.rounds import (
     CURRENT_KEY,
@@ -116,6 +117,7 @@ class RoundDriver:
         self.log = open_alliance_log(store)
         self._get_federation = get_federation
         self._link = VersionRelay(link)
+        self._abort_guard = AbortGuard(link, self.log)
         self._store = store
         self._rounds = RoundRegistry(store)
         self._waiting_for: dict[str, str] = {}
@@ -179,9 +181,12 @@ class RoundDriver:
                 ):
                     return
                 request = SyncRequest(self._get_versions(), state.head_digest)
-                reply = await self._create_exchange(state, [], request).call_site(site_name)
-                if reply.status != "restored":
-                    return
+                unconfirmed = await self._list_unconfirmed_sites(state)
+                await self._abort_guard.confirm_sites(state, request.versions, unconfirmed)
+                if not unconfirmed:
+                    reply = await self._create_exchange(state, [], request).call_site(site_name)
+                    if reply.status != "restored":
+                        return
             await asyncio.sleep(IDLE_POLL_SECONDS)
 
     async def transfer_versions(self) -> None:
@@ -392,13 +397,27 @@ class RoundDriver:
     ) -> Exchange:
         return Exchange(self._link, self.log, state, site_names, request, self._site_versions)
 
+    async def _list_unconfirmed_sites(self, state: PublicState) -> dict[str, str]:
+        evicted_sites = self._get_federation().evicted_sites
+        return await self._abort_guard.list_unconfirmed_sites(state, evicted_sites)
+
+    async def _collect_replies(self, state: PublicState, exchange: Exchange) -> dict[str, Reply]:
+        """Run `exchange` once the head of `state` may be sent."""
+        unconfirmed = await self._list_unconfirmed_sites(state)
+        while unconfirmed:
+            self._waiting_for = unconfirmed
+            await self._abort_guard.confirm_sites(state, self._get_versions(), unconfirmed)
+            await asyncio.sleep(POLL_SECONDS if unconfirmed else 0)
+        self._waiting_for = exchange.waiting_for
+        return await exchange.collect_replies()
+
     async def _run_exchange(
         self, stored: StoredRound, state: PublicState, site_names: Sequence[str], request: Request
     ) -> dict[str, Reply] | None:
         """Return the replies of all `site_names`, or `None` if the round must be aborted."""
         exchange = self._create_exchange(state, site_names, request)
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
-        task = asyncio.create_task(exchange.collect_replies())
+        task = asyncio.create_task(self._collect_replies(state, exchange))
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
         heartbeats = asyncio.create_task(self._send_heartbeats(state, request))
         try:
@@ -442,6 +461,7 @@ class RoundDriver:
         expected = {CURRENT_KEY: stored.revision}
         if await self.log.append(state, proposal, expected, writes, next_state) is None:
             raise _InterruptedError
+        self._abort_guard.record_append(proposal)
         if CURRENT_KEY in writes:
             stored = StoredRound(replace(stored.current, summary=summary), self.log.revision)
         return stored, next_state
