@@ -16,6 +16,7 @@ from tests.support.protocol import (
     create_alliance,
     create_member,
     get_label_versions,
+    has_query,
     label_queue,
     list_assignments,
     list_contributions,
@@ -86,6 +87,37 @@ async def test_leaving_site_acknowledges_nothing_after_its_last_cutoff():
     set_members(alliance, "abcd")
     await alliance.run_next_round()
     assert (await queue.save_label(claim.assignment_id, "absent", 1, replace=True)).label == 1
+
+
+@pytest.mark.parametrize("is_refreshed", [False, True])
+async def test_paused_replica_does_not_stop_labeling_at_a_resumed_site(is_refreshed):
+    alliance = create_sites("abcd")
+    site, is_paused, is_resumed, tasks = alliance.sites["d"], asyncio.Event(), asyncio.Event(), []
+    replica = site.create_participant()
+    compute_sum = replica.builder.label_reader.compute_sum
+
+    async def pause_sum(state, query):
+        is_paused.set()
+        await is_resumed.wait()
+        return await compute_sum(state, query)
+
+    async def intercept(target, request):
+        if target is site and has_query(request, LabelQuery) and not tasks:
+            tasks.append(asyncio.create_task(replica.handle(request)))
+            await is_paused.wait()
+        return await target.participant.handle(request)
+
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    replica.builder.label_reader.compute_sum, alliance.intercept = pause_sum, intercept
+    for names in "abc", "abcd":
+        set_members(alliance, names)
+        await alliance.run_next_round()
+    if is_refreshed:
+        await replica.log.refresh()
+    is_resumed.set()
+    await tasks[0]
+    assert await site.queue.import_labels(IMPORT) == 1
 
 
 async def test_removed_site_gets_its_last_round_when_another_is_evicted():

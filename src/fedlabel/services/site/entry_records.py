@@ -26,10 +26,11 @@ from fedlabel.services.site.label_sums import LabelReader
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
 from fedlabel.services.site.preparation import RoundPreparer
 from fedlabel.services.site.progress import read_progress
-from fedlabel.services.site.records import EntryRecord
+from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.log import ReplicatedLog
 
 _DRAWN_WAIT_KEY = "labeling/drawn_waits"
 
@@ -53,13 +54,18 @@ class SiteIdentity:
 
 class RecordBuilder:
     def __init__(
-        self, identity: SiteIdentity, store: Store, pool: Pool, run_blocking: BlockingRunner
+        self,
+        identity: SiteIdentity,
+        store: Store,
+        log: ReplicatedLog[SiteState, SiteRecord],
+        pool: Pool,
+        run_blocking: BlockingRunner,
     ) -> None:
         self.preparer = RoundPreparer(store, pool)
         self.pool_reader = PoolReader(
             identity.name, store, pool, identity.get_sampling_secret, run_blocking
         )
-        self.label_reader = LabelReader(identity.name, store, run_blocking)
+        self.label_reader = LabelReader(identity.name, store, log, run_blocking)
         self._identity = identity
         self._store = store
         self._run_blocking = run_blocking

@@ -24,8 +24,10 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.cancellation import find_cancelled_batches, find_norm_divisors
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
+from fedlabel.services.site.records import SiteRecord
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Item, Store
+from fedlabel.storage.store.log import HEAD_KEY, ReplicatedLog
 
 Features = dict[tuple[int, ...], np.ndarray]
 """By unit, class and any corrections, because a correction can bring another frame of the unit."""
@@ -80,9 +82,16 @@ def sum_labels(
 
 
 class LabelReader:
-    def __init__(self, site_name: str, store: Store, run_blocking: BlockingRunner) -> None:
+    def __init__(
+        self,
+        site_name: str,
+        store: Store,
+        log: ReplicatedLog[SiteState, SiteRecord],
+        run_blocking: BlockingRunner,
+    ) -> None:
         self._site_name = site_name
         self._store = store
+        self._log = log
         self._run_blocking = run_blocking
         self._features: Features = {}
         """Of the active labels, by unit."""
@@ -114,7 +123,9 @@ class LabelReader:
         position = codec.encode(public.next_index)
         if self._site_name in public.leaving_sites:
             # No later round would train on a label, so the site acknowledges none from here on.
-            await self._store.commit({}, {DEPARTURE_KEY: position})
+            # The site may have resumed since a stale `state`, whose append fails as well.
+            if self._log.state.public.next_index == public.next_index:
+                await self._store.commit({HEAD_KEY: self._log.revision}, {DEPARTURE_KEY: position})
             import_revision = math.inf
         await self._drop_erased_features()
         saved = await advance_cutoff(self._store, position, import_revision)

@@ -79,7 +79,7 @@ class Participant:
     ) -> None:
         self.name = identity.name
         self.log = open_site_log(store)
-        self._create_builder = partial(RecordBuilder, identity, store, pool, run_blocking)
+        self._create_builder = partial(RecordBuilder, identity, store, self.log, pool, run_blocking)
         self.builder = self._create_builder()
         self._identity = identity
         self._get_federation = get_federation
