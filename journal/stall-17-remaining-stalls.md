@@ -1,4 +1,4 @@
-# STALL-17: five smaller stalls, of which one is fixed
+# STALL-17: smaller stalls
 
 **Found by** the developers, and recorded in [reply-holds.md](reply-holds.md), [store-recovery.md](store-recovery.md),
 [alliance-rebuild.md](alliance-rebuild.md) and [file-reading.md](file-reading.md).
@@ -20,7 +20,6 @@ No fix was built for these.
 | Stall | Why | Expected failure |
 |---|---|---|
 | One site's backoff lengthens every round. | No sum opens without every site, and a slow site that kept short holds would show its load. The holds for unplanned work grow only twofold, so a round takes about 3 times as long at the largest factor. | `test_overrunning_site_does_not_lengthen_later_rounds` |
-| A rolled-back coordinator that aborts can split the sites' logs. | An abort exists for the case that a site does not answer, and that site may hold the lost entry. Asking all sites first would make aborts impossible. | `test_rolled_back_coordinator_that_aborts_can_be_rebuilt` |
 | One huge Parquet list is decoded whole. | pyarrow reads whole rows, and the metadata gives only a row group's total length, in which short rows hide a long one. Among rows of the right length, [it now refuses the file](file-reading.md). | `test_huge_list_among_short_ones_is_not_decoded` |
 
 The crash of a rebuild from a store's last disk was fixed with [LOSS-30](loss-30-rebuild-drops-last-writes.md).
