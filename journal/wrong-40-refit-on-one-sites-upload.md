@@ -22,14 +22,27 @@ the new center beyond 1.5 norms, which its noise cannot explain.
 **Cost.** A merged embedding has a codebook of one cell until the next fit, so novelty is the distance from the
 common center. The effect on picks was not measured, nor was the quality suite run again.
 
-**Still open.** A refit still describes only the new units if a feature's scale fell 32-fold, or its center moved
-by 1,000 scales. The expected failure
-`test_refit_on_an_upload_with_an_extreme_offset_keeps_the_model_for_earlier_frames` shows the latter. Two other
-cases are not merged, and did little harm when measured: half or twice the gain at the same center (recall above
-0.95), and an offset of up to 1.6 deviations after a fit on 1,000 units (AP 1.00).
+**Second fix.** Four more cases took recall on the earlier frames from 1.00 to 0: an offset of 2,500 scales, a gain
+of 0.01, a fifth of the spread at the same center, and any refit after a merge of populations 125 scales apart,
+whose wide scales passed for an unresolved range. A precise fit is now merged whatever its scales, and also if the
+median scale differs 2.5-fold. A feature that moved by over 10,000 scales keeps its earlier compression, as float32
+cannot resolve both populations. Recall stays at 0.98 or more in all four. An equal mixture still gave 0 with a
+gain of 100, so the new population counts as at most 2.5 times as wide.
+
+**Still open.** The scales of an imprecise fit are too noisy to reveal another gain, so only an offset merges it.
+After a fit on 1,000 units, a fifth of the spread took AP from 1.00 to 0.12, and it was back at 0.97 seven versions
+later. The expected failure `test_refit_with_another_gain_keeps_the_model_of_a_small_first_pool` shows it. A merge
+also does not serve the frames with another gain: after 280 more labels, their recall was 0.
+
+A tester also saw 100% false alarms at the new site for about 15 versions. In process, an offset along the defects
+gave that for 19 versions, from the one before the upload on, and at most 1% once the merged fit was installed. An
+offset in another direction gave at most 4%. So the refit ends those alarms and does not cause them.
 
 **Tests.** In `tests/training/test_refits.py`:
 `test_refit_on_an_upload_with_an_offset_serves_the_earlier_and_the_new_frames`,
 `test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool`,
+`test_refit_on_an_upload_with_an_extreme_offset_keeps_the_model_for_earlier_frames`,
+`test_refit_on_an_upload_with_another_gain_keeps_the_model_for_earlier_frames`,
+`test_refit_after_a_merge_of_distant_populations_keeps_the_model_for_the_first`,
 `test_periodic_refit_on_one_of_two_populations_keeps_the_model_for_the_other` and
 `test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit`.

@@ -14,14 +14,25 @@ went from 0.21 to 0.04 on `shuttle`, from 0.21 to 0.09 on `shuttle_rare`, and fr
 **Failed attempt.** The bound of [WRONG-8](wrong-8-unbounded-gradient-step.md) alone left the fall of
 `shuttle` at 0.21.
 
-**Still open.** `shuttle_rare` still falls by 0.09, and its confirmed classes also vary between versions.
-`fashion` and the fall after an upgrade from 0.2.0 were not measured again. The expected failure
-`test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak` shows such a fall on synthetic data: with
-four classes of about 24 units and correct labels, mean AP went from 0.94 to 0.87 with one seed, and from 0.96
-to 0.83 with another. Its cause is not diagnosed.
+**Regression.** That fix also kept directions of pure noise, which caused
+[WRONG-50](wrong-50-site-model-misses-clear-defect.md). It now depends on a direction's significance.
 
-**Test.** `test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten` in
-`tests/training/test_label_regimes.py`.
+**Second cause.** A class with few units has a weak confirmed component. Its next candidate holds only noise, and
+from version to version ranked other frames above the class's own. Without such candidates, a run's fall from 0.96
+to 0.83 disappeared. An insignificant candidate of a known class now has a tenth of its odds, except when labels are
+assigned to components. With four classes of about 24 units, ten seeds and the fixes of WRONG-50, the largest
+fall went from 0.13 to 0.05, and the mean from 0.064 to 0.027.
 
-**Effect on a check.** In the fault checker's short run, the largest spend of a label fell from 84% to 14% of its
-budget, which was not diagnosed. The alteration that exceeds that budget now repeats the run's records 11 times.
+**Failed attempts.** Confirming only significant candidates raised the mean fall to 0.058. Decoding without gradient
+steps, or without the negatives' mean, halved the AP of `shuttle_rare`. With that penalty and WRONG-50's minimum
+weight at every width, `heating` ended at 0.77 to 0.78 over three seeds. Both now apply only up to 24 features, and
+it ends at 0.79 to 0.82. Before all these changes, two seeds gave 0.81 and 0.88.
+
+**Still open.** With about 12 units in a class, its signal is near the privacy noise. Over six seeds, the final AP
+rose from 0.65 to 0.73, but the mean largest fall also rose, from 0.14 to 0.18. `shuttle`, which has such classes,
+fell by 0.15. `fashion` and the fall after an upgrade from 0.2.0 were not measured again.
+
+**Tests.** In `tests/training/test_label_regimes.py`:
+`test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten`,
+`test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak`, and the expected failure
+`test_precision_of_classes_with_twelve_units_stays_near_its_peak`.

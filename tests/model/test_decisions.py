@@ -93,6 +93,17 @@ def test_the_site_model_learns_missed_classes_and_keeps_one_without_labels():
     np.testing.assert_allclose(exported, predict_probabilities(model, features), atol=2e-3)
 
 
+def test_unlabeled_frames_of_a_common_missed_class_do_not_outweigh_its_labels():
+    features = np.random.default_rng(0).standard_normal((3100, FEATURE_COUNT), np.float32)
+    labels = 3 * (np.arange(3100) % np.repeat([10, 20], [100, 3000]) == 0)
+    features[:, 2] += 2 * labels
+    features[:, 3:] = 0
+    model = fit_site_model(create_shared_model(), features[:100], labels[:100], features[100:])
+    predictions = predict_probabilities(model, features).argmax(axis=1)
+    assert np.mean(predictions[labels == 3] == 3) > 0.6
+    assert np.mean(predictions[labels == 0] == 3) < 0.005
+
+
 @pytest.mark.parametrize(("label_count", "pool_count"), [(0, 0), (1, 0), (1, 100), (300, 0)])
 @pytest.mark.parametrize("scale", [0, 1e-20, 1e30])
 def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_count, scale):

@@ -74,9 +74,7 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     for number in SITE_NUMBERS:
         session = onnxruntime.InferenceSession(output / "site_models" / f"Plant {number}.onnx")
         (probabilities,) = session.run(None, {"features": np.float32([[0, 0, 0], [6, 0, 0]])})
-        assert probabilities[0].argmax() == 0
-        # WRONG-50 shows with some draws of the noise, and only the in-process engine has a seed.
-        assert probabilities[1].argmax() == 1 or engine == "cluster"
+        assert probabilities.argmax(axis=1).tolist() == [0, 1]
 
     events = map(json.loads, (output / "transcript.jsonl").read_text().splitlines())
     assert {event.get("site") for event in events} == {None, "Plant 3", "Plant 5", "Plant 7"}
@@ -96,10 +94,10 @@ def test_invalid_option_is_refused_before_any_output(foreign_scenario, option, v
     assert not output.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-50: a clear defect is missed")
-def test_site_models_find_a_clear_defect_with_other_noise(foreign_scenario):
+@pytest.mark.parametrize("seed", [8, 56])
+def test_site_models_find_a_clear_defect_with_other_noise(foreign_scenario, seed):
     output = foreign_scenario / "output"
-    options = "--output", output, "--engine", "in-process", "--seed", 8
+    options = "--output", output, "--engine", "in-process", "--seed", seed
     run_command("simulate", foreign_scenario, *options)
     for number in SITE_NUMBERS:
         session = onnxruntime.InferenceSession(output / "site_models" / f"Plant {number}.onnx")

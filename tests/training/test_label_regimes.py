@@ -41,19 +41,37 @@ def test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten(see
     assert curve[-1] > max(*curve, 0.9) - 0.05
 
 
+def assert_precision_stays_near_peak(defect_rate, seed, **options):
+    features, labels = draw_defects(6000, 9, class_count=5, defect_rate=defect_rate, severity=5)
+    run, curve = LearnerRun(features, labels, seed, **options), []
+    for _ in range(18):
+        run.run_round(300)
+        curve.append(measure_precisions(run, labels).mean())
+        assert curve[-1] > max(curve) - 0.05
+
+
+def test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak():
+    for seed in range(3):
+        assert_precision_stays_near_peak(0.004, seed, label_error_rate=0)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="WRONG-9: with rare classes, a later version can be much worse than an earlier one",
+    reason="WRONG-9: with classes of about 12 units, a later version can be much worse",
 )
-def test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak():
+def test_precision_of_classes_with_twelve_units_stays_near_its_peak():
+    assert_precision_stays_near_peak(0.002, seed=1)
+
+
+def test_first_sum_of_noise_does_not_block_a_class_with_few_features():
     features, labels = draw_defects(6000, 9, class_count=5, defect_rate=0.004, severity=5)
-    for seed in range(3):
-        run, curve = LearnerRun(features, labels, seed, label_error_rate=0), []
-        for _ in range(18):
-            run.run_round(300)
-            curve.append(measure_precisions(run, labels).mean())
-            assert curve[-1] > max(curve) - 0.05
+    precisions = []
+    for seed in range(6):
+        run = LearnerRun(features, labels, seed, label_error_rate=0)
+        run.run_rounds(3, 300)
+        precisions.append(measure_precisions(run, labels))
+    assert np.mean(precisions) > 0.87
 
 
 def test_48_versions_a_day_are_as_good_as_three(daily_precisions):

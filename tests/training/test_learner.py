@@ -6,6 +6,11 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.federation import PrivacySettings
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.rates import MAX_RATE
+from fedlabel.learning.sections import read_section
+from fedlabel.learning.training.label_vectors import SURGE_SHARE
+from fedlabel.learning.training.optimizer import Schedule
 from tests.support.defect_data import draw_defects, measure_precisions
 from tests.support.learner_run import LearnerRun
 
@@ -125,5 +130,11 @@ def test_new_label_is_charged_in_and_changes_its_first_version(round_count):
         run.save_labels(imported_rows)
         run.run_round(0, pool_size=4000)
     spent_rho, budgets = runs[0].get_label_rho(rows)
-    assert np.all((spent_rho > 0) & (spent_rho < budgets))
+    parameters, age = Hyperparameters(), read_section(runs[0].state, Schedule).ages[-1]
+    min_share = parameters.count_share * -np.expm1(-MAX_RATE * age)
+    if not round_count:
+        # An untrained candidate gives a positive at least a quarter of its full squared weight.
+        min_share += SURGE_SHARE - np.expm1(-parameters.candidate_rate * age) / 4
+    max_share = 1 - (1 - SURGE_SHARE) * np.exp(-MAX_RATE * age)
+    assert np.all((min_share * budgets < spent_rho) & (spent_rho < max_share * budgets))
     assert codec.encode(runs[0].get_classifier()) != codec.encode(runs[1].get_classifier())

@@ -78,6 +78,21 @@ def test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit():
 def test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool():
     run = create_run(8000, 32)
     run.features[1000:8000] += 6 * np.random.default_rng(5).normal(size=32)
+    assert_refit_keeps_model_of_small_pool(run)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-40: an imprecise fit is not merged with one that has another gain",
+)
+def test_refit_with_another_gain_keeps_the_model_of_a_small_first_pool():
+    run = create_run(8000, 32)
+    run.features[1000:8000] = 298 + 0.2 * (run.features[1000:8000] - 298)
+    assert_refit_keeps_model_of_small_pool(run)
+
+
+def assert_refit_keeps_model_of_small_pool(run):
     run.save_labels(IMPORTED_ROWS)
     run.run_rounds(4, pool_size=1000)
     for _ in range(26):
@@ -86,14 +101,35 @@ def test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool
         assert compute_class_average_precision(run.labels[:1000], probabilities)[1] > 0.9
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-40: fits whose centers differ by more than MAX_SHIFT_RATIO are not merged",
-)
-def test_refit_on_an_upload_with_an_extreme_offset_keeps_the_model_for_earlier_frames():
+@pytest.mark.parametrize("offset", [2e4, 9.96921e36])
+def test_refit_on_an_upload_with_an_extreme_offset_keeps_the_model_for_earlier_frames(offset):
     run = create_trained_run()
-    run.features[FIRST_POOL_SIZE:, -8:] += 20_000
+    run.features[FIRST_POOL_SIZE:, -8:] += offset
     for _ in range(28):
         run.run_round(10, POOL_SIZE)
         assert_rows_are_classified(run)
+    assert_rows_are_classified(run, slice(FIRST_POOL_SIZE, POOL_SIZE))
+
+
+def assert_refit_keeps_model(run, pool_size, rows=slice(FIRST_POOL_SIZE)):
+    old_projection = run.get_classifier().embedding.projection
+    for _ in range(28):
+        run.run_round(10, pool_size)
+        assert_rows_are_classified(run, rows)
+    assert not np.array_equal(run.get_classifier().embedding.projection, old_projection)
+
+
+@pytest.mark.parametrize(("gain", "origin"), [(0.2, 298), (0.01, 0), (100, 0)])
+def test_refit_on_an_upload_with_another_gain_keeps_the_model_for_earlier_frames(gain, origin):
+    run = create_trained_run()
+    run.features[FIRST_POOL_SIZE:] = origin + gain * (run.features[FIRST_POOL_SIZE:] - origin)
+    assert_refit_keeps_model(run, POOL_SIZE)
+
+
+def test_refit_after_a_merge_of_distant_populations_keeps_the_model_for_the_first():
+    run = create_run(30_000, 32)
+    run.features[3500:11_500, -8:] += 1000
+    run.features[11_500:, -16:-8] += 20
+    run.run_rounds(6, 200, pool_size=3500)
+    for pool_size in (11_500, 30_000):
+        assert_refit_keeps_model(run, pool_size, slice(3500))

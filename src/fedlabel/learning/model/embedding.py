@@ -50,6 +50,11 @@ class Embedding(msgspec.Struct, frozen=True):
         outlier_count = self.feature_count * len(self.outlier_thresholds)
         return self.direction_count + self.product_count + outlier_count + 1
 
+    @property
+    def is_expanded(self) -> bool:
+        """Whether it has product or outlier columns, as with up to 24 features."""
+        return self.output_count > self.direction_count + 1
+
 
 class ProductTerms(NamedTuple):
     """The product columns are `(directions[:, first] * directions[:, second] - means) * gains`."""

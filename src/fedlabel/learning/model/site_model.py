@@ -31,8 +31,6 @@ _MIN_PRIOR_LOGIT = -8.0
 """Labels can outweigh the shared model even where it rules out their class."""
 _LABEL_ERROR_RATE = 0.1
 _MAX_ITERATION_COUNT = 100
-_PASS_COUNT = 2
-"""The first pass takes the unlabeled frames of a missed class for normal."""
 
 
 def _fit_embedding(sample: np.ndarray) -> Embedding:
@@ -67,7 +65,9 @@ def _list_allowed_classes(probabilities: np.ndarray, labels: np.ndarray) -> np.n
     return np.asarray(is_allowed)
 
 
-def _fit_weights(columns: np.ndarray, offsets: np.ndarray, is_allowed: np.ndarray) -> np.ndarray:
+def _fit_weights(
+    columns: np.ndarray, offsets: np.ndarray, is_allowed: np.ndarray, row_weights: np.ndarray
+) -> np.ndarray:
     """Return the likeliest standard normal weights of `columns`, which add to the log odds."""
     class_count = is_allowed.shape[1]
     label_likelihoods = is_allowed + np.float32(_LABEL_ERROR_RATE / class_count)
@@ -78,8 +78,9 @@ def _fit_weights(columns: np.ndarray, offsets: np.ndarray, is_allowed: np.ndarra
         probabilities = compute_softmax(offsets + columns @ weights).clip(1e-15)
         joint = probabilities * label_likelihoods
         likelihoods = joint.sum(axis=1, keepdims=True)
-        gradient = columns.T @ (probabilities - joint / likelihoods)[:, 1:]
-        return vector @ vector / 2 - np.log(likelihoods).sum(dtype=float), vector + gradient.ravel()
+        gradient = columns.T @ (row_weights * (probabilities - joint / likelihoods))[:, 1:]
+        log_likelihood = np.sum(row_weights * np.log(likelihoods), dtype=float)
+        return vector @ vector / 2 - log_likelihood, vector + gradient.ravel()
 
     result = scipy.optimize.minimize(
         compute_loss_and_gradient,
@@ -120,8 +121,13 @@ def fit_site_model(
     probabilities = predict_probabilities(prior, rows)
     log_prior = np.log(probabilities + np.float32(1e-30))
     offsets = log_prior[:, 1:] - log_prior[:, :1]
-    for _ in range(_PASS_COUNT):
-        weights = _fit_weights(columns, offsets, _list_allowed_classes(probabilities, labels))
+    row_weights = np.ones((len(rows), 1), np.float32)
+    # The first pass takes the unlabeled frames of a missed class for normal. So that they cannot
+    # outweigh its labels, `pool_sample` has at most the total weight of `labels` in that pass.
+    for pool_weight in (len(labels) / max(len(pool_sample), len(labels)), 1):
+        row_weights[len(labels) :] = pool_weight
+        is_allowed = _list_allowed_classes(probabilities, labels)
+        weights = _fit_weights(columns, offsets, is_allowed, row_weights)
         probabilities = compute_softmax(offsets + columns @ weights)
     linear_weights, kernel_weights, (biases,) = np.vsplit(
         weights[:, prior.component_classes - 1], [embedding.output_count, -1]

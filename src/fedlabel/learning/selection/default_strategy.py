@@ -107,11 +107,14 @@ class DefaultStrategy:
         is_claimed = claims.max(axis=1) > parameters.claimed_projection
         # A candidate that points at an unknown cluster would take all of its picks from there.
         is_claimed |= frames.cluster_rates < 1
-        projections[np.ix_(is_claimed, ~components.is_confirmed)] = 0
+        is_masked = np.outer(is_claimed, ~components.is_confirmed)
+        projections[is_masked] = 0
 
         is_outlier = frames.novelty_quantiles < OUTLIER_QUANTILE
         scores = np.maximum(log_rates - np.log(sample_rates * model.pool.cluster_rate), 0)
-        scores += score_normal_frames(model, frames)
+        # Exploration must not leave a frame to a candidate that cannot pick it.
+        masked_frames = frames._replace(projections=np.where(is_masked, 0, frames.projections))
+        scores += score_normal_frames(model, masked_frames)
         return [
             (scores + SCORE_PER_STD * ~is_outlier)[:, None],
             np.where(is_outlier, scores, -np.inf)[:, None],

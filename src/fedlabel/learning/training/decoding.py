@@ -23,6 +23,10 @@ _TAIL_DIRECTION_COUNT = 16
 _DISCRIMINANT_EXPONENT = 0.5
 """A precise mean is divided by the pool's variance to this power. That would amplify noise."""
 _PRIOR_LABEL_COUNT = 3
+_SIGNIFICANCE_RANGE = (2.0, 4.0)
+"""Of a signal's energy, in standard deviations of the energy of pure noise."""
+_MAX_BIAS_PENALTY = 2.3
+"""It divides a candidate's odds by 10."""
 
 
 class _Spectrum(NamedTuple):
@@ -54,6 +58,27 @@ def _estimate_negative_means(means: RunningMeans, power: float) -> tuple[np.ndar
     masses = np.maximum(means.values[-1] / MASS_GAIN, 0)
     scales = masses / (masses**2 + means.variances / power)
     return scales * means.values[:-1], scales * masses
+
+
+def compute_significances(components: Components, embedding: Embedding) -> np.ndarray:
+    """Return 0 for a direction that noise explains, and up to 1 for one that it cannot.
+
+    `confidences` do not measure this: with 3 features, noise alone often gives more than 0.5.
+    """
+    odds = components.confidences / (1 - components.confidences + 1e-9)
+    z_scores = odds * embedding.direction_count / np.sqrt(2 * (embedding.output_count - 1))
+    return np.asarray(np.interp(z_scores, _SIGNIFICANCE_RANGE, (0, 1)))
+
+
+def compute_bias_penalties(components: Components, embedding: Embedding) -> np.ndarray:
+    """Return what `decode_components` subtracts from the biases of insignificant candidates.
+
+    With few features, their noise would outrank a weak confirmed component of the same class.
+    """
+    is_known = np.isin(components.classes, components.classes[components.is_confirmed])
+    penalties = _MAX_BIAS_PENALTY * (1 - compute_significances(components, embedding))
+    is_penalized = is_known & ~components.is_confirmed & embedding.is_expanded
+    return np.asarray(penalties * is_penalized, np.float32)
 
 
 def decode_components(
@@ -102,10 +127,11 @@ def decode_components(
     prior, precisions = statistics.prior, statistics.positives.precisions
     shares = prior.precisions / (prior.precisions + precisions + 1e-9)
     weights += shares * (prior.weights - weights)
-    biases += shares * (prior.biases - biases) + statistics.bias_offsets
+    prior_biases = prior.biases + compute_bias_penalties(prior, embedding)
+    biases += shares * (prior_biases - biases) + statistics.bias_offsets
     weights += parameters.gradient_gain * statistics.gradients.values[:-2]
     biases += parameters.gradient_gain * MASS_GAIN * statistics.gradients.values[-2]
-    return replace(
+    components = replace(
         components,
         weights=weights.astype(np.float32),
         biases=biases.astype(np.float32),
@@ -113,3 +139,5 @@ def decode_components(
         confidences=confidences + shares * (prior.confidences - confidences),
         precisions=prior.precisions + precisions,
     )
+    penalties = compute_bias_penalties(components, embedding)
+    return replace(components, biases=components.biases - penalties)

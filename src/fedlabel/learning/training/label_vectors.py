@@ -32,6 +32,8 @@ _MAX_LOGIT = 60
 _SATURATED_RESIDUAL = 0.6
 _MODE_SLOPE = 1.5
 """Of a positive's log weight, for each deviation below `min_positive_projection`."""
+_MIN_MODE_WEIGHT = 0.4
+"""Its minimum for an insignificant direction. With few features, noise can block a whole class."""
 _EXPOSURE_GAIN = 0.3
 _LABEL_NOISE_PROBABILITY = 0.03
 """Below this predicted probability, a defect label says little about the bias."""
@@ -46,6 +48,8 @@ class StepPlan(NamedTuple):
     positive_rates: np.ndarray
     has_gradient: np.ndarray
     """For each component. Means suffice unless the embedding has columns that are not whitened."""
+    significances: np.ndarray
+    is_expanded: bool
     error_rate: float
     settings: LearnerSettings
     parameters: Hyperparameters
@@ -103,7 +107,7 @@ def compute_label_vectors(
     Each label also subtracts what it would add if it were mislabeled, times the probability of
     that. So wrong labels cancel on average. `ages` are in epochs.
     """
-    components, step_size, rates, has_gradient, error_rate, settings, parameters = plan
+    components, step_size, rates, has_gradient, *_, error_rate, settings, parameters = plan
     logits = np.clip(components.compute_logits(embedded), -_MAX_LOGIT, _MAX_LOGIT)
     classes = components.classes
     projections = components.standardize_logits(logits)
@@ -122,8 +126,10 @@ def compute_label_vectors(
     usual_rho = (settings.training_rho + settings.tail_rho / 2) * np.exp(-np.outer(ages, rates))
     rho = np.where(is_own, batch.remaining_rho[:, None], usual_rho) * -np.expm1(-rates * step_size)
     log_weights = np.minimum(parameters.easy_positive_logit - logits, 0)
-    log_weights += _MODE_SLOPE * np.minimum(projections - parameters.min_positive_projection, 0)
-    positives = targets * np.exp(log_weights) * np.sqrt(2 * rho)
+    shortfalls = np.maximum(parameters.min_positive_projection - projections, 0)
+    min_weights = _MIN_MODE_WEIGHT * (1 - plan.significances) * plan.is_expanded
+    mode_weights = np.maximum(np.exp(-_MODE_SLOPE * shortfalls), min_weights)
+    positives = targets * np.exp(log_weights) * mode_weights * np.sqrt(2 * rho)
 
     boundary_logits = _CANDIDATE_SLOPE * (projections - _CANDIDATE_BOUNDARY_STDS)
     rivals = np.where(is_own, -np.inf, np.where(components.is_confirmed, logits, boundary_logits))

@@ -15,10 +15,12 @@ MIN_CENTER_DISTANCE = 0.5
 """In whitened coordinates, where a typical frame has a norm of 1."""
 MIN_IMPRECISE_DISTANCE = 1.5
 """Even an imprecise fit gives its frames a norm of 1, so their center cannot be this distant."""
+MIN_SPREAD_RATIO = 2.5
+"""The median feature's scales differ by less between precise fits of one population."""
 MAX_SCALE_RATIO = 32
-"""An earlier scale that is this much larger comes from an unresolved range, and is replaced."""
-MAX_SHIFT_RATIO = 1000
-"""Of a center's shift to its new scale. A merged embedding would lose float32 precision."""
+"""If a scale of an imprecise fit is this much larger, its range was unresolved."""
+MAX_SHIFT_RATIO = 1e4
+"""Of a center's shift to its scale. Beyond it, float32 cannot resolve both populations."""
 
 
 def invert_whitening(embedding: Embedding, whitened: np.ndarray) -> np.ndarray:
@@ -43,6 +45,10 @@ def _compute_center_shifts(old: Embedding, new: Embedding) -> np.ndarray:
     return np.asarray(np.abs(old.centers.astype(np.float64) - new.centers))
 
 
+def _compute_scale_ratios(old: Embedding, new: Embedding) -> np.ndarray:
+    return np.asarray(old.scales.astype(np.float64) / new.scales)
+
+
 def compute_center_frame(embedding: Embedding) -> np.ndarray:
     """Return the raw features, as one row, that `embedding` maps to the origin."""
     return _create_frames(embedding, np.zeros((1, embedding.direction_count)))
@@ -54,30 +60,38 @@ def _compute_center_distance(reference: Embedding, other: Embedding) -> float:
 
 
 def is_merge_needed(old: Embedding, new: Embedding, is_old_precise: bool) -> bool:
-    """Return whether `old` located its population, and `new` places that off its own center."""
-    scales, shifts = new.scales.astype(np.float64), _compute_center_shifts(old, new)
+    """Return whether `old` located its population, and `new` has another center or spread."""
     # Earlier releases installed fits of an empty pool, whose centers are all zero.
+    if not old.centers.any():
+        return False
+    ratios = _compute_scale_ratios(old, new)
+    has_offset = _compute_center_distance(new, old) > MIN_CENTER_DISTANCE
+    if is_old_precise:
+        return has_offset or not 1 / MIN_SPREAD_RATIO < np.median(ratios) < MIN_SPREAD_RATIO
     return bool(
-        old.centers.any()
-        and np.all(old.scales < MAX_SCALE_RATIO * scales)
-        and np.all(shifts < MAX_SHIFT_RATIO * scales)
-        and _compute_center_distance(new, old) > MIN_CENTER_DISTANCE
-        and (is_old_precise or _compute_center_distance(old, new) > MIN_IMPRECISE_DISTANCE)
+        has_offset
+        and ratios.max() < MAX_SCALE_RATIO
+        and _compute_center_distance(old, new) > MIN_IMPRECISE_DISTANCE
     )
 
 
 def merge_embeddings(old: Embedding, new: Embedding) -> Embedding:
     """Return an embedding that whitens an equal mixture of the populations of `old` and `new`."""
-    centers = old.centers / 2 + new.centers / 2
-    scales = new.scales + _compute_center_shifts(old, new)
-    scales = np.minimum(scales, np.finfo(np.float32).max).astype(np.float32)
-    projection = new.projection * (scales / new.scales)[:, None]
+    shifts, widths = _compute_center_shifts(old, new), np.maximum(old.scales, new.scales)
+    # Such a feature keeps the compression of `old`, which maps the new frames to about one value.
+    is_distant = shifts / MAX_SHIFT_RATIO > old.scales
+    centers = np.where(is_distant, old.centers, old.centers / 2 + new.centers / 2)
+    scales = np.minimum(widths + shifts, np.finfo(np.float32).max).astype(np.float32)
+    scales = np.where(is_distant, old.scales, scales)
+    projection = new.projection * np.where(is_distant, 1, scales / widths)[:, None]
     merged = replace(new, centers=centers, scales=scales, projection=projection)
     # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
     rng, parts = np.random.RandomState(0), []
-    for embedding in (old, new):
+    # A much wider new population would map all earlier frames to about one point.
+    new_spread = min(MIN_SPREAD_RATIO * float(np.median(_compute_scale_ratios(old, new))), 1)
+    for embedding, spread in ((old, 1), (new, new_spread)):
         size = embedding.direction_count
-        whitened = rng.normal(size=(4000 + 32 * size, size)) / math.sqrt(size)
+        whitened = rng.normal(0, spread, (4000 + 32 * size, size)) / math.sqrt(size)
         parts.append(_whiten_frames(merged, _create_frames(embedding, whitened)))
     rows = np.vstack(parts)
     variances, axes = np.linalg.eigh(np.atleast_2d(np.cov(rows.T)))

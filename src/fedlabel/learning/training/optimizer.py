@@ -16,7 +16,11 @@ from fedlabel.learning.model.embedding import Embedding, embed_features, normali
 from fedlabel.learning.rates import MAX_RATE, update_rates
 from fedlabel.learning.sections import join_columns, read_section, write_sections
 from fedlabel.learning.training import label_vectors
-from fedlabel.learning.training.decoding import decode_components
+from fedlabel.learning.training.decoding import (
+    compute_bias_penalties,
+    compute_significances,
+    decode_components,
+)
 from fedlabel.learning.training.label_vectors import SURGE_SHARE, LabelSum, StepPlan
 from fedlabel.learning.training.statistics import (
     MASS_GAIN,
@@ -38,9 +42,8 @@ MAX_ERROR_RATE = 0.2
 _ERROR_EPOCH_COUNT = 3.0
 _CANDIDATE_PRIOR_MASS = 13.0
 """Noise hides about this many labels, so a candidate takes every sum."""
-_EVIDENT_CONFIDENCE = 0.3
 _MIN_PRIOR_SHARE = 0.1
-"""Of that mass, at that confidence. Otherwise sums without labels replace a direction by noise."""
+"""Of that mass, for a significant direction. Otherwise sums without labels replace it by noise."""
 _CANDIDATE_NEGATIVE_DECAY = 2.0
 """A candidate's direction turns quickly, which outdates its negatives."""
 _GRADIENT_RECENCY_WEIGHT = 0.6
@@ -138,11 +141,15 @@ class Optimizer:
         rates = parameters.growth_rate_factor * components.growth_rates
         rates = np.clip(rates, parameters.min_positive_rate, 2 / 3 * MAX_RATE)
         error_count, exposure = np.maximum(schedule.error_counts, 0) + PRIOR_ERROR_COUNTS
+        # With its penalty, a candidate would lose the labels of a new mode to confirmed components.
+        biases = components.biases + compute_bias_penalties(components, embedding)
         return StepPlan(
-            components,
+            replace(components, biases=biases),
             -math.log((1 - query.max_share) / (1 - SURGE_SHARE)) / MAX_RATE,
             np.where(components.is_confirmed, rates, parameters.candidate_rate),
-            components.is_confirmed & (embedding.output_count > embedding.direction_count + 1),
+            components.is_confirmed & embedding.is_expanded,
+            compute_significances(components, embedding),
+            embedding.is_expanded,
             min(error_count / exposure, MAX_ERROR_RATE),
             self.settings,
             parameters,
@@ -218,7 +225,7 @@ def _update_statistics(old: Statistics, plan: StepPlan, opened: LabelSum) -> Sta
     is_candidate = ~components.is_confirmed
     # Until a class has a confirmed component, its candidate holds all that is known about it.
     is_known = np.isin(components.classes, components.classes[components.is_confirmed])
-    prior_shares = np.clip(1 - components.confidences / _EVIDENT_CONFIDENCE, _MIN_PRIOR_SHARE, 1)
+    prior_shares = 1 - (1 - _MIN_PRIOR_SHARE) * plan.significances
     decays = parameters.candidate_decay * is_candidate * np.where(is_known, 1, prior_shares)
     retentions = np.exp(-decays * step_size)
     positives = update_means(

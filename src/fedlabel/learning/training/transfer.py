@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.learning.model.components import Components, create_components
-from fedlabel.learning.model.embedding import Embedding, embed_features
+from fedlabel.learning.model.embedding import Embedding, compress_features, embed_features
 from fedlabel.learning.training.merging import (
     compute_center_frame,
     invert_compression,
@@ -38,7 +38,9 @@ def transfer_components(
     raw = invert_compression(wider, compressed)
     targets = embed_features(old, raw)
     if is_merged:
-        raw[::2] += 2 * (compute_center_frame(new) - compute_center_frame(old))
+        centers = compress_features(new, np.vstack([*map(compute_center_frame, (old, new))]))
+        shifted = compress_features(new, raw[::2]) + 2 * (centers[1] - centers[0])
+        raw[::2] = invert_compression(new, shifted)
     inputs = np.column_stack([embed_features(new, raw), np.ones(row_count)])
     covariance = inputs.T @ inputs + np.eye(new.output_count + 1)
     mapping = np.linalg.solve(covariance, inputs.T @ targets)
