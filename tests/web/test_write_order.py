@@ -6,6 +6,7 @@ import json
 import signal
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import onnx
 import pytest
@@ -254,3 +255,20 @@ def test_a_version_keeps_its_threshold_after_another_is_approved(cluster):
     operator.approve_model(2, 0.5)
     model = onnx.load_from_string(operator.download_model(1, with_threshold=True))
     assert {item.key: item.value for item in model.metadata_props}["threshold"] == "0.00129"
+
+
+def test_threads_of_one_client_do_not_make_each_other_retry(cluster, monkeypatch):
+    operator, statuses = cluster.create_site_client("site_2"), []
+    open_url = urllib3.PoolManager.urlopen
+
+    def record_status(*arguments, **options):
+        response = open_url(*arguments, **options)
+        statuses.append(response.status)
+        return response
+
+    monkeypatch.setattr(urllib3.PoolManager, "urlopen", record_status)
+    names = [f"concurrent-{index}" for index in range(32)]
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(operator.add_account, names))
+    assert set(names) <= {item["name"] for item in operator.list_accounts()}
+    assert statuses.count(412) < len(names) / 2

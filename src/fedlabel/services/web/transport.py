@@ -161,6 +161,8 @@ class ReplicaTransport:
         self._first_timeout_seconds = first_timeout_seconds if len(urls) > 1 else math.inf
         self._preferred_index = 0
         self._revision = 0
+        self._write_queue_lock = threading.Lock()
+        self._last_write_end: threading.Event | None = None
         self._pools = urllib3.PoolManager(
             maxsize=_MAX_IDLE_CONNECTIONS, retries=False, ssl_context=_create_tls_context(ca_file)
         )
@@ -184,6 +186,30 @@ class ReplicaTransport:
         request = _Request(
             method, path, body, None if method == "GET" else secrets.token_urlsafe(12)
         )
+        is_conditional = method != "GET" and may_overwrite
+        is_queued = is_conditional and not wait_seconds
+        with self._enqueue_write() if is_queued else contextlib.nullcontext():
+            return self._send_with_retries(request, wait_seconds, is_conditional)
+
+    @contextlib.contextmanager
+    def _enqueue_write(self) -> Iterator[None]:
+        """Wait up to `retry_seconds` for earlier writes, as each would get this one a 412.
+
+        A lock is unfair, and would let some threads starve.
+        """
+        with self._write_queue_lock:
+            previous_end, end = self._last_write_end, threading.Event()
+            self._last_write_end = end
+        try:
+            if previous_end:
+                previous_end.wait(min(self._retry_seconds, threading.TIMEOUT_MAX))
+            yield
+        finally:
+            end.set()
+
+    def _send_with_retries(
+        self, request: _Request, wait_seconds: float, is_conditional: bool
+    ) -> bytes:
         full_timeout_seconds = self._request_timeout_seconds + wait_seconds
         timeout_seconds = min(full_timeout_seconds, self._first_timeout_seconds)
         deadline = time.monotonic() + self._retry_seconds
@@ -191,7 +217,7 @@ class ReplicaTransport:
         send_once: _Sender = (
             self._send_monitored if wait_seconds and self._urls[1:] else self._send_once
         )
-        if method != "GET" and may_overwrite:
+        if is_conditional:
             send_once = functools.partial(self._send_conditionally, send_once)
         while True:
             failures: dict[str, UnavailableError] = {}
@@ -206,7 +232,9 @@ class ReplicaTransport:
             is_expired = time.monotonic() + backoff_seconds >= deadline
             if is_untrusted or (is_expired and timeout_seconds == full_timeout_seconds):
                 reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
-                raise UnavailableError(f"no replica completed {method} {path} ({reasons})")
+                raise UnavailableError(
+                    f"no replica completed {request.method} {request.path} ({reasons})"
+                )
             time.sleep(backoff_seconds)
             timeout_seconds = full_timeout_seconds
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
