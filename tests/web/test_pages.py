@@ -369,6 +369,29 @@ def test_a_loading_image_blocks_only_the_classes(page, cluster):
     expect(page.locator("#save-state")).to_have_text("Saved loading as “Cannot label”")
 
 
+def test_an_image_that_no_replica_delivers_shows_a_cause_and_is_retried(page, cluster):
+    queue_frames(cluster, "site_0", ["hung-share"], image_uri="thermal.png")
+    page.route("**/preview?*", lambda route: route.abort("timedout"))
+    open_labeling_page(page, cluster)
+    expect(page.locator("#picture")).to_contain_text("image directory")
+    page.unroute_all()
+    expect(page.locator("canvas")).to_be_visible()
+    label_last_frame(page)
+
+
+def test_a_claim_that_needs_longer_than_the_first_timeout_succeeds(page, cluster):
+    queue_frames(cluster, "site_0", ["slow-claim"])
+    page.add_init_script("""{
+      const sendRequest = fetch;
+      window.fetch = async (url, options) => {
+        if (url.endsWith("/v1/claims")) await new Promise((resolve) => setTimeout(resolve, 1600));
+        return sendRequest(url, options);
+      };
+    }""")
+    open_labeling_page(page, cluster)
+    assert wait_for_frame(page) == "slow-claim"
+
+
 def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluster):
     queue_frames(cluster, "site_0", ["unlisted"], image_uri="thermal.png", group_id="pack 7")
     open_labeling_page(page, cluster)

@@ -79,8 +79,8 @@ function enableWithCorrection(types, signal) {
   enableActions(storage.get("lastAnswer") ? [...types, "correct"] : types);
 }
 
-async function callSite(method, path, signal, retryPath) {
-  const result = await watchRequest(callApi(method, path, { signal, retryPath }), ({ warnings }) =>
+async function callSite(method, path, signal, options) {
+  const result = await watchRequest(callApi(method, path, { signal, ...options }), ({ warnings }) =>
     showMessage(
       "The site is unavailable",
       "Your saved answers are kept. Tell your operator:",
@@ -90,6 +90,9 @@ async function callSite(method, path, signal, retryPath) {
   signal.throwIfAborted();
   return result;
 }
+
+/** Set after a failed claim, since a slow site may need longer than the default timeout. */
+let nextClaimTimeoutMs;
 
 /** Return an assignment, or else show why there is none. */
 async function claimFrame(signal) {
@@ -111,7 +114,10 @@ async function claimFrame(signal) {
     // `idle_only` leaves a frame that was queued since the read above.
     const path = mayBeAbsent ? "/v1/claims?unattended=true&idle_only=true" : "/v1/claims";
     // The expert may leave during an outage, so a retry only asks for a claim that was applied.
-    const assignment = await callSite("POST", path, signal, RESUME_PATH);
+    const onRetry = (timeoutMs) => (nextClaimTimeoutMs = timeoutMs);
+    const options = { retryPath: RESUME_PATH, timeoutMs: nextClaimTimeoutMs, onRetry };
+    nextClaimTimeoutMs = undefined;
+    const assignment = await callSite("POST", path, signal, options);
     if (assignment) return assignment;
   }
   queue ??= await callSite("GET", "/v1/queue", signal);

@@ -8,14 +8,18 @@ import { createViewer } from "./viewer.js";
 const PREVIEW_SIDE = 1024;
 const FULL_SIDE = 8192;
 const DECODING_TIMEOUT_MS = 6000;
+const OUTAGE_TEXT =
+  "The image is unavailable: the site or its image directory does not respond. " +
+  "Tell your operator if this lasts. Retrying…";
 const SAMPLE_ARRAYS = { uint8: Uint8Array, uint16: Uint16Array, float32: Float32Array };
 
 /** Return the preview's metadata with `samples` or `bitmap`, or null if the frame names no image. */
-async function loadImage(assignment, maxSide, signal) {
+async function loadImage(assignment, maxSide, signal, onRetry) {
   if (assignment.image_uri === null) return null;
   const path = `/v1/assignments/${encodeURIComponent(assignment.assignment_id)}/preview`;
   const form = await callApi("GET", `${path}?max_side=${maxSide}`, {
     signal,
+    onRetry,
     timeoutMs: DECODING_TIMEOUT_MS,
   });
   if (!form) return null;
@@ -26,12 +30,12 @@ async function loadImage(assignment, maxSide, signal) {
 
 /** Fill `container` with the picture of `assignment`, unless `signal` is aborted first. */
 export async function showPicture(container, assignment, signal) {
-  container.replaceChildren(
-    createElement("p", { className: "viewport loading" }, "Loading the image…"),
-  );
+  const placeholder = createElement("p", { className: "viewport loading" }, "Loading the image…");
+  container.replaceChildren(placeholder);
+  const showOutage = () => (placeholder.textContent = OUTAGE_TEXT);
   let children;
   try {
-    const image = await loadImage(assignment, PREVIEW_SIDE, signal);
+    const image = await loadImage(assignment, PREVIEW_SIDE, signal, showOutage);
     children = image
       ? createViewer(image, () => loadImage(assignment, FULL_SIDE, signal))
       : [createFeatureGrid(assignment.features)];

@@ -74,7 +74,7 @@ function reportConnection(isConnected) {
 /**
  * Return the JSON value, FormData or null of a response. Retries until a replica answers. With
  * `reportsOutage`, a replica's temporary error is an answer too. Once every replica has failed,
- * `retryPath` replaces `path`.
+ * `retryPath` replaces `path`, and `onRetry` receives the next timeout.
  */
 export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, retryPath, ...options } = {}) {
   if (method !== "GET") options.requestId ??= crypto.randomUUID();
@@ -96,6 +96,7 @@ export async function callApi(method, path, { timeoutMs = TIMEOUT_MS, retryPath,
     reportConnection(false);
     path = retryPath ?? path;
     if (timeoutMs < MAX_TIMEOUT_MS) timeoutMs *= 2;
+    options.onRetry?.(timeoutMs);
     await sleep(RETRY_INTERVAL_MS);
   }
 }
