@@ -265,8 +265,11 @@ def _read_model(state: LearnerState) -> PublicModel:
 def _is_calibrated(selection: Selection, context: RoundContext) -> bool:
     groups = selection.groups
     unresolved_count = groups.target_counts[~groups.is_resolved].sum()
+    max_count = min(MAX_UNRESOLVED_SHARE * groups.pick_counts.sum(), MAX_UNRESOLVED_COUNT)
+    # A coarse count that has set a threshold may be noise. The next one is precise there.
+    is_pool_known = selection.has_units or context.assigned_estimate > 0
+    needs_confirmation = not is_pool_known and groups.pick_counts[groups.thresholds > 0].any()
     return selection.round_index == context.round_index and (
-        unresolved_count
-        <= min(MAX_UNRESOLVED_SHARE * groups.pick_counts.sum(), MAX_UNRESOLVED_COUNT)
+        (unresolved_count <= max_count and not needs_confirmation)
         or selection.calibration_count >= MAX_CALIBRATION_COUNT
     )
