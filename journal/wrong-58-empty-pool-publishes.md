@@ -9,7 +9,9 @@ coarse counts above three standard deviations for units. That suits a threshold,
 decision that is repeated every round and never undone. The same total also stopped at each group's target, so a pool of
 99 units passed mostly by luck.
 
-**Fix.** A group's counts, averaged by their precision, must exceed five standard deviations.
+**Fix.** A group's counts, averaged by their precision, must exceed five standard deviations. That alone cost pools of
+120 to 150 units with low scores their first round, which two existing tests showed. So a calibration whose coarse counts
+suggest a first pool is repeated at the new threshold, where it is precise.
 
 | Units | Runs with a version within six rounds, before | After | In the first round, before | After |
 |--:|--:|--:|--:|--:|
@@ -21,6 +23,6 @@ decision that is repeated every round and never undone. The same total also stop
 
 These are in-process runs of three sites with different noise seeds.
 
-**Cost.** One flag in the learner's state, and no privacy.
+**Cost.** One flag in the learner's state, and up to three more calibrations in such a round.
 
 **Test.** `tests/selection/test_first_picks.py`. Its three empty pools got a version without the fix.
