@@ -5,8 +5,8 @@ changes restored each, or checked its replacement.
 
 ## Reply holds in fault runs
 
-`faults run` had no planned reply holds by default. It now has a deployment's `max_hold_factor` of 8, and so has
-the manual's example in CI. The two runs of `tests/faults/test_runner.py` keep the factor 0 and their limits.
+`faults run` had no planned reply holds by default. It now has a deployment's `max_hold_factor` of 8. In CI,
+the manual's example keeps the factor 1. The two runs of `tests/faults/test_runner.py` keep the factor 0 and their limits.
 
 Since the fix of LEAK-5, a training round is held for about 26 s, and a backoff multiplies that. With `slow-site` on
 an overloaded machine, a server reached the factor 4, a round had run for 104 s, and the wait for a version timed
@@ -14,6 +14,10 @@ out after 120 s. Fixed limits therefore report the documented backoff as a stall
 are now multiplied by the largest factor that a server has logged.** They are unchanged until a backoff, with a
 `max_hold_factor` of 0 or 1, and for all other waits. After a backoff they are generous, because a part of each hold
 only doubles, and a restarted server returns to the factor 1. `tests/faults/test_timeouts.py` checks the rule.
+
+A second developer found that less strict in two places. The 60 s for a round under a single fault is a promise,
+so a later commit is again a violation, after which the run continues. The round of 104 s above is thus a case of
+[STALL-17](stall-17-remaining-stalls.md). And with the factor 8, the example in CI had lost its fixed limits.
 
 ## P5
 

@@ -173,6 +173,7 @@ async def test_rolled_back_coordinator_that_aborts_can_be_rebuilt():
     tasks = list(map(asyncio.create_task, calls))
     await wait_for_calls(alliance, "a")
     assert alliance.driver.waiting_reasons["a"] == "diverged_log"
+    assert all(site.participant.log.state.public.round for site in alliance.sites.values())
     for task in tasks:
         task.cancel()
     await replace_store(alliance, await read_checkpoints(alliance))

@@ -47,6 +47,10 @@ async def test_newer_copy_reaches_the_other_coordinator(registries):
     assert names == {"new"}
 
 
-@pytest.mark.xfail(strict=True, reason="LEAK-24: an old copy applies until the other host starts")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="LEAK-24: an old copy applies until the other host starts",
+)
 async def test_coordinator_that_starts_alone_accepts_no_revoked_token(registries):
     assert "old" not in await list_added_names(registries[0])

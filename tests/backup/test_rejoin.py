@@ -77,14 +77,14 @@ async def test_restore_reports_the_exact_spend_unless_charges_were_lost():
     for backup, has_replica, expected in [
         (new_backup, True, spent),
         (old_backup, True, spent),
-        (old_backup, False, cap),
-        (new_backup, True, cap),  # A reported spend never falls.
+        (old_backup, False, pytest.approx(cap)),
+        (new_backup, True, pytest.approx(cap)),  # A reported spend never falls.
     ]:
         await restore_backup(site, backup, replica=observer.replicas["a"] if has_replica else None)
         with pytest.raises(UnavailableError):
             await get_reported_epsilon(site)
         await alliance.driver.check_site("a")
-        assert await get_reported_epsilon(site) == pytest.approx(expected)
+        assert await get_reported_epsilon(site) == expected
 
 
 async def test_resumed_site_saves_labels_after_restoring_a_backup_from_its_suspension():

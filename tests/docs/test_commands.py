@@ -36,7 +36,7 @@ SIZE_OPTIONS = {
     "audit timing": "--trials 10",
     "benchmark round": "--frames 30000 --rounds 2 --warmup-rounds 1 --sites 3 --workers 2",
     "demo": "--sites 3 --rounds 2",
-    "faults run": "--faults 1 --experts 6",
+    "faults run": "--faults 1 --experts 6 --max-hold-factor 1",
     "faults simulate": "--schedules 2 --processes 1",
     "scenario from-table": "--sites 3 --rounds 2",
     "scenario generate": "--sites 3 --rounds 2 --units 3000 --test-units 3000",

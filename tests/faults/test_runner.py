@@ -1,6 +1,6 @@
 """Short fault runs on real processes. docs/faults.md has the long form.
 
-tests/docs/test_commands.py runs that page's example with the default reply holds.
+tests/docs/test_commands.py runs that page's example with the planned reply holds and no backoff.
 """
 
 import json

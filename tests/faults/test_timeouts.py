@@ -54,3 +54,21 @@ def test_only_a_backoff_extends_a_timeout_and_only_for_rounds(
             wait_for_condition("never", lambda: False, 60)
     durations = [item.end_time - item.start_time for item in testbed.history.read_events(Stall)]
     assert durations == pytest.approx([60, 60 * expected_factor], abs=0.2)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="fault runs need Linux")
+@pytest.mark.parametrize(("round_seconds", "expected_count"), [(59, 0), (61, 1)])
+def test_no_backoff_extends_the_commit_deadline(
+    tmp_path, monkeypatch, round_seconds, expected_count
+):
+    class RunningRound:
+        is_round_running = True
+        committed_round_index = property(lambda _: int(clock.seconds >= round_seconds))
+
+    cluster = open_cluster(tmp_path / "cluster", 3, 6, 2, False, 8)
+    testbed = testbeds.Testbed(cluster, HistoryFile(tmp_path / "history.jsonl"), seed=0)
+    monkeypatch.setattr(testbeds, "time", clock := VirtualTime())
+    monkeypatch.setattr(testbed, "workload", RunningRound())
+    monkeypatch.setattr(testbed, "read_hold_factor", lambda: 4)
+    testbed.check_commit_deadline()
+    assert len(testbed.history.read_events(Stall)) == expected_count

@@ -122,6 +122,7 @@ def test_suspect_count_of_a_shortlist_is_a_lower_bound(cluster):
     operator, row_count = cluster.create_site_client("site_2"), 1_000_000
     assert not operator.list_defects(threshold=1)["has_more_suspects"]
     features = np.random.default_rng(0).standard_normal((row_count, FEATURE_COUNT), np.float32)
+    features *= 0.1  # Near the normal center, no draw of the model's noise gives probability 1.
     frame_ids = pyarrow.array(np.arange(row_count)).cast(pyarrow.string())
     operator.upload_frames(FrameBatch(frame_ids, features).encode_parquet())
     result = operator.list_defects(threshold=1)

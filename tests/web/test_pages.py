@@ -442,9 +442,10 @@ def test_double_click_is_detected_while_the_main_thread_is_blocked(page, cluster
 
 
 def test_review_page_removes_an_erased_frame(page, cluster):
-    site, operator = cluster.description.get_site("site_0"), cluster.create_site_client("site_0")
-    queue_frames(cluster, "site_0", ["erased-frame"], image_uri="thermal.png", group_id="pack 8")
-    finish_queue(cluster, "site_0")
+    """The erasure goes on to defragment its store, so it avoids the site of the next tests."""
+    site, operator = cluster.description.get_site("site_1"), cluster.create_site_client("site_1")
+    queue_frames(cluster, "site_1", ["erased-frame"], image_uri="thermal.png", group_id="pack 8")
+    finish_queue(cluster, "site_1")
     open_page(page, f"{site.urls[0]}/review", site.operator_token)
     page.fill("#search-text", "pack 8")
     page.keyboard.press("Enter")

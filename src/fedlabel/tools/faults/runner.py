@@ -117,7 +117,7 @@ class FaultRunner:
                     f"{name} takes effect", lambda: count_effects(target) > initial_count
                 )
             for _ in range(2 * FAULT_KINDS[name].requires_progress):  # The first began earlier.
-                testbed.wait_for_commit(testbed.cluster.federation.timing.scoring_deadline_seconds)
+                testbed.check_commit_deadline()
         if remaining:
             testbed.wait_for_recovery()
             self._run_separate_faults(remaining)

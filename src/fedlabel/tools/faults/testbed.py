@@ -179,15 +179,25 @@ class Testbed:
             self.workload.get_clients(site).wake_loops()
         time.sleep(self.random.uniform(0, _TYPICAL_REQUEST_SECONDS))
 
-    def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
-        """`timeout_seconds` counts from the start of the round."""
+    def wait_for_commit(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> float:
+        """Return when the round was first seen running. `timeout_seconds` counts from then."""
         workload, round_index = self.workload, self.workload.committed_round_index
 
         def is_committed() -> bool:
             return workload.committed_round_index > round_index
 
         self.wait_for_rounds("a round starts", lambda: workload.is_round_running or is_committed())
+        start_time = time.time()
         self.wait_for_rounds("a round commits", is_committed, timeout_seconds)
+        return start_time
+
+    def check_commit_deadline(self) -> None:
+        """Wait for a commit. No backoff extends its deadline, but the run continues after it."""
+        seconds = self.cluster.federation.timing.scoring_deadline_seconds
+        start_time = self.wait_for_commit(seconds)
+        if (end_time := time.time()) > start_time + seconds:
+            condition = f"a round commits within {seconds:g} s"
+            self.history.append_event(Stall(start_time, end_time, condition))
 
     def wait_for_version(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
         workload, version = self.workload, self.workload.latest_version
