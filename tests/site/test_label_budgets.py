@@ -318,8 +318,9 @@ async def test_round_trains_on_no_answer_that_was_saved_after_its_prepare_phase(
 
 
 @pytest.mark.parametrize("is_trained_between", [False, True])
+@pytest.mark.parametrize("is_normal_between", [False, True])
 async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
-    is_trained_between, monkeypatch
+    is_trained_between, is_normal_between, monkeypatch
 ):
     alliance, site, _ = await create_labeled_batch()
     first, second = (Frame(1, f"frame-{value}", np.full(4, value, np.float32)) for value in (7, 9))
@@ -335,7 +336,7 @@ async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
     if is_trained_between:
         await alliance.run_next_round()
         await alliance.finish_queues()
-    for frame, label in (first, 0), (second, 1):
+    for frame, label in [(first, 0)] * is_normal_between + [(second, 1)]:
         correction = Correction(format_assignment_id(1), label, "operator", 0, frame)
         await site.queue.import_labels([], [correction])
     for _ in range(2):

@@ -100,12 +100,13 @@ async def is_former_label_pending(
 
 
 def apply_correction(old: Assignment, correction: Correction) -> Assignment | None:
-    """Return the corrected record, or `None` if `old` already has `correction.label`."""
+    """Return the corrected record, or `None` if `old` already has its label and frame."""
     if old.state not in ANSWERED_STATES:
         raise ConflictError(
             f"assignment {old.assignment_id} is {old.state}, so it has no answer to correct"
         )
-    if old.label == correction.label:
+    is_same_frame = (correction.frame or old.frame).frame_id == old.frame.frame_id
+    if old.label == correction.label and is_same_frame:
         return None
     if len(old.history) >= MAX_CORRECTION_COUNT:
         raise ConflictError(

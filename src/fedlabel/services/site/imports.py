@@ -86,7 +86,7 @@ class _PickLabel(NamedTuple):
     frame: Frame
     label: int
     frame_ids: list[str]
-    """The id of the picked frame, if the file has a row for it."""
+    """The id of the picked frame, if the file has a normal row for it."""
 
 
 class StaleLookupError(UnavailableError):
@@ -97,14 +97,25 @@ class ImportSource(NamedTuple):
     """The file of an import. `is_current` checks its resolved rows, under the import lock."""
 
     frame_ids: Collection[str]
+    """Of the normal rows."""
     new_index: FrameIndex
     is_current: Callable[[], Awaitable[bool]]
 
 
-def is_contradicted(stored: Assignment, label: int, frame_ids: Collection[str]) -> bool:
-    """Normal rows with `frame_ids` do not contradict a defect in another frame of their group."""
-    is_decisive = label > 0 or stored.state == "unlabelable" or stored.frame.frame_id in frame_ids
-    return stored.state in ANSWERED_STATES and stored.label != label and is_decisive
+def is_contradicted(
+    stored: Assignment, label: int, frame_ids: Collection[str], frame: Frame | None = None
+) -> bool:
+    """Compare `stored` with a file that gives `label` to `frame`, and calls `frame_ids` normal.
+
+    A normal row contradicts a stored defect only in its own frame.
+    """
+    is_called_normal = stored.frame.frame_id in frame_ids
+    if stored.state not in ANSWERED_STATES:
+        return False
+    if stored.label != label:
+        return label > 0 or stored.state == "unlabelable" or is_called_normal
+    is_other_frame = frame is not None and not np.array_equal(frame.features, stored.frame.features)
+    return label > 0 and is_called_normal and is_other_frame
 
 
 class LabelImporter:
@@ -139,7 +150,7 @@ class LabelImporter:
                 is_created[assignment_id] = True
                 return None
             old = old or Assignment(assignment_id, frame, "queued")
-            if is_contradicted(old, label, frame_ids) and not _is_expert_answer(old):
+            if is_contradicted(old, label, frame_ids, frame) and not _is_expert_answer(old):
                 raise ConflictError(
                     f"nothing was imported, because frame_id {frame.frame_id!r} got another "
                     "answer during the import; repeat the import"
@@ -320,7 +331,7 @@ def _apply_label(
     """Label `old` if it is unanswered, or correct an answer that its expert gave meanwhile."""
     if old.state in UNANSWERED_STATES:
         return replace(old, frame=frame, state="labeled", label=label, import_id=import_id)
-    if not (_is_expert_answer(old) and is_contradicted(old, label, frame_ids)):
+    if not (_is_expert_answer(old) and is_contradicted(old, label, frame_ids, frame)):
         return None
     correction = Correction(old.assignment_id, label, "import", old.claimed_at or 0, frame)
     new = apply_correction(old, correction)

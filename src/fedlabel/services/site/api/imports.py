@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
+import numpy as np
 
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi, SiteServices
@@ -20,6 +21,7 @@ from fedlabel.services.site.assignments import (
 )
 from fedlabel.services.site.corrections import Correction, classify_training
 from fedlabel.services.site.frame_lookup import (
+    BatchHashes,
     backfill_frame_index,
     is_lookup_current,
     list_group_links,
@@ -89,23 +91,27 @@ class ImportApi(SiteApi):
         self, account: Account, batch: FrameBatch, labels: list[int], replace: bool, confirm: bool
     ) -> LabelImportResult:
         services = self._services
-        classes, frame_ids = services.get_federation().classes, set(batch.frame_ids.to_pylist())
+        classes = services.get_federation().classes
         check_guards(*await services.store.get_many(list(WRITE_GUARDS)))
         lookup = await look_up_frames(services.store, services.pool, batch)
         rows, index = await asyncio.to_thread(select_unit_labels, batch, labels, lookup, classes)
         rows_by_id = {format_assignment_id(frame.unit): (frame, label) for frame, label in rows}
         stored = await read_assignments(services.store, list(rows_by_id))
         known_frames = [*lookup.frames, *(item.frame for item in stored)]
-        frame_ids |= {frame.frame_id for frame in list_matching_frames(lookup.hashes, known_frames)}
+        is_normal = np.equal(labels, 0)
+        hashes = BatchHashes(*(item[is_normal] if len(item) else item for item in lookup.hashes))
+        frame_ids = set(batch.frame_ids.filter(is_normal).to_pylist())
+        frame_ids |= {frame.frame_id for frame in list_matching_frames(hashes, known_frames)}
         # A stored row may have had another id, and a file without features names its original.
         vectors = {item.features.tobytes() for item in lookup.frames if item.frame_id in frame_ids}
         frame_ids |= {item.frame_id for item in known_frames if item.features.tobytes() in vectors}
         is_current = functools.partial(is_lookup_current, services.store, services.pool, lookup)
         source = ImportSource(frame_ids, index, is_current)
         changed = [
-            (item, *rows_by_id[item.assignment_id])
+            (item, frame, label)
             for item in stored
-            if is_contradicted(item, rows_by_id[item.assignment_id][1], frame_ids)
+            for frame, label in [rows_by_id[item.assignment_id]]
+            if is_contradicted(item, label, frame_ids, frame)
         ]
         fence = get_request_fence()
         fence.include_scope("labels", ALL_RESOURCES)
@@ -179,6 +185,7 @@ def _describe_conflicts(
     changed: Sequence[tuple[Assignment, Frame, int]], classes: Sequence[str]
 ) -> str:
     first, _, label = changed[0]
+    label = 0 if label == first.label else label  # The file moves the defect to another frame.
     answer = first.state if first.label is None else repr(classes[first.label])
     group = f" of group {first.frame.group_id!r}" if first.frame.group_id else ""
     return (
