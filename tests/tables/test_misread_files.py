@@ -17,6 +17,7 @@ from fedlabel.storage.images.decoding import read_pixels
 from fedlabel.storage.tables import csv_reader
 from fedlabel.storage.tables.frames import concatenate_batches, read_frame_batches
 from fedlabel.storage.tables.labeled import read_table
+from fedlabel.storage.tables.texts import ID_COLUMNS
 
 
 def read_frames(source):
@@ -138,8 +139,23 @@ def test_rounded_float_id_is_rejected(data_type, limit):
 
 def test_exported_ids_are_read_back_exactly(tmp_path):
     ids = ["-dHi6", "=1+2", "@a", "+b", "-12", "'-12", "'=x", "''@y", "'plain"]
+    ids += [
+        "a ",
+        " a",
+        "'a '",
+        "'a'",
+        "'a ",
+        "=a ",
+        "\t=a",
+        "a\0",
+        "7.0",
+        "-7.0",
+        "'7.0'",
+        "'",
+        "''",
+    ]
     table = pa.table({"frame_id": ids, "group_id": ids, "label": ["normal"] * len(ids)})
-    write_rows(path := tmp_path / "labels.csv", table.schema, [table])
+    write_rows(path := tmp_path / "labels.csv", table.schema, [table], ID_COLUMNS)
     batch, _ = read_table(path, require_ids=True, require_features=False)
     assert batch.frame_ids.to_pylist() == batch.group_ids.to_pylist() == ids
 
@@ -306,3 +322,8 @@ def test_group_id_is_read_from_a_range_index():
     assert read_frames(encode_parquet(table)).group_ids.to_pylist() == ["10", "12", "14"]
     with pytest.raises(InvalidInputError, match="group_id is stored only as a pandas index"):
         read_frames(encode_parquet(table.slice(1)))
+
+
+def test_blank_group_id_in_parquet_is_no_group():
+    table = pa.table({"frame_id": [1, 2], "f0": [1, 2], "f1": [1, 2], "group_id": ["  ", "a "]})
+    assert read_frames(encode_parquet(table)).group_ids.to_pylist() == [None, "a "]

@@ -15,6 +15,7 @@ from fedlabel.cli.rows import print_ignored_columns, write_rows
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import NotFoundError
 from fedlabel.storage.tables.chunk import normalize_name
+from fedlabel.storage.tables.texts import ID_COLUMNS
 
 _EXPORT_COLUMNS = {
     "frame_id": pa.string(),
@@ -93,7 +94,7 @@ def export_labels(client: Client, output: Path) -> None:
             featureless_count += sum(not item["features"] for item in batch)
             yield _create_export_table(batch, *layout)
 
-    write_rows(output, _create_export_table([], *layout).schema, create_tables())
+    write_rows(output, _create_export_table([], *layout).schema, create_tables(), ID_COLUMNS)
     if featureless_count:
         print_progress(
             f"{featureless_count:,} rows have no features, because release 0.1.0 deleted them. "

@@ -1,6 +1,6 @@
 """Rejected rows on the terminal, and result rows in CSV or Parquet files."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 import pyarrow as pa
@@ -11,7 +11,7 @@ from fedlabel.cli.output import print_progress
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import format_names
 from fedlabel.storage.tables.frames import IngestResult
-from fedlabel.storage.tables.texts import escape_formulas
+from fedlabel.storage.tables.texts import escape_formulas, quote_ids
 
 _PRINTED_REJECTION_COUNT = 10
 _WRITERS = {".csv": pyarrow.csv.CSVWriter, ".parquet": pyarrow.parquet.ParquetWriter}
@@ -31,8 +31,13 @@ def print_rejections(result: IngestResult) -> None:
         print_progress(f"  and {result.rejected_count - len(rejections):,} more rejected rows")
 
 
-def write_rows(path: Path, schema: pa.Schema, tables: Iterable[pa.Table]) -> None:
-    """Stream `tables` in the format of the suffix of `path`, which is replaced only on success."""
+def write_rows(
+    path: Path, schema: pa.Schema, tables: Iterable[pa.Table], exact_columns: Collection[str] = ()
+) -> None:
+    """Stream `tables` in the format of the suffix of `path`, which is replaced only on success.
+
+    In CSV, the ids in `exact_columns` are quoted so that an import reads them unchanged.
+    """
     suffix = path.suffix.lower()
     if suffix not in _WRITERS:
         raise InvalidInputError(f"the output file {path} must end in {' or '.join(_WRITERS)}")
@@ -41,8 +46,12 @@ def write_rows(path: Path, schema: pa.Schema, tables: Iterable[pa.Table]) -> Non
     try:
         with _WRITERS[suffix](temporary_path, schema) as writer:
             for table in tables:
-                columns = map(escape_formulas, table.columns) if suffix == ".csv" else table.columns
-                writer.write_table(pa.table(list(columns), schema=schema))
+                columns = table.columns
+                if suffix == ".csv":
+                    columns = list(map(escape_formulas, columns))
+                    for index in map(schema.get_field_index, exact_columns):
+                        columns[index] = quote_ids(columns[index])
+                writer.write_table(pa.table(columns, schema=schema))
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)

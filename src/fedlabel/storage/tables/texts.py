@@ -7,6 +7,7 @@ import pyarrow.compute as pc
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.validation import RowErrors
 
+ID_COLUMNS = ("frame_id", "group_id")
 MAX_ID_BYTES = 256
 MAX_URI_BYTES = 2048
 
@@ -30,17 +31,18 @@ class TextColumnParser:
 
     def parse_texts(self, cells: pa.Array) -> pa.Array:
         """Return null for an empty cell."""
-        texts = _unescape_formulas(trim_texts(pc.utf8_rtrim(cells, "\0")))
+        texts = trim_texts(pc.utf8_rtrim(cells, "\0"))
         if self._holds_integers is not False:
             self._inspect_numbers(texts.filter(pc.match_substring_regex(texts, _DECIMAL_NUMBER)))
         if self._holds_integers:
             texts = pc.replace_substring_regex(texts, _EXACT_FLOAT_INTEGER, r"\1")
+        texts = _unescape_formulas(_unquote_ids(texts) if self._name in ID_COLUMNS else texts)
         return pc.if_else(pc.equal(texts, ""), None, texts)
 
     def _inspect_numbers(self, numbers: pa.Array) -> None:
         fractions = numbers.filter(pc.invert(pc.match_substring_regex(numbers, r"[.,]0+$")))
         is_outlier = len(fractions) == 1 and len(numbers) > _MIN_FLOAT_ID_COUNT
-        is_id = self._name in ("frame_id", "group_id")
+        is_id = self._name in ID_COLUMNS
         if is_id and len(fractions) and (self._holds_integers or is_outlier):
             raise InvalidInputError(
                 f"{self._name} {fractions[0].as_py()!r} makes ids such as 17.0 ambiguous, because "
@@ -74,6 +76,28 @@ def _unescape_formulas(texts: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(texts, f"^'({_FORMULA_START})", r"\1")
 
 
+def quote_ids(ids: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Enclose in apostrophes the `ids` that `TextColumnParser` would otherwise change."""
+    quoted = pc.binary_join_element_wise("'", ids, "'", "")
+    return pc.if_else(pc.or_(_mask_normalizable(ids), _mask_quoted(ids)), quoted, ids)
+
+
+def _unquote_ids(ids: pa.Array) -> pa.Array:
+    if not pc.starts_with(ids, "'").true_count:
+        return ids
+    return pc.if_else(_mask_quoted(ids), pc.utf8_slice_codeunits(ids, 1, -1), ids)
+
+
+def _mask_normalizable(ids: pa.Array) -> pa.Array:
+    is_padded = pc.not_equal(pc.utf8_trim_whitespace(pc.utf8_rtrim(ids, "\0")), ids)
+    return pc.or_(is_padded, pc.match_substring_regex(ids, _EXACT_FLOAT_INTEGER))
+
+
+def _mask_quoted(ids: pa.Array) -> pa.Array:
+    is_enclosed = pc.and_(pc.starts_with(ids, "'"), pc.ends_with(ids, "'"))
+    return pc.and_(is_enclosed, _mask_normalizable(pc.utf8_trim(ids, "'")))
+
+
 def clear_missing_markers(texts: pa.StringArray) -> pa.StringArray:
     """Replace texts such as `NA` by null."""
     is_missing = pc.is_in(texts, pa.array(_MISSING_MARKERS))
@@ -105,6 +129,8 @@ def extract_texts(column: pa.Array, name: str, max_bytes: int, errors: RowErrors
 def extract_ids(column: pa.Array, name: str, errors: RowErrors) -> pa.StringArray:
     """Also reject ids such as 1.23E+15: distinct frames would be dropped as their duplicates."""
     ids = extract_texts(column, name, MAX_ID_BYTES, errors)
+    if name == "group_id" and (is_blank := pc.utf8_is_space(ids)).true_count:
+        ids = pc.if_else(is_blank, None, ids)
     errors.reject_rows(
         pc.match_substring_regex(ids, _ROUNDED_NUMBER),
         lambda row: (
