@@ -51,7 +51,8 @@ class _RowResolver:
         vector_hash = lookup.hashes.vectors.item(index)
         original_unit = self._units.get(vector_hash)
         is_uploaded = id_hash in lookup.uploaded_fingerprints
-        if is_uploaded and not is_indexed and unit not in lookup.stored_units:
+        is_known_unit = unit in lookup.stored_units or unit in lookup.erased_units
+        if is_uploaded and not (is_indexed or is_known_unit):
             raise ConflictError(
                 f"nothing was imported, because frame_id {frame_id!r} was uploaded, and the site "
                 "no longer holds it. Give it the group_id of its upload, or remove its row"

@@ -152,10 +152,11 @@ class Upload:
         if result.is_known.any() or fingerprints.is_repeat.any() or has_exclusions:
             is_duplicate = result.is_known[fingerprints.inverse] | fingerprints.is_repeat
             is_accepted = ~np.logical_or(*is_duplicate.reshape(2, len(self._batch)))
-            is_accepted &= ~np.isin(self._units.inverse, self._erased_indices)
             is_accepted[self._dropped_rows] = False
             is_added = np.zeros(len(added), bool)
             is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
+            # The fingerprints of these rows are stored, so that they cannot return in another unit.
+            is_accepted &= ~np.isin(self._units.inverse, self._erased_indices)
             added, indices = added[is_added], indices[is_accepted[indices]]
         stored = result.unit_sequences[self._units.inverse[indices]]
         unit_sequences = np.where(stored, stored, np.uint32(sequence))
