@@ -81,6 +81,8 @@ class FrameBatch:
     feature_names: tuple[str, ...] = ()
     """Empty unless each feature has its own column."""
     ignored_columns: tuple[str, ...] = ()
+    has_ids: bool = True
+    """False if the file has no `frame_id`, so that `frame_ids` are row numbers."""
 
     def __len__(self) -> int:
         return len(self.features)
@@ -211,6 +213,7 @@ class FrameReader:
             rejections=tuple(rejections[:MAX_REPORTED_REJECTIONS]),
             feature_names=() if self.feature_columns.is_list else self.feature_columns.names,
             ignored_columns=self._ignored_columns,
+            has_ids="frame_id" in chunk.columns,
         )
 
     def _extract_columns(self, chunk: TableChunk, errors: RowErrors) -> FrameBatch:

@@ -12,6 +12,7 @@ from fedlabel.services.site.held_out import HELD_OUT_KEY, HeldOutSet, write_held
 from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
+from fedlabel.storage.pool.hashing import mix_bits
 from fedlabel.storage.tables.frames import FrameBatch
 
 MAX_TEST_VALUE_COUNT = 8_000_000
@@ -46,7 +47,9 @@ class QualityApi(SiteApi):
         """A row without `group_id` gets its pool frame's unit, which is unknown after expiry."""
         hashes, frame_ids = hash_batch(batch), batch.frame_ids.to_pylist()
         units, rows = hashes.units.copy(), np.flatnonzero(hashes.units == hashes.frame_ids)
-        if len(rows):
+        if not batch.has_ids:
+            units[rows] = mix_bits(units[rows])  # Matches no id.
+        elif len(rows):
             frames = await self._services.pool.find_frames([frame_ids[row] for row in rows])
             pool_units = {frame.frame_id: frame.unit for frame in frames}
             for row in rows:
