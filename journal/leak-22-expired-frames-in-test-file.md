@@ -14,3 +14,6 @@
   unreachable. A test file that was set earlier must be set again.
 - **Test.** `test_erasure_removes_expired_frames_from_a_test_file_without_groups`, whose second case is an expected
   failure.
+- **Second report.** An independent tester of the clients set the file again after the erasure, and 9 of 10 rows
+  returned. An erasure now indexes the vectors of the rows that it removes, for 16 bytes each. The test is
+  `test_erased_test_rows_do_not_return_without_their_group`.

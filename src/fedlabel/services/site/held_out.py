@@ -10,7 +10,7 @@ import numpy as np
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
-from fedlabel.services.worker.frame_registry import read_frame_index
+from fedlabel.services.worker.frame_registry import add_index_part, read_frame_index
 from fedlabel.storage.pool.frame_index import FrameIndex, build_index, merge_indexes
 from fedlabel.storage.pool.hashing import hash_vectors
 from fedlabel.storage.pool.interface import Frame
@@ -117,9 +117,15 @@ async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
     index = merge_indexes([build_index(frames), await read_frame_index(store)])
     item = await store.get(HELD_OUT_KEY)
     held_out = await _read_value(store, item)
-    is_kept = ~held_out.mask_units(np.array([frame.unit for frame in frames], np.uint64), index)
+    units = np.array([frame.unit for frame in frames], np.uint64)
+    is_kept = ~held_out.mask_units(units, index)
     blob = codec.decode(item.value, Blob) if item else Blob()
     if not all(is_kept):
+        # After expiry, only these rows link their vectors to `units`.
+        vectors = hash_vectors(held_out.features)
+        is_new = np.isin(held_out.units, units) & ~np.isin(vectors, index.fingerprints)
+        new_index = merge_indexes([FrameIndex(vectors[is_new], held_out.units[is_new])])
+        await add_index_part(store, new_index)
         kept_rows = held_out.select_rows(is_kept)
         blob = await _replace_value(store, item, kept_rows, decode_write_time(item))
     await delete_chunks(store, _CHUNK_PREFIX, blob.chunk_prefix)
