@@ -6,6 +6,7 @@ import itertools
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
@@ -22,6 +23,7 @@ from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.cluster import FEATURE_COUNT, wait_until
+from tests.support.commands import run_json_command
 from tests.support.sites import OperatedSite
 from tests.support.worker_site import wait_until_true
 
@@ -321,3 +323,69 @@ def test_lookup_is_stale_once_a_frame_of_its_file_is_imported(running_cluster, c
             assert not await is_lookup_current(store, pool, lookup)
 
     asyncio.run(check_lookup())
+
+
+def test_correction_moves_a_defect_to_another_frame_of_its_group(client, tmp_path):
+    ids = {"frame_id": ["moved-0", "moved-1"], "group_id": ["moved"] * 2}
+    client.upload_frames(write_table(tmp_path / "rows.csv", create_features(7200, 2), **ids))
+    client.import_labels(b"frame_id,label\nmoved-0,hot_spot\n")
+    prefix = b"frame_id,label\nmoved-1,hot_spot\n"
+    for consistent_row in b"", b"moved-0,hot_spot\n":
+        assert client.import_labels(prefix + consistent_row, replace=True)["replaced_count"] == 0
+    correction = prefix + b"moved-0,normal\n"
+    with pytest.raises(ConflictError, match=r"'moved-0' .* is 'hot_spot', not 'normal'"):
+        client.import_labels(correction)
+    assert client.import_labels(correction, replace=True)["replaced_count"] == 1
+    assert client.find_label(frame_id="moved-1")["label"] == "hot_spot"
+    assert client.import_labels(correction)["duplicate_count"] == 2
+
+
+@pytest.mark.parametrize(("seed", "id_format"), [(7201, "P{}   "), (7203, "{}.0000000000")])
+def test_corrected_csv_export_names_the_stored_ids(
+    running_cluster, client, tmp_path, seed, id_format
+):
+    frame_id, group_id = id_format.format(seed), id_format.format(seed + 1)
+    columns = {"frame_id": [frame_id], "group_id": [group_id], "label": ["hot_spot"]}
+    table = pa.table(columns | {"features": create_features(seed, 1).tolist()})
+    pq.write_table(table, path := tmp_path / "labels.parquet")
+    client.import_labels(path)
+    connection = ("--directory", running_cluster.directory, "--site", "site_0")
+    run_json_command("labels", "export", export_path := tmp_path / "export.csv", *connection)
+    header, *lines = export_path.read_text().splitlines(keepends=True)
+    (line,) = (line for line in lines if frame_id in line)
+    client.import_labels((header + line.replace("hot_spot", "normal")).encode(), replace=True)
+    assert client.find_label(group_id=group_id)["label"] == "normal"
+
+
+def test_frames_uploaded_to_an_erased_group_do_not_return_without_it(client, tmp_path):
+    path, features = tmp_path / "rows.csv", create_features(7205, 2)
+    client.upload_frames(write_table(path, features[:1], frame_id=["late-0"], group_id=["late"]))
+    client.start_erasure(group_id="late")
+
+    def write_row(**columns):
+        return write_table(path, features[1:], frame_id=["late-1"], **columns)
+
+    assert client.upload_frames(write_row(group_id=["late"]))["duplicate_count"] == 1
+    with pytest.raises(ConflictError, match="Give it the group_id of its upload"):
+        client.import_labels(write_row(label=["normal"]))
+    result = client.import_labels(write_row(group_id=["late"], label=["normal"]))
+    assert result["duplicate_count"] == 1
+    assert client.upload_frames(write_row())["duplicate_count"] == 1
+
+
+def test_row_numbers_of_a_test_file_are_no_frame_ids(client, tmp_path):
+    path = tmp_path / "rows.csv"
+    client.upload_frames(write_table(path, create_features(7206, 1), frame_id=[2]))
+    client.set_test_file(write_table(path, create_features(7207, 3), label=["normal"] * 3))
+    with pytest.raises(NotFoundError):
+        client.start_erasure(frame_id="3")
+    client.start_erasure(frame_id="2")
+    assert client.get_quality()["test_row_count"] == 3
+    assert client.set_test_file(path)["test_row_count"] == 3
+
+
+def test_erased_test_rows_do_not_return_without_their_group(client, tmp_path):
+    path, features, labels = tmp_path / "rows.csv", create_features(7208, 2), ["normal"] * 2
+    client.set_test_file(write_table(path, features, group_id=["held-0", "held-1"], label=labels))
+    client.start_erasure(group_id="held-0")
+    assert client.set_test_file(write_table(path, features, label=labels))["test_row_count"] == 1
