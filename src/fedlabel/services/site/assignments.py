@@ -89,6 +89,8 @@ class FormerAnswer(msgspec.Struct, frozen=True):
     import_id: int | None = None
     saved_revision: int = 0
     """The store revision of the answer, unless the import `import_id` saved it."""
+    replaced_revision: int = 0
+    """The store revision of the correction, if a publication has rewritten the record since."""
 
 
 class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -138,6 +140,11 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
         index = self.find_answer_index(label, correction_count)
         later_answers = () if index is None else self.history[index:]
         return next((former.frame for former in later_answers if former.frame), self.frame)
+
+    def get_answer_revision(self, record_revision: int) -> int:
+        """Return the store revision of the current answer, which is at most `record_revision`."""
+        revision = self.history[-1].replaced_revision if self.history else 0
+        return min(revision or record_revision, record_revision)  # A restore resets revisions.
 
     def get_earliest_version(self) -> int | None:
         versions = [answer.first_model_version for answer in self.history]
@@ -208,11 +215,18 @@ def encode_unpublished_copy(assignment: Assignment) -> bytes:
 
 
 def record_former_revision(old: Assignment, revision: int, new: Assignment) -> Assignment:
-    """If `new` corrects `old`, note in its history that `old` was stored at `revision`."""
-    if len(new.history) != len(old.history) + 1:
+    """Keep the `revision` of `old` if `new` corrects it, or publishes one of its former answers."""
+    revision = old.get_answer_revision(revision)
+    old_versions, new_versions = (
+        [former.first_model_version for former in record.history] for record in (old, new)
+    )
+    if len(new_versions) == len(old_versions) + 1:
+        saved_revision = revision if old.import_id is None else 0
+        former = replace(new.history[-1], import_id=old.import_id, saved_revision=saved_revision)
+    elif len(new_versions) == len(old_versions) and new_versions != old_versions:
+        former = replace(new.history[-1], replaced_revision=revision)
+    else:
         return new
-    saved_revision = revision if old.import_id is None else 0
-    former = replace(new.history[-1], import_id=old.import_id, saved_revision=saved_revision)
     return replace(new, history=(*new.history[:-1], former))
 
 
@@ -370,7 +384,7 @@ async def select_cutoff_labels(
         if record.import_id is not None:
             is_late = record.import_id and commit_revisions.get(record.import_id, math.inf) >= limit
         else:
-            is_late = is_revision_late(revision, record)
+            is_late = is_revision_late(record.get_answer_revision(revision), record)
         while is_late and record.history:
             former, record = record.history[-1], revert_import(record) or record
             if former.import_id in commit_revisions:

@@ -104,7 +104,8 @@ async def _read_unpublished(
     async for item in iterate_items(store, UNPUBLISHED_PREFIX):
         record = codec.decode(item.value, Assignment)
         is_correction = record.history and record.import_id is None
-        if item.revision < min(label_revision, import_revision if is_correction else math.inf):
+        revision = record.get_answer_revision(item.revision)
+        if revision < min(label_revision, import_revision if is_correction else math.inf):
             records.append(record)
     return await resolve_imports(store, records, min(label_revision, import_revision))
 
