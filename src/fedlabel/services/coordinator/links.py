@@ -224,6 +224,10 @@ class WebSocketSiteLink:
         """The prepare phase waits until all clocks agree, so it retries with another server's."""
         is_prepare = isinstance(request, SyncRequest) and request.opening is not None
         if is_prepare and abs(reply.time - self._clock()) > MAX_CLOCK_SKEW_SECONDS:
+            logger.warning(
+                "the clock of server %r of site %r differs from this coordinator's by %.0f s",
+                *(connection.server_name, connection.site_name, reply.time - self._clock()),
+            )
             others = self._rank_connections(connection.site_name, [connection])
             connection = others[0] if others else connection
         self._preferred_servers[connection.site_name] = connection.server_name

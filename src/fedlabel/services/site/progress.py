@@ -98,6 +98,37 @@ class _Wait(msgspec.Struct, frozen=True):
     release_id: int = -1
 
 
+class _ClockBound(msgspec.Struct, frozen=True):
+    """All clocks of a round agreed in its prepare phase, which has the store revision `revision`.
+
+    So an earlier write with a time after `latest_time` is from a server whose clock was ahead. Its
+    interval keeps its duration and moves before `test_time`, as under a clock that is behind.
+    """
+
+    revision: int
+    latest_time: int
+    test_time: int
+
+    def correct_answer(self, answer: _AnswerTime, revision: int) -> _AnswerTime:
+        if revision >= self.revision or answer.claimed_at + answer.seconds <= self.latest_time:
+            return answer
+        # The duration is unknown if only the answer has the wrong time.
+        seconds = answer.seconds if answer.claimed_at > self.latest_time else 0
+        return replace(answer, claimed_at=self.test_time - math.ceil(seconds), seconds=seconds)
+
+    def correct_wait(self, wait: _Wait, revision: int) -> _Wait:
+        if revision >= self.revision:
+            return wait
+        intervals = {expert: list(own) for expert, own in wait.intervals.items()}
+        for own in intervals.values():
+            for index, (start, end) in enumerate(own):
+                if start > self.latest_time:
+                    # The slot after the expert's last claim may not have elapsed.
+                    seconds = end - start - wait.slot_seconds * (index == len(own) - 1)
+                    own[index] = self.test_time - seconds, self.test_time
+        return replace(wait, intervals=intervals)
+
+
 def compute_max_idle_count(settings: PrivacySettings, allowance: float = 32) -> int:
     """Return the number of idle slots after which any wait has ended."""
     mean, std = compute_wait_moments(settings)
@@ -118,7 +149,9 @@ async def create_release_writes(
         return {WAIT_KEY: None}
     deadline = find_delayed_deadline(federation, member, batch, time)
     delay_seconds = deadline - batch.deadline if deadline else 0
-    if previous and len(batch.releases) > 1:
+    latest_time = max(time, public.time) + MAX_CLOCK_SKEW_SECONDS
+    # The delay of a receipt after `latest_time` is the error of a clock.
+    if previous and len(batch.releases) > 1 and previous.received_at <= latest_time:
         delay_seconds = max(delay_seconds, previous.delay_seconds)
     loads = batch.releases[-1].forecast.compute_loads(compute_site_shares(federation))
     allowance, pick_allowance = get_overrun_allowance(member)
@@ -227,16 +260,21 @@ def _list_pick_seconds(wait: _Wait, answers: list[_AnswerTime]) -> list[float]:
     return seconds
 
 
-async def _read_wait(store: Store) -> tuple[_Wait | None, list[_AnswerTime]]:
-    """Return the progress and the answers since the last release."""
+async def _read_wait(
+    store: Store, bound: _ClockBound | None = None
+) -> tuple[_Wait | None, list[_AnswerTime]]:
+    """Return the progress and the answers since the last release, as corrected by `bound`."""
     if not (item := await store.get(WAIT_KEY)):
         return None, []
     wait = codec.decode(item.value, _Wait)
-    return wait, [
-        codec.decode(answer.value, _AnswerTime)
+    answers = [
+        (codec.decode(answer.value, _AnswerTime), answer.revision)
         async for answer in iterate_items(store, _DURATION_PREFIX)
         if answer.revision > (wait.release_revision or item.revision)
     ]
+    if bound is None:
+        return wait, [answer for answer, _ in answers]
+    return bound.correct_wait(wait, item.revision), [bound.correct_answer(*row) for row in answers]
 
 
 def _update_response_rate(member: Member, wait: _Wait, answers: list[_AnswerTime]) -> float:
@@ -308,7 +346,8 @@ async def read_progress(
     # An import removes picks after its commit, so this read must follow those of the queue.
     if import_revision and (pick_import := await store.get(PICK_IMPORT_KEY)):
         open_count += pick_import.revision >= import_revision
-    wait, answers = await _read_wait(store)
+    bound = _ClockBound(import_revision, public.time + MAX_CLOCK_SKEW_SECONDS, test.test_time)
+    wait, answers = await _read_wait(store, bound)
     if wait is None:
         return QueueProgress(open_count, math.inf)
     # A receipt after the test has no idle slots before it, unless a clock was wrong.
