@@ -57,9 +57,13 @@ async def read_pending_index(store: Store) -> FrameIndex:
     return await _read_part(store, item) if item else EMPTY_INDEX
 
 
-async def read_frame_index(store: Store) -> FrameIndex:
+async def read_frame_index(store: Store, after_revision: int = ABSENT) -> FrameIndex:
+    """Return the union of the parts that were committed after `after_revision`."""
     items = iterate_items(store, _PART_PREFIX, page_size=_PAGE_SIZE)
-    return merge_indexes([await _read_part(store, item) async for item in items])
+    parts = [
+        await _read_part(store, item) async for item in items if item.revision > after_revision
+    ]
+    return merge_indexes(parts)
 
 
 async def add_group_links(store: Store, links: np.ndarray) -> None:

@@ -259,7 +259,7 @@ class Ingestor:
         snapshot, part_count = await self._indexes.read_snapshot(), _count_parts(manifest)
         upload = await run_step(lambda: Upload(batch, part_count, erased_units, snapshot.index))
         await snapshot.register_upload(upload)
-        precondition = functools.partial(snapshot.check_revision, precondition)
+        precondition = snapshot.extend_precondition(upload, precondition)
         results = await self._probe_upload(manifest, upload)
         predecessors = await _find_predecessors(earlier, manifest)
         pending = list(predecessors.values())

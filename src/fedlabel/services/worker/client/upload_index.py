@@ -12,13 +12,14 @@ from fedlabel.services.worker.frame_registry import (
     read_pending_index,
 )
 from fedlabel.services.worker.manifest import Precondition
-from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex, merge_indexes
+from fedlabel.storage.pool.hashing import match_sorted
 from fedlabel.storage.pool.upload import Upload
 from fedlabel.storage.store.interface import ABSENT, Store
 
 
 class StaleIndexError(Exception):
-    """The registry has changed since the upload was prepared."""
+    """The registry has gained frames of the upload since it was prepared."""
 
 
 class IndexSnapshot:
@@ -36,11 +37,25 @@ class IndexSnapshot:
             raise UnavailableError("a label import with frames of this upload is running; retry")
         await add_group_links(self._store, upload.group_links)
 
-    async def check_revision(self, precondition: Precondition | None) -> Mapping[str, int]:
-        """Extend `precondition` by the comparison of `revision`."""
-        if await read_index_revision(self._store) != self.revision:
-            raise StaleIndexError
-        return {**(await precondition() if precondition else {}), VERSION_KEY: self.revision}
+    def extend_precondition(
+        self, upload: Upload, precondition: Precondition | None
+    ) -> Precondition:
+        """Also require that no part after `revision` has a fingerprint of `upload`."""
+        store, checked_revision = self._store, self.revision
+
+        async def check_new_parts() -> Mapping[str, int]:
+            nonlocal checked_revision
+            if (revision := await read_index_revision(store)) != checked_revision:
+                # A commit turns the pending index into a part, so this order misses none.
+                pending = await read_pending_index(store)
+                added = merge_indexes([pending, await read_frame_index(store, checked_revision)])
+                matches, _ = match_sorted(upload.probe.fingerprints, added.fingerprints)
+                if len(matches) or revision < checked_revision:
+                    raise StaleIndexError
+                checked_revision = revision
+            return {**(await precondition() if precondition else {}), VERSION_KEY: revision}
+
+        return check_new_parts
 
 
 class IndexCache:
