@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.batches import Batch, Release
 from fedlabel.core.federation import Federation, Member, Shift
-from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.core.state import PublicState
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
@@ -170,3 +170,17 @@ async def test_expert_takes_a_break_before_the_last_pick():
         open_count, count = await read_progress(store, public, "a", BarrierQuery(time, True))
         counts.append(np.clip(0 if open_count else count, 1, MAX_WAIT))
     assert abs(counts[0] - counts[1]) <= 1.001
+
+
+def test_few_picks_at_a_slow_pace_keep_the_bound():
+    """A fix of STALL-40 must keep this."""
+    check_removal({"expert_count": 13}, [2700] * 3, [0], 110, range(0, 250_000, 900), True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="STALL-40: the wait grows with the experts' pace"
+)
+async def test_one_page_serves_the_wait_within_a_shift_after_few_picks_at_a_slow_pace():
+    fields, answer_seconds = {"expert_count": 13}, dict.fromkeys(range(3), 2700)
+    (count,) = await trace_counts(fields, answer_seconds, [0], 110, [8 * 3600], True)
+    assert count >= compute_wait_moments(create_public_state(fields).federation.privacy)[0]
