@@ -1,9 +1,14 @@
 """Only an import of an upload's own frames discards that upload's written segments."""
 
+import asyncio
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from fedlabel.errors import UnavailableError
+from fedlabel.services.site.imports import ImportSource, LabelImporter
+from fedlabel.services.worker import frame_registry
 from fedlabel.services.worker.client.ingestion import Ingestor
 from fedlabel.services.worker.frame_registry import (
     PENDING_INDEX_KEY,
@@ -45,3 +50,27 @@ async def test_import_between_the_write_and_the_commit_of_each_attempt(site, mon
     with pytest.raises(UnavailableError, match="a label import with frames of this upload"):
         await site.pools[0].ingest(batches[2:])
     assert await site.pools[0].get_sequence() == 2
+
+
+async def test_imports_pause_for_an_upload_whose_commit_they_preempt(site, monkeypatch):
+    importer, imports = LabelImporter(site.store), []
+    is_paused, is_uploaded = asyncio.Future(), asyncio.Event()
+
+    async def wait_for_upload(_):
+        is_paused.set_result(None)
+        await is_uploaded.wait()
+
+    async def import_before_commit():
+        assert len(imports) < 5
+        if not is_paused.done():
+            frame = Frame(len(imports), f"import-{len(imports)}", np.empty(0, np.float32))
+            source = ImportSource([], build_index([frame]), lambda: asyncio.sleep(0, True))
+            imports.append(asyncio.create_task(importer.import_labels([(frame, 0)], [], source)))
+            await asyncio.wait([imports[-1], is_paused], return_when=asyncio.FIRST_COMPLETED)
+        return {}
+
+    monkeypatch.setattr(frame_registry, "asyncio", SimpleNamespace(sleep=wait_for_upload))
+    result = await site.pools[0].ingest([create_batch(0, 200)], import_before_commit)
+    is_uploaded.set()
+    assert result.accepted_count == 200
+    assert set(await asyncio.gather(*imports)) == {1}

@@ -51,6 +51,7 @@ from fedlabel.services.worker.frame_registry import (
     VERSION_KEY,
     delete_part_chunks,
     format_part_key,
+    pause_for_uploads,
     write_part_chunks,
 )
 from fedlabel.storage.pool.frame_index import FrameIndex
@@ -163,6 +164,7 @@ class LabelImporter:
         if not (assignment_ids or (source and len(source.new_index.units))):
             return 0
         async with self._local_lock:
+            await pause_for_uploads(self._store)
             lock = await self._acquire_lock(import_id, assignment_ids)
             heartbeats = asyncio.create_task(
                 run_periodically("an import's heartbeat", self._send_heartbeat, _HEARTBEAT_SECONDS)

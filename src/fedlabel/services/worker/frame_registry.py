@@ -3,6 +3,8 @@
 A frame stays in the unit in which the site first received it. Only hashes are stored.
 """
 
+import asyncio
+
 import numpy as np
 
 from fedlabel.core import codec
@@ -14,6 +16,9 @@ PENDING_INDEX_KEY = "frame_registry/pending"
 """The part of the open import. Its commit moves it to `format_part_key`."""
 VERSION_KEY = "frame_registry/version"
 """Its revision changes with each part. An upload's commit compares it."""
+_PAUSE_KEY = "frame_registry/pause_request"
+"""An upload sets it if imports keep preempting its commit. Safety does not depend on it."""
+_PAUSE_SECONDS = 0.5
 _PART_PREFIX = "frame_registry/parts/"
 _CHUNK_PREFIX = "frame_registry/chunks/"
 _LINK_PREFIX = "frame_registry/links/"
@@ -30,6 +35,17 @@ def format_part_key(name: str) -> str:
 async def read_index_revision(store: Store) -> int:
     item = await store.get(VERSION_KEY)
     return item.revision if item else ABSENT
+
+
+async def request_import_pause(store: Store) -> None:
+    await store.commit({}, {_PAUSE_KEY: b""})
+
+
+async def pause_for_uploads(store: Store) -> None:
+    """Call it before an import changes `VERSION_KEY`."""
+    if await store.get(_PAUSE_KEY):
+        await asyncio.sleep(_PAUSE_SECONDS)
+        await store.commit({}, {_PAUSE_KEY: None})
 
 
 async def write_part_chunks(store: Store, name: str, index: FrameIndex) -> bytes:

@@ -10,6 +10,7 @@ from fedlabel.services.worker.frame_registry import (
     read_frame_index,
     read_index_revision,
     read_pending_index,
+    request_import_pause,
 )
 from fedlabel.services.worker.manifest import Precondition
 from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex, merge_indexes
@@ -46,6 +47,8 @@ class IndexSnapshot:
         async def check_new_parts() -> Mapping[str, int]:
             nonlocal checked_revision
             if (revision := await read_index_revision(store)) != checked_revision:
+                if checked_revision != self.revision:
+                    await request_import_pause(store)
                 # A commit turns the pending index into a part, so this order misses none.
                 pending = await read_pending_index(store)
                 added = merge_indexes([pending, await read_frame_index(store, checked_revision)])
