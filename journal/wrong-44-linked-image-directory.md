@@ -11,3 +11,6 @@
   again. A link that is later pointed at other images with the same names repeats their ids.
 - **Test.** `test_image_behind_a_link_has_the_id_of_its_path_in_the_root` and
   `test_links_never_change_the_group_of_an_image`.
+- **Regression.** An independent tester of this fix found that a repeated shutter frame behind a link refused its label
+  file, because its directory was no longer its group's id. The import now takes that id from another image of the
+  directory (`tests/site/test_import_rows.py`).

@@ -8,3 +8,5 @@
   name may be that of the renamed normal class.
 - **Cost.** None.
 - **Test.** `test_export_may_have_a_class_that_is_newer_than_the_model`.
+- **Regression.** An independent tester of this fix found that a renamed defect class counted as a new one, with recall 0.
+  The export must now have rows of all the model's classes (`test_export_with_a_renamed_defect_class_is_refused`).

@@ -8,3 +8,6 @@
   for equal frames.
 - **Cost.** Thresholds and bounds are lower than necessary if the frames of a group differ much.
 - **Test.** `test_recall_and_its_bound_hold_for_clips`.
+- **Regression.** An independent tester of this fix found that 1,000 images in one subdirectory counted as one sample, and
+  precision fell from 1.0 to 0.23. Without `--group-by`, a directory with the whole set or a class's name is no group
+  (`test_evaluation_does_not_take_a_class_or_the_whole_set_for_a_pack`).

@@ -54,6 +54,12 @@ def test_unknown_label_that_may_mean_normal_is_refused(tmp_path, columns):
     assert "is not one of" in result.stderr
 
 
+def test_export_with_a_renamed_defect_class_is_refused(tmp_path):
+    columns = {"label": ["normal", "hot_cell"], "first_model_version": 1}
+    result = run_command(*write_inputs(tmp_path, f0=[-1, 1], **columns), expected_status=1)
+    assert "is not one of" in result.stderr
+
+
 def test_recall_and_its_bound_hold_for_clips(tmp_path):
     generator, group_ids = np.random.default_rng(0), np.repeat(np.arange(20), 50)
     features = np.float32([np.linspace(-1, 1, 2000), np.zeros(2000)]).T

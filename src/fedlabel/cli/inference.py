@@ -176,8 +176,8 @@ def _list_newer_classes(names: Sequence[str], classifier: OnnxModel) -> list[str
     known = classifier.former_names | {name: name for name in classifier.classes}
     known = {normalize_name(name): current_name for name, current_name in known.items()}
     matches = {name: known.get(normalize_name(name)) for name in names}
-    if classifier.classes[0] not in matches.values():
-        return []  # An unknown name may be the new name of the normal class.
+    if not set(classifier.classes) <= set(matches.values()):
+        return []  # An unknown name may be the new name of a class that has no row.
     return [name for name, match in matches.items() if match is None]
 
 
@@ -211,7 +211,17 @@ def _read_test_set(
         raise InvalidInputError(
             f"{frames.total.rejected_count:,} images of {file} are unreadable in {root}"
         )
-    return replace(extracted, group_ids=batch.group_ids or extracted.group_ids), labels, classes
+    has_packs = images.group_by or _has_pack_directories(files, classes)
+    group_ids = batch.group_ids or (extracted.group_ids if has_packs else None)
+    return replace(extracted, group_ids=group_ids), labels, classes
+
+
+def _has_pack_directories(files: Sequence[Path], classes: Sequence[str]) -> bool:
+    """A directory that holds the whole test set, or is named after a class, is not one pack."""
+    directories, class_names = {path.parent for path in files}, set(map(normalize_name, classes))
+    return len(directories) > 1 and class_names.isdisjoint(
+        normalize_name(path.name) for path in directories
+    )
 
 
 @click.command()

@@ -34,6 +34,12 @@ class _RowResolver:
         self._group_ids = batch.group_ids.to_pylist() if batch.group_ids else [None] * len(batch)
         self._frames_by_id = {frame.frame_id: frame for frame in lookup.frames}
         self._frames_by_unit = {frame.unit: frame for frame in lookup.frames}
+        # An image behind a link has the link's path as its id, and the target as its group.
+        self._linked_groups = {
+            posixpath.dirname(frame.frame_id): frame.group_id
+            for frame in lookup.frames
+            if frame.group_id and posixpath.isabs(frame.group_id) and "/" in frame.frame_id
+        }
         index = build_index(lookup.frames)
         self._units = dict(zip(index.fingerprints.tolist(), index.units.tolist(), strict=True))
         self._units |= lookup.indexed_units
@@ -83,7 +89,7 @@ class _RowResolver:
 
     def _find_group(self, group_id: str) -> int | None:
         """Ingestion drops a repeated frame, but another row of the file may identify its group."""
-        unit = hash_unit("", group_id) if group_id else None
+        unit = hash_unit("", self._linked_groups.get(group_id, group_id)) if group_id else None
         return unit if unit in self._frames_by_unit or unit in self._lookup.erased_units else None
 
 
