@@ -7,3 +7,5 @@
   with the header, or has `frame_id` and two other names.
 - **Cost.** A title that lists the columns as separate fields refuses the file, unless it is the last title.
 - **Test.** `test_rows_above_a_second_header_refuse_the_file`.
+- **The same mistake.** A later header with the same columns in another order was one rejected row, and the rows below it
+  were read in the first order. It now refuses the file (`test_second_header_with_another_order_refuses_the_file`).

@@ -327,3 +327,16 @@ def test_group_id_is_read_from_a_range_index():
 def test_blank_group_id_in_parquet_is_no_group():
     table = pa.table({"frame_id": [1, 2], "f0": [1, 2], "f1": [1, 2], "group_id": ["  ", "a "]})
     assert read_frames(encode_parquet(table)).group_ids.to_pylist() == [None, "a "]
+
+
+@pytest.mark.parametrize("header", ["frame_id,f1,f0", "f0,f1,frame_id", "\ufeffframe_id,f1,f0"])
+def test_second_header_with_another_order_refuses_the_file(header):
+    with pytest.raises(InvalidInputError, match="second header"):
+        read_frames(f"frame_id,f0,f1\n7,1,2\n{header}\n8,4,3\n".encode())
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-63: earlier rows prove that '.' groups thousands")
+def test_appended_decimal_points_below_grouped_numbers_refuse_the_file():
+    cells = ["1.035,19"] * 300 + ["42.503"] * 40
+    with pytest.raises(InvalidInputError):
+        read_frames(format_csv([[index, 1, text, ""] for index, text in enumerate(cells)], ";"))

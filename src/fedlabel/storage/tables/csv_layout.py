@@ -36,6 +36,7 @@ class CsvLayout(NamedTuple):
     list_columns: frozenset[str]
     sample_rows: dict[int, list[str]]
     """By line number."""
+    header: list[str]
 
     def detect_number_format(self, names: Collection[str]) -> NumberFormat:
         """Use only the columns `names`: an ignored column may hold dates or addresses."""
@@ -111,6 +112,7 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
         frozenset(numeric_indices),
         frozenset(list_columns),
         rows,
+        header,
     )
 
 

@@ -12,9 +12,10 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import MalformedRow, TableChunk, join_short_columns
 from fedlabel.storage.tables.csv_layout import CsvLayout, detect_layout
 from fedlabel.storage.tables.csv_quotes import QuoteChecker
-from fedlabel.storage.tables.numbers import check_grouping, parse_numbers
+from fedlabel.storage.tables.numbers import check_grouping, is_number, parse_numbers
 from fedlabel.storage.tables.texts import TextColumnParser, trim_texts
 
+_NAME_PADDING = " \ufeff"
 _SAMPLE_BYTES = 1 << 20
 _BLOCK_BYTES = 4 << 20
 _MAX_BLOCK_CELL_COUNT = 1 << 24
@@ -95,6 +96,7 @@ class CsvTable:
 
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
             trailing_columns, batch = batch.columns[len(names) :], batch.select(range(len(names)))
+            _check_repeated_headers(batch, layout.header)
             texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
             numbers: list[pa.Array] = []
             for joined, count in join_short_columns([texts.pop(name) for name in numeric_names]):
@@ -122,6 +124,24 @@ class CsvTable:
                 _check_next_block(lookahead, layout.field_count, quotes)
         if counter.malformed_rows or not has_chunk:
             yield convert_batch(pa.RecordBatch.from_pylist([], schema))
+
+
+def _check_repeated_headers(batch: pa.RecordBatch, header: Sequence[str]) -> None:
+    """Raise if a row has the names of `header` in another order. Column names are indexes."""
+    names = [name.strip() for name in header]
+    text_names = pa.array([name for name in names if name and not is_number(name)], pa.string())
+    for key in batch.schema.names:
+        is_name = pc.is_in(pc.utf8_trim(batch[key], _NAME_PADDING), text_names)
+        if not is_name.true_count:
+            return
+        if is_name.false_count:
+            batch = batch.filter(is_name)
+    for row in batch.to_pylist():
+        if any(cell.strip(_NAME_PADDING) != names[int(key)] for key, cell in row.items()):
+            raise InvalidInputError(
+                "a second header has the columns in another order, as in concatenated files; "
+                "save each table as a separate file"
+            )
 
 
 def _check_next_block(stream: pa.NativeFile, field_count: int, quotes: QuoteChecker) -> None:
