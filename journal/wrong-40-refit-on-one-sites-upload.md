@@ -46,3 +46,11 @@ offset in another direction gave at most 4%. So the refit ends those alarms and 
 `test_refit_after_a_merge_of_distant_populations_keeps_the_model_for_the_first`,
 `test_periodic_refit_on_one_of_two_populations_keeps_the_model_for_the_other` and
 `test_noise_of_a_fit_on_few_units_does_not_enter_the_next_fit`.
+
+## A stuck feature
+
+An independent tester of the learner found that one constant feature in a site's upload, as from a stuck sensor, changes
+neither the center nor the median scale. The refit amplified that direction, and recall at the other sites fell from 1.00
+to 0.13, as in release 0.3.0. A precise fit is now also merged if its synthetic frames have a mean squared norm above 4 in
+the new coordinates. The tester measured 1.0 for one population, and 123 here.
+`test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames` shows it.

@@ -133,3 +133,9 @@ def test_refit_after_a_merge_of_distant_populations_keeps_the_model_for_the_firs
     run.run_rounds(6, 200, pool_size=3500)
     for pool_size in (11_500, 30_000):
         assert_refit_keeps_model(run, pool_size, slice(3500))
+
+
+def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames():
+    run = create_trained_run()
+    run.features[FIRST_POOL_SIZE:, -1] = 298
+    assert_refit_keeps_model(run, POOL_SIZE)

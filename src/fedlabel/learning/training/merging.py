@@ -17,6 +17,8 @@ MIN_IMPRECISE_DISTANCE = 1.5
 """Even an imprecise fit gives its frames a norm of 1, so their center cannot be this distant."""
 MIN_SPREAD_RATIO = 2.5
 """The median feature's scales differ by less between precise fits of one population."""
+MAX_SQUARED_NORM = 4
+"""Of the earlier frames in the new whitened coordinates, on average. It is 1 for one population."""
 MAX_SCALE_RATIO = 32
 """If a scale of an imprecise fit is this much larger, its range was unresolved."""
 MAX_SHIFT_RATIO = 1e4
@@ -35,6 +37,14 @@ def invert_compression(embedding: Embedding, compressed: np.ndarray) -> np.ndarr
 
 def _create_frames(embedding: Embedding, whitened: np.ndarray) -> np.ndarray:
     return invert_compression(embedding, invert_whitening(embedding, whitened))
+
+
+def _draw_frames(embedding: Embedding, rng: np.random.RandomState, spread: float = 1) -> np.ndarray:
+    """Unlike `default_rng`, `RandomState` gives every NumPy version the same values."""
+    size = embedding.direction_count
+    return _create_frames(
+        embedding, rng.normal(0, spread, (4000 + 32 * size, size)) / math.sqrt(size)
+    )
 
 
 def _whiten_frames(embedding: Embedding, raw: np.ndarray) -> np.ndarray:
@@ -67,7 +77,10 @@ def is_merge_needed(old: Embedding, new: Embedding, is_old_precise: bool) -> boo
     ratios = _compute_scale_ratios(old, new)
     has_offset = _compute_center_distance(new, old) > MIN_CENTER_DISTANCE
     if is_old_precise:
-        return has_offset or not 1 / MIN_SPREAD_RATIO < np.median(ratios) < MIN_SPREAD_RATIO
+        has_gain = not 1 / MIN_SPREAD_RATIO < np.median(ratios) < MIN_SPREAD_RATIO
+        # Whitening amplifies a direction in which only the earlier frames vary.
+        rows = _whiten_frames(new, _draw_frames(old, np.random.RandomState(0)))
+        return has_offset or has_gain or bool(np.sum(rows**2) > MAX_SQUARED_NORM * len(rows))
     return bool(
         has_offset
         and ratios.max() < MAX_SCALE_RATIO
@@ -85,14 +98,11 @@ def merge_embeddings(old: Embedding, new: Embedding) -> Embedding:
     scales = np.where(is_distant, old.scales, scales)
     projection = new.projection * np.where(is_distant, 1, scales / widths)[:, None]
     merged = replace(new, centers=centers, scales=scales, projection=projection)
-    # Unlike `default_rng`, `RandomState` gives every NumPy version the same values.
     rng, parts = np.random.RandomState(0), []
     # A much wider new population would map all earlier frames to about one point.
     new_spread = min(MIN_SPREAD_RATIO * float(np.median(_compute_scale_ratios(old, new))), 1)
     for embedding, spread in ((old, 1), (new, new_spread)):
-        size = embedding.direction_count
-        whitened = rng.normal(0, spread, (4000 + 32 * size, size)) / math.sqrt(size)
-        parts.append(_whiten_frames(merged, _create_frames(embedding, whitened)))
+        parts.append(_whiten_frames(merged, _draw_frames(embedding, rng, spread)))
     rows = np.vstack(parts)
     variances, axes = np.linalg.eigh(np.atleast_2d(np.cov(rows.T)))
     transform = (axes / np.sqrt(np.maximum(variances, 1e-9) * new.direction_count)) @ axes.T
