@@ -54,3 +54,13 @@ neither the center nor the median scale. The refit amplified that direction, and
 to 0.13, as in release 0.3.0. A precise fit is now also merged if its synthetic frames have a mean squared norm above 4 in
 the new coordinates. The tester measured 1.0 for one population, and 123 here.
 `test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames` shows it.
+
+## Open: a smaller gain at every site
+
+The same tester found a cost of merging other gains. After all sites changed to a gain of 0.01, recall on the new frames
+stayed at 0 despite 1,000 labels, where 0.3.0 reached 0.99. The new frames are nearly one point of the merged embedding.
+The opened sums cannot tell this from one site with wrong units, which ruined the model for all others, so the merge stays.
+`test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain` is the expected failure.
+
+Final AP in sittings, as mean and standard error, in 0.3.0 and after these changes: `manifold` 0.458 ± 0.003 and
+0.464 ± 0.006 (8 seeds), `heating` 0.818 ± 0.011 and 0.798 ± 0.014 (16 seeds).

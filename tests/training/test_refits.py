@@ -139,3 +139,17 @@ def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_fra
     run = create_trained_run()
     run.features[FIRST_POOL_SIZE:, -1] = 298
     assert_refit_keeps_model(run, POOL_SIZE)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-40: a much narrower population is one point of a merged embedding",
+)
+def test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain():
+    run = create_trained_run()
+    run.features[FIRST_POOL_SIZE:] *= 0.01
+    run.run_rounds(28, 10, pool_size=POOL_SIZE)
+    run.save_labels(np.arange(POOL_SIZE - 1000, POOL_SIZE))
+    run.run_rounds(4, 10, pool_size=POOL_SIZE)
+    assert_rows_are_classified(run, slice(FIRST_POOL_SIZE, POOL_SIZE))

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.state import PublicState
-from fedlabel.errors import FormatError, UnavailableError
+from fedlabel.errors import FormatError, InvalidInputError, UnavailableError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
 from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, WriteHistory
 from fedlabel.operations.migration.stores import migrate_site_store
@@ -50,6 +50,18 @@ _NO_POOL = Manifest("", ())
 
 async def _count_entries(store: Store) -> int:
     return (await open_site_log(store).refresh()).public.next_index
+
+
+async def _check_same_federation(backup: Store, current: Store) -> None:
+    federations = [
+        (await open_site_log(store).refresh()).public.federation for store in (backup, current)
+    ]
+    keys = [{member.masking_key for member in item.members} for item in federations if item]
+    if len(keys) == len(federations) and not set.intersection(*keys):
+        raise InvalidInputError(
+            "the backup belongs to another federation than this site's store: they share no pool "
+            "and no masking key. If the backup is the right one, erase the store's disks first"
+        )
 
 
 def _replace_answer(old: Assignment, new: Assignment, accounts: LabelAccounts) -> Assignment:
@@ -134,6 +146,8 @@ class StagedRestore:
             item = await self.other.get(MANIFEST_KEY)
             current = codec.decode(item.value, Manifest) if item else _NO_POOL
             is_related = backup.pool_id in (current.pool_id, *current.obsolete_pool_ids)
+            if not is_related:
+                await _check_same_federation(self.staging, self.other)
             min_entry_count = await _count_entries(self.staging)
             if is_related and await _count_entries(self.other) >= min_entry_count:
                 self.staging, self.other, self.keeps_current = self.other, self.staging, True

@@ -335,7 +335,9 @@ class Participant:
             if verdict == "unsigned":
                 return "restored" if state.restore else "behind"
             is_attested = verdict == "attested"
-            if is_attested and not (has_joined or is_upgrading or has_lost_steps(state, request)):
+            if is_attested and not (
+                has_joined or is_upgrading or has_lost_steps(self.name, state, request)
+            ):
                 return None
         elif not is_upgrading:
             return None

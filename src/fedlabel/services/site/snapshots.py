@@ -12,9 +12,13 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 
-def has_lost_steps(state: SiteState, request: SyncRequest) -> bool:
+def has_lost_steps(site_name: str, state: SiteState, request: SyncRequest) -> bool:
     """Return whether a restored site may have answered a step that its log lacks."""
     assert request.snapshot is not None
+    public = request.snapshot.state
+    members = public.federation.site_names if public.federation else ()
+    if not (state.has_entries or site_name in members or site_name in public.departure_indexes):
+        return False  # It has never been in a round.
     next_index, entries = state.public.next_index, [item.entry for item in request.proposals]
     ends = [
         item for item in entries if item.index >= next_index and not isinstance(item.action, Step)
@@ -33,7 +37,7 @@ async def prepare_installation(
         if await models.get_latest_version() != public.lineage.version:
             await models.save_version(public.published_lineage, export_classifier(public))
         await publish_labels(store, ledger.labels, version + 1)
-    if has_lost_steps(state, request) or not is_attested:
+    if has_lost_steps(site_name, state, request) or not is_attested:
         ledger = await recover_ledger(
             store, site_name, state, public, request.proposals, is_attested
         )

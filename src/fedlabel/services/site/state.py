@@ -45,8 +45,16 @@ class SiteState(msgspec.Struct, frozen=True):
         return self.restore.sequence if self.restore else None
 
     @property
+    def has_entries(self) -> bool:
+        """Whether the log, or the ledger replica of a restore, has got past any entry."""
+        replica = self.restore.replica if self.restore else None
+        return bool(self.public.next_index or (replica and replica.position[0]))
+
+    @property
     def replica_digest(self) -> bytes:
         """Until a restored site rejoins: the `state_digest` of its workers' ledger replica."""
+        if self.restore and not self.has_entries:  # No replica exists before the first round.
+            return self.public.digest
         return self.restore.replica.state_digest if self.restore and self.restore.replica else b""
 
 

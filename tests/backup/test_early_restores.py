@@ -1,0 +1,90 @@
+"""Restores at a site that is in no round, and restores of another federation's backup."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedlabel.errors import ConflictError, InvalidInputError
+from fedlabel.operations.backup.store import StagedRestore
+from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.worker.manifest import Manifest
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.tools.simulation.in_process import InProcessSite
+from tests.support.charges import run_round
+from tests.support.protocol import (
+    FEATURE_COUNT,
+    create_alliance,
+    create_member,
+    label_queue,
+    upload_frames,
+)
+from tests.support.restores import create_backup, restore_backup, start_alliance
+
+
+async def test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels():
+    alliance = create_alliance()
+    for _ in range(2):
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    alliance.federation = replace(alliance.federation, members=tuple(map(create_member, "abcd")))
+    site = alliance.sites["d"] = InProcessSite("d", alliance)
+    upload_frames(site, 3000, seed=9)
+    await site.queue.import_labels([(Frame(1, "1", np.ones(FEATURE_COUNT, np.float32)), 1)])
+    await restore_backup(site, await create_backup(site), is_store_lost=False)
+    assert (await alliance.run_next_round()).model_version == 3
+    (label,), _ = await site.queue.list_labels()
+    assert label.first_model_version == 3
+    assert site.participant.log.state.ledger.retired_sequence == 0
+    assert await label_queue(site)
+
+
+async def test_first_round_picks_after_all_sites_were_restored():
+    alliance = create_alliance()
+    for site in alliance.sites.values():
+        await restore_backup(site, await create_backup(site), is_store_lost=False)
+    async with asyncio.timeout(60):
+        assert (await alliance.run_next_round()).model_version == 1
+    assert all((await alliance.finish_queues()).values())
+
+
+@pytest.mark.parametrize(
+    "is_store_lost",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, reason="LOSS-37: an empty store has no keys to compare"
+            ),
+        ),
+    ],
+)
+async def test_backup_of_another_federation_is_refused(is_store_lost):
+    backups = []
+    for names in "xyz", "abc":
+        alliance = create_alliance(tuple(map(create_member, names)), frame_count=0)
+        await alliance.run_next_round()
+        backups.append(await create_backup(alliance.sites[names[0]]))
+    restore = StagedRestore(backups[0], [] if is_store_lost else backups[1])
+    with pytest.raises(InvalidInputError, match="another federation"):
+        await restore.select_newer_copy(Manifest("0123", ()), {})
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-68: the suspension is read from the backup")
+async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup():
+    alliance, observer, site, (label, *_) = await start_alliance(
+        members=tuple(map(create_member, "abcd"))
+    )
+    backup = await create_backup(site)
+    alliance.federation = replace(alliance.federation, suspended_sites=("a",))
+    for _ in range(3):
+        await alliance.finish_queues(["b", "c", "d"])
+        await run_round(alliance)
+    await restore_backup(site, backup, replica=observer.replicas["a"])
+    await alliance.driver.check_site("a")
+    with pytest.raises(ConflictError):
+        await correct_label(
+            site.store, Correction(label.assignment_id, 1 - label.label, "operator", 0)
+        )
