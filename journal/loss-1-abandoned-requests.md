@@ -23,7 +23,7 @@ if a label that it would change is written before its commit, and loses the work
 **Imports.** At first, an import's revision was compared only until it had its lock, so it still applied over a
 correction that was acknowledged before it staged that record. The answers that it would overwrite are now
 compared at its commit too, and it is rolled back on a conflict. Without a revision header, they are compared with
-the revision at which the request arrived. Other rows cannot undo a write, so they no longer cause a resend.
+the revision at which the request arrived. Leaving out the other rows caused LOSS-35.
 
 **Limits.** A plain request whose closure is hidden, and that is delayed before the server reads it, looks like a
 new one. A running import still corrects an expert's first answer to one of its picks, which stays in the history.

@@ -16,6 +16,7 @@ changed nothing, which a delayed import would then undo.
 
 **Cost.** One empty store key for each corrected label. An import lists them if the scope has changed.
 
-**Limit.** If the file changes a stored answer, a correction of that answer or any other import still causes a resend.
+**Limit.** A correction of one of the file's own frames still causes a resend. So does any other import, if the
+file changes a stored answer.
 
 **Test.** `tests/web/test_write_order.py::test_an_open_import_is_refused_only_after_a_write_to_its_own_frames`

@@ -91,7 +91,7 @@ class _PickLabel(NamedTuple):
 
 
 class StaleLookupError(UnavailableError):
-    """An upload or another import has added frames of the file since its rows were resolved."""
+    """Frames of the file were added, or their answers changed, since its rows were resolved."""
 
 
 class ImportSource(NamedTuple):
@@ -101,6 +101,8 @@ class ImportSource(NamedTuple):
     """Of the normal rows."""
     new_index: FrameIndex
     is_current: Callable[[], Awaitable[bool]]
+    duplicate_rows: Mapping[str, tuple[Frame, int]] = {}
+    """By assignment id, the rows that agreed with a stored answer when they were resolved."""
 
 
 def is_contradicted(
@@ -161,7 +163,9 @@ class LabelImporter:
             return new
 
         assignment_ids = sorted(rows.keys() | corrections_by_id.keys())
-        if not (assignment_ids or (source and len(source.new_index.units))):
+        if not (
+            assignment_ids or (source and (len(source.new_index.units) or source.duplicate_rows))
+        ):
             return 0
         async with self._local_lock:
             await pause_for_uploads(self._store)
@@ -170,6 +174,8 @@ class LabelImporter:
                 run_periodically("an import's heartbeat", self._send_heartbeat, _HEARTBEAT_SECONDS)
             )
             try:
+                if source:
+                    await self._check_duplicates(source)
                 writes = await self._stage_index(import_id, lock, source) if source else {}
                 await update_assignments(self._store, assignment_ids, stage_record, lock)
                 for pick_id, pick in picks.items():
@@ -237,6 +243,13 @@ class LabelImporter:
     async def _write_fenced(self, lock: Item, writes: Mapping[str, bytes | None]) -> None:
         if not await self._store.commit({_LOCK_KEY: lock.revision}, writes):
             raise UnavailableError(_STALL_MESSAGE)
+
+    async def _check_duplicates(self, source: ImportSource) -> None:
+        """Call this under the lock, because its previous holder may have replaced these answers."""
+        for stored in await read_assignments(self._store, list(source.duplicate_rows)):
+            frame, label = source.duplicate_rows[stored.assignment_id]
+            if is_contradicted(stored, label, source.frame_ids, frame):
+                raise StaleLookupError("answers of the file changed during the import; retry it")
 
     async def _stage_index(
         self, import_id: int, lock: Item, source: ImportSource

@@ -75,12 +75,14 @@ class RequestFence:
         self._scope_writes[_SCOPE_PREFIX + scope] = b""
         self._scope_writes[f"{_RESOURCE_PREFIX}{scope}/{resource}"] = b""
 
-    def limit_conflicts(self, resources: Collection[str]) -> None:
-        """Make this long request fail only if one of `resources` was written since its start.
+    def limit_conflicts(self, resources: Collection[str], unchanged: Collection[str] = ()) -> None:
+        """Make this long request fail only if one of these resources was written since its start.
 
+        A write to `ALL_RESOURCES` does not count for `unchanged`, which the caller must read again.
         Every request that writes in its scope must call `include_scope`.
         """
         self._resources = {ALL_RESOURCES, *resources} if resources else set()
+        self._resources.update(unchanged)
         self.revision = self._start_revision  # Earlier checks may have covered other resources.
 
     def require_revision(self, key: str, revision: int) -> None:

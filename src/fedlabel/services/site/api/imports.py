@@ -12,6 +12,7 @@ import numpy as np
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.assignments import (
+    ANSWERED_STATES,
     UNANSWERED_STATES,
     WRITE_GUARDS,
     Assignment,
@@ -106,23 +107,26 @@ class ImportApi(SiteApi):
         vectors = {item.features.tobytes() for item in lookup.frames if item.frame_id in frame_ids}
         frame_ids |= {item.frame_id for item in known_frames if item.features.tobytes() in vectors}
         is_current = functools.partial(is_lookup_current, services.store, services.pool, lookup)
-        source = ImportSource(frame_ids, index, is_current)
         changed = [
             (item, frame, label)
             for item in stored
             for frame, label in [rows_by_id[item.assignment_id]]
             if is_contradicted(item, label, frame_ids, frame)
         ]
+        answered_ids = {item.assignment_id for item in stored if item.state in ANSWERED_STATES}
+        duplicate_ids = answered_ids - {item.assignment_id for item, _, _ in changed}
         fence = get_request_fence()
         fence.include_scope("labels", ALL_RESOURCES)
         if fence.is_repeat:
-            changed = []  # These answers are newer than the attempt that imported the file.
+            # An answer that differs is newer than the attempt that imported the file.
+            changed, duplicate_ids = [], set()
         if changed and not replace:
             raise ConflictError(_describe_conflicts(changed, classes))
-        # The other rows overwrite no answer, so they cannot undo a later write.
         overwritten = [row[0] for row in changed]
         overwritten += [item for item in stored if replace and item.state in UNANSWERED_STATES]
-        fence.limit_conflicts([item.assignment_id for item in overwritten])
+        fence.limit_conflicts([item.assignment_id for item in overwritten], duplicate_ids)
+        duplicate_rows = {key: rows_by_id[key] for key in sorted(duplicate_ids)}
+        source = ImportSource(frame_ids, index, is_current, duplicate_rows)
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         if not confirm:
