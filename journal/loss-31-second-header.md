@@ -9,3 +9,5 @@
 - **Test.** `test_rows_above_a_second_header_refuse_the_file`.
 - **The same mistake.** A later header with the same columns in another order was one rejected row, and the rows below it
   were read in the first order. It now refuses the file (`test_second_header_with_another_order_refuses_the_file`).
+- **Regression.** An independent tester found that numbers in a title matched columns named `0`, `1`, and refused the file.
+  Numbers no longer count as names (`test_numbers_in_a_title_are_not_the_names_of_numbered_columns`).

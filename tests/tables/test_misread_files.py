@@ -340,3 +340,7 @@ def test_appended_decimal_points_below_grouped_numbers_refuse_the_file():
     cells = ["1.035,19"] * 300 + ["42.503"] * 40
     with pytest.raises(InvalidInputError):
         read_frames(format_csv([[index, 1, text, ""] for index, text in enumerate(cells)], ";"))
+
+
+def test_numbers_in_a_title_are_not_the_names_of_numbered_columns():
+    assert len(read_frames(b"Camera,0,Line,1\nDate,today\nframe_id,0,1\na,1.5,2.5\n")) == 1

@@ -154,7 +154,9 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
 
 def _check_title_lines(lines: list[str], header: list[str]) -> None:
     """Raise if the `lines` above `header` include another header and a row, which would be lost."""
-    header_names = {normalize_name(field.lstrip("\ufeff")) for field in header}
+    header_names = {
+        normalize_name(field.lstrip("\ufeff")) for field in header if not is_number(field)
+    }
     indices = [index for index, line in enumerate(lines) if line.strip(f'{_DELIMITERS} "\n')]
     for index, delimiter in itertools.product(indices[:-1], _DELIMITERS):
         names = set(map(normalize_name, _split_line(lines[index], delimiter))) - {""}
