@@ -18,6 +18,7 @@ from tests.support.protocol import (
     create_alliance,
     create_member,
     label_queue,
+    list_assignments,
     upload_frames,
 )
 from tests.support.restores import create_backup, restore_backup, start_alliance
@@ -43,10 +44,22 @@ async def test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels()
 async def test_first_round_picks_after_all_sites_were_restored():
     alliance = create_alliance()
     for site in alliance.sites.values():
-        await restore_backup(site, await create_backup(site), is_store_lost=False)
+        await restore_backup(
+            site, await create_backup(site), is_store_lost=False, accepts_uploads=True
+        )
     async with asyncio.timeout(60):
         assert (await alliance.run_next_round()).model_version == 1
     assert all((await alliance.finish_queues()).values())
+
+
+async def test_pools_are_retired_if_no_site_can_tell_that_no_round_has_run():
+    alliance = create_alliance()
+    for site in alliance.sites.values():
+        await restore_backup(site, await create_backup(site))
+    upload_frames(site, 1500, seed=9)
+    async with asyncio.timeout(60):
+        assert (await alliance.run_next_round()).model_version == 1
+    assert {item.frame.frame_id[0] for item in await list_assignments(alliance)} == {"9"}
 
 
 @pytest.mark.parametrize(

@@ -14,10 +14,12 @@ async def create_backup(site):
     return [item async for item in iterate_items(site.store, "")]
 
 
-async def restore_backup(site, backup, is_store_lost=True, replica=None):
+async def restore_backup(site, backup, is_store_lost=True, replica=None, accepts_uploads=False):
     if is_store_lost:
         await delete_prefix(site.store, "")
-    await restore_store(site.store, backup, await site.pool.get_sequence(), replica)
+    await restore_store(
+        site.store, backup, await site.pool.get_sequence(), replica, accepts_uploads
+    )
     site.participant = site.create_participant()
 
 

@@ -252,9 +252,10 @@ async def restore_store(
     backup_items: Iterable[Item],
     pool_sequence: int,
     replica: LedgerReplica | None = None,
+    accepts_uploads: bool = False,
 ) -> None:
     """Restore the store of a site whose pool is not on workers, and needs no restore."""
     restore = StagedRestore(backup_items, [item async for item in iterate_items(store, "")])
     await restore.select_newer_copy(_NO_POOL, former_class_names={})
     await restore.staging.commit({}, {GENERATION_KEY: codec.encode(restore.last_generation + 1)})
-    await restore.write_store(store, pool_sequence, replica)
+    await restore.write_store(store, pool_sequence, replica, accepts_uploads)

@@ -1,5 +1,7 @@
 """Snapshot installation, for a site that joins, resumes, was restored or was upgraded."""
 
+from msgspec.structs import replace
+
 from fedlabel.core.entries import Step
 from fedlabel.core.messages import SyncRequest
 from fedlabel.core.snapshots import has_missed_last_commit
@@ -38,8 +40,11 @@ async def prepare_installation(
             await models.save_version(public.published_lineage, export_classifier(public))
         await publish_labels(store, ledger.labels, version + 1)
     if has_lost_steps(site_name, state, request) or not is_attested:
+        current = public
+        if public.federation is None and request.opening:  # The log is empty.
+            current = replace(public, federation=public.resolve_roster(request.opening)[0])
         ledger = await recover_ledger(
-            store, site_name, state, public, request.proposals, is_attested
+            store, site_name, state, current, request.proposals, is_attested
         )
     elif has_missed_last_commit(state.public, public, site_name):
         ledger = ledger.close_round(state.public, is_committed=True)

@@ -53,7 +53,8 @@ class SiteState(msgspec.Struct, frozen=True):
     @property
     def replica_digest(self) -> bytes:
         """Until a restored site rejoins: the `state_digest` of its workers' ledger replica."""
-        if self.restore and not self.has_entries:  # No replica exists before the first round.
+        # Intact workers that have no replica show that no round has run.
+        if self.restore and self.restore.accepts_uploads and not self.has_entries:
             return self.public.digest
         return self.restore.replica.state_digest if self.restore and self.restore.replica else b""
 
