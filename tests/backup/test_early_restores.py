@@ -24,7 +24,8 @@ from tests.support.protocol import (
 from tests.support.restores import create_backup, restore_backup, start_alliance
 
 
-async def test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels():
+async def prepare_join():
+    """Return an alliance at version 2, and a site with one label that joins in the next round."""
     alliance = create_alliance()
     for _ in range(2):
         await alliance.run_next_round()
@@ -33,6 +34,22 @@ async def test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels()
     site = alliance.sites["d"] = InProcessSite("d", alliance)
     upload_frames(site, 3000, seed=9)
     await site.queue.import_labels([(Frame(1, "1", np.ones(FEATURE_COUNT, np.float32)), 1)])
+    return alliance, site
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-36: the label gets version 1")
+async def test_backup_from_before_the_join_gives_its_label_the_right_version():
+    alliance, site = await prepare_join()
+    backup = await create_backup(site)
+    await alliance.run_next_round()
+    await restore_backup(site, backup)
+    await alliance.driver.check_site("d")
+    (label,), _ = await site.queue.list_labels()
+    assert label.first_model_version == 3
+
+
+async def test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels():
+    alliance, site = await prepare_join()
     await restore_backup(site, await create_backup(site), is_store_lost=False)
     assert (await alliance.run_next_round()).model_version == 3
     (label,), _ = await site.queue.list_labels()
