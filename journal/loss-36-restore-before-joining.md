@@ -8,6 +8,6 @@ version 1, which preceded the site, and it got no picks (B1b, BK6).
 **Fix.** A site has lost no steps if neither its log nor its ledger replica has an entry, and the attested state lists it
 neither as a member nor as a former one.
 
-**Open,** with an expected failure. A site that has joined, and then restores a backup from before, still gives those labels version 1.
+**Open,** with an expected failure. A site that has joined, and then restores a backup from before, loses those labels' first version.
 
 **Test.** `test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels` failed without the fix.

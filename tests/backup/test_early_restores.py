@@ -37,7 +37,7 @@ async def prepare_join():
     return alliance, site
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-36: the label gets version 1")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-36: its first version is lost")
 async def test_backup_from_before_the_join_gives_its_label_the_right_version():
     alliance, site = await prepare_join()
     backup = await create_backup(site)
