@@ -6,7 +6,8 @@ behind, and a success needs no further space. See journal/atomic-imports.md.
 
 Open picks are the exception: they leave the queue only after the commit. The barrier may observe
 the queue at any time, so a rollback could not return them to it. If the importer fails after the
-commit, recovery labels them.
+commit, recovery labels them. A pick that is released during the import replaces the uncommitted
+record of its unit, and the import stages its rows again.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from fedlabel.core import codec
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
+    ASSIGNMENT_PREFIX,
     CLAIM_PREFIX,
     IMPORT_COMMIT_PREFIX,
     QUEUE_PREFIX,
@@ -32,9 +34,12 @@ from fedlabel.services.site.assignments import (
     LabelingCounts,
     check_guards,
     count_states,
+    create_assignments,
+    create_writes,
     format_assignment_id,
     format_import_key,
     read_assignments,
+    resolve_imports,
     revert_import,
     update_assignments,
 )
@@ -65,7 +70,12 @@ _UNITS_KEY = "labeling/open_import/units"
 _PICK_PREFIX = "labeling/open_import/picks/"
 """By import, the `_PickLabel` of each open pick, until it is applied after the commit."""
 _HEARTBEAT_KEY = "labeling/open_import/heartbeat"
-_RELEASE_WRITES: Mapping[str, bytes | None] = dict.fromkeys([_LOCK_KEY, _UNITS_KEY, _HEARTBEAT_KEY])
+_PREEMPTION_KEY = "labeling/open_import/preemption"
+"""Its revision changes whenever picks replace uncommitted records."""
+_PREEMPTION_BATCH_SIZE = 16
+_RELEASE_WRITES: Mapping[str, bytes | None] = dict.fromkeys(
+    [_LOCK_KEY, _UNITS_KEY, _HEARTBEAT_KEY, _PREEMPTION_KEY]
+)
 _INDEX_RELEASE_WRITES = {PENDING_INDEX_KEY: None, VERSION_KEY: b""}
 _STALL_MESSAGE = "the import stalled and was rolled back; retry it"
 _HEARTBEAT_SECONDS = 0.5
@@ -81,6 +91,8 @@ class _OpenImport(msgspec.Struct, frozen=True):
     """From before the import. Counting keys would include its uncommitted records."""
     defers_picks: bool = False
     """False if an earlier release, which removed picks before the commit, opened the import."""
+    detects_preemption: bool = False
+    """False if an earlier release, whose commit ignores `_PREEMPTION_KEY`, opened the import."""
 
 
 class _PickLabel(NamedTuple):
@@ -119,6 +131,34 @@ def is_contradicted(
         return label > 0 or stored.state == "unlabelable" or is_called_normal
     is_other_frame = frame is not None and not np.array_equal(frame.features, stored.frame.features)
     return label > 0 and is_called_normal and is_other_frame
+
+
+async def create_pick_assignments(store: Store, picks: Sequence[Assignment]) -> None:
+    """Store those of `picks` whose unit has no record, or only that of an uncommitted import."""
+    while await create_assignments(store, picks) < len(picks):
+        stored = await read_assignments(store, [pick.assignment_id for pick in picks])
+        stored_ids = {item.assignment_id for item in stored}
+        picks = [pick for pick in picks if pick.assignment_id not in stored_ids]
+        for start in range(0, len(picks), _PREEMPTION_BATCH_SIZE):
+            await _preempt_records(store, picks[start : start + _PREEMPTION_BATCH_SIZE])
+
+
+async def _preempt_records(store: Store, picks: Sequence[Assignment]) -> None:
+    """Try once to replace the uncommitted records of `picks`."""
+    keys = [ASSIGNMENT_PREFIX + pick.assignment_id for pick in picks]
+    lock, *items = await store.get_many([_LOCK_KEY, *keys])
+    expected = {item.key: item.revision for item in items if item}
+    records = [codec.decode(item.value, Assignment) for item in items if item]
+    committed_ids = {record.assignment_id for record in await resolve_imports(store, records)}
+    picks_by_id = {pick.assignment_id: pick for pick in picks}
+    writes: dict[str, bytes | None] = {_PREEMPTION_KEY: b""}
+    for record in records:
+        if record.import_id and record.assignment_id not in committed_ids:
+            expected[format_import_key(record.import_id)] = ABSENT
+            writes |= create_writes(record, picks_by_id[record.assignment_id])
+    if lock and not codec.decode(lock.value, _OpenImport).detects_preemption:
+        expected[_LOCK_KEY], writes[_LOCK_KEY] = lock.revision, lock.value  # Fences the importer.
+    await store.commit(expected, writes)
 
 
 class LabelImporter:
@@ -177,12 +217,17 @@ class LabelImporter:
                 if source:
                     await self._check_duplicates(source)
                 writes = await self._stage_index(import_id, lock, source) if source else {}
-                await update_assignments(self._store, assignment_ids, stage_record, lock)
-                for pick_id, pick in picks.items():
-                    key = f"{_PICK_PREFIX}{import_id}/{pick_id}"
-                    await self._write_fenced(lock, {key: codec.encode(pick)})
-                writes |= {PICK_IMPORT_KEY: b""} if picks else _RELEASE_WRITES
-                await self._commit_import(import_id, lock, writes)
+                is_committed = False
+                while not is_committed:
+                    preemption = await self._store.get(_PREEMPTION_KEY)
+                    await update_assignments(self._store, assignment_ids, stage_record, lock)
+                    for pick_id, pick in picks.items():
+                        key = f"{_PICK_PREFIX}{import_id}/{pick_id}"
+                        await self._write_fenced(lock, {key: codec.encode(pick)})
+                    final_writes = {PICK_IMPORT_KEY: b""} if picks else _RELEASE_WRITES
+                    is_committed = await self._commit_import(
+                        import_id, lock, preemption, {**writes, **final_writes}
+                    )
                 if picks:
                     await self._complete_import(import_id, lock)
             except (ConflictError, StaleLookupError, StaleRevisionError, OvertakenRequestError):
@@ -232,7 +277,7 @@ class LabelImporter:
         units = np.array([int(assignment_id, 16) for assignment_id in assignment_ids], np.uint64)
         while True:
             await self.wait_until_idle()
-            value = codec.encode(_OpenImport(import_id, await self.get_counts(), True))
+            value = codec.encode(_OpenImport(import_id, await self.get_counts(), True, True))
             writes = {_LOCK_KEY: value, _UNITS_KEY: codec.encode(units)}
             if revision := await self._store.commit({_LOCK_KEY: ABSENT}, writes):
                 return Item(_LOCK_KEY, value, revision)
@@ -284,9 +329,15 @@ class LabelImporter:
             ) from error
 
     async def _commit_import(
-        self, import_id: int, lock: Item, writes: Mapping[str, bytes | None]
-    ) -> None:
+        self,
+        import_id: int,
+        lock: Item,
+        preemption: Item | None,
+        writes: Mapping[str, bytes | None],
+    ) -> bool:
+        """Return False, without a commit, if picks have replaced records since `preemption`."""
         expected = {_LOCK_KEY: lock.revision, **WRITE_GUARDS}
+        expected[_PREEMPTION_KEY] = preemption.revision if preemption else ABSENT
         key = format_import_key(import_id)
         try:
             is_committed = bool(await self._store.commit(expected, {key: b"", **writes}))
@@ -296,7 +347,10 @@ class LabelImporter:
                 raise
         if not is_committed:
             check_guards(*await self._store.get_many([*WRITE_GUARDS]))
-            raise UnavailableError(_STALL_MESSAGE)
+            new_lock, new_preemption = await self._store.get_many([_LOCK_KEY, _PREEMPTION_KEY])
+            if new_lock != lock or new_preemption == preemption:
+                raise UnavailableError(_STALL_MESSAGE)
+        return is_committed
 
     async def _recover_import(self, stale_lock: Item) -> None:
         """Complete the import if it has committed, and otherwise roll it back."""

@@ -13,10 +13,10 @@ from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import (
     Assignment,
     AssignmentState,
-    create_assignments,
     format_assignment_id,
     mark_labels_published,
 )
+from fedlabel.services.site.imports import create_pick_assignments
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
@@ -43,7 +43,7 @@ async def write_round_outputs(
                 Assignment(format_assignment_id(frame.unit), frame, initial, round_index, day)
                 for frame in state.picks
             ]
-            await create_assignments(store, assignments)
+            await create_pick_assignments(store, assignments)
 
     async def publish_version() -> None:
         if (version := committed.lineage.version) > state.public.lineage.version:
