@@ -12,4 +12,6 @@ are retired, as after any restore of all sites that nothing attests (LOSS-15), a
 rounds and restored backups from before the first: 97 of 166 picks went to an expert twice.
 `test_pools_are_retired_if_no_site_can_tell_that_no_round_has_run` failed with that fix.
 
+**Cost.** Without `--workers-intact`, the frames that were uploaded before the restore are never picked.
+
 **Test.** `test_first_round_picks_after_all_sites_were_restored` failed without the fix.

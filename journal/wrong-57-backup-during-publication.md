@@ -8,4 +8,6 @@ interval holds them as unpublished, so the restore assigned them to the next ver
 
 **Fix.** A restore first completes that publication in both copies, in memory.
 
+**Cost.** One more pass over those labels, in memory, during a restore.
+
 **Test.** `tests/backup/test_rejoin.py::test_backup_during_a_deferred_publication_keeps_the_first_version`

@@ -2,7 +2,8 @@
 
 import csv
 import io
-from datetime import datetime
+from datetime import UTC, datetime
+from unittest import mock
 
 import numpy as np
 import pandas as pd
@@ -16,7 +17,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.images.decoding import read_pixels
 from fedlabel.storage.tables import csv_reader
 from fedlabel.storage.tables.frames import concatenate_batches, read_frame_batches
-from fedlabel.storage.tables.labeled import read_table
+from fedlabel.storage.tables.labeled import read_labeled_frames, read_table
 from fedlabel.storage.tables.texts import ID_COLUMNS
 
 
@@ -211,8 +212,10 @@ def test_stack_in_one_tiff_directory_is_refused(tmp_path, data_type):
 
 def read_capture_dates(cells):
     rows = [[index, 1, 2, cell] for index, cell in enumerate(cells)]
-    times = read_frames(format_csv(rows, extra_column="captured_at")).captured_at
-    return np.datetime_as_string(times.astype("datetime64[s]"), "D").tolist()
+    with mock.patch("fedlabel.storage.tables.times.datetime") as clock:
+        clock.now.return_value = datetime(2027, 3, 29, tzinfo=UTC)
+        seconds = read_frames(format_csv(rows, extra_column="captured_at")).captured_at
+    return np.datetime_as_string(seconds.astype("datetime64[s]"), "D").tolist()
 
 
 @pytest.mark.parametrize("cell", ["27-03-14", "27-03-25 18:30", "14-03-27", "27/03/14 18:30:00"])
@@ -226,6 +229,28 @@ def test_date_that_may_start_with_a_two_digit_year_is_refused(cell):
 )
 def test_conventional_date_ends_with_its_year(cell):
     assert read_capture_dates([cell]) == ["2027-03-28"]
+
+
+def test_dates_of_the_current_year_end_with_it():
+    days = np.arange("2027-01-01", "2027-03-30", dtype="datetime64[D]").tolist()
+    assert read_capture_dates([f"{day:%d.%m.%y}" for day in days]) == list(map(str, days))
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "27/03/25",
+        "27.03.28 18:30",
+        "26/12/31",
+        pytest.param(
+            "25/03/26",
+            marks=pytest.mark.xfail(strict=True, reason="WRONG-53: 2026 is the more recent year"),
+        ),
+    ],
+)
+def test_date_that_starts_with_a_recent_year_is_refused(cell):
+    with pytest.raises(InvalidInputError, match="the day or the year may come first"):
+        read_capture_dates([cell])
 
 
 @pytest.mark.parametrize(
@@ -335,11 +360,49 @@ def test_second_header_with_another_order_refuses_the_file(header):
         read_frames(f"frame_id,f0,f1\n7,1,2\n{header}\n8,4,3\n".encode())
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-63: earlier rows prove that '.' groups thousands")
-def test_appended_decimal_points_below_grouped_numbers_refuse_the_file():
-    cells = ["1.035,19"] * 300 + ["42.503"] * 40
-    with pytest.raises(InvalidInputError):
-        read_frames(format_csv([[index, 1, text, ""] for index, text in enumerate(cells)], ";"))
+@pytest.mark.parametrize("cell", ["1", "2.048", "7.412,5"])
+def test_appended_decimal_points_below_grouped_numbers_refuse_the_file(cell):
+    rows = [[index, cell, "1.035,19", ""] for index in range(300)]
+    grouped_rows = [["a", "0,5", "42.503", ""], ["b", "2.048", "0,5", ""]]
+    batch = read_frames(format_csv(rows + grouped_rows, ";"))
+    assert batch.features[-2:].tolist() == [[0.5, 42503], [2048, 0.5]]
+    with pytest.raises(InvalidInputError, match=r"'42\.503' is ambiguous"):
+        read_frames(format_csv([*rows, ["a", "42.503", "42.503", ""]], ";"))
+
+
+def test_grouped_integers_need_no_decimal_mark_in_their_row():
+    rows = [[index, "2.048", "0,5" if index % 2 else 1, ""] for index in range(20)]
+    assert read_frames(format_csv(rows, ";")).features[:2].tolist() == [[2048, 1], [2048, 0.5]]
+
+
+@pytest.mark.parametrize("convert_case", [str.lower, str.upper])
+def test_reserved_names_need_no_separator(convert_case):
+    header = convert_case("frameId,groupId,capturedAt,imageUri,f0,f1")
+    batch = read_frames(f"{header}\na,pack,1805049000,a.png,1,2\n".encode())
+    assert (batch.group_ids.to_pylist(), batch.image_uris.to_pylist()) == (["pack"], ["a.png"])
+    assert batch.captured_at.tolist() == [1805049000]
+
+
+@pytest.mark.parametrize("marker", ["NA", "<NA>", "#N/A", "nan", "NULL", r"\N"])
+def test_missing_value_marker_is_no_label_unless_it_names_a_class(marker):
+    content = format_csv([["a", 1, 2, "hot"], ["b", 3, 4, marker]], extra_column="label")
+    batch, labels = read_labeled_frames(content, 2, ["normal", "hot"])
+    assert (batch.frame_ids.to_pylist(), labels.tolist()) == (["a"], [1])
+    assert read_labeled_frames(content, 2, [marker.lower(), "hot"])[1].tolist() == [1, 0]
+
+
+@pytest.mark.parametrize("text", ["None", "N/A"])
+def test_label_that_may_mean_no_defect_is_not_skipped(text):
+    content = format_csv([["a", 1, 2, "hot"], ["b", 3, 4, text]], extra_column="label")
+    with pytest.raises(InvalidInputError, match=f"label '{text}' is not one of"):
+        read_labeled_frames(content, 2, ["normal", "hot"])
+
+
+def test_ignored_cell_may_be_as_long_as_a_row():
+    rows = [[index, 1, 2, "x" * 300_000] for index in range(5)]
+    assert read_frames(format_csv(rows)).features.tolist() == [[1, 2]] * 5
+    content = f"frame_id,thumbnail,f0,f1\na,{'x' * 3_000_000},1,2\n".encode()
+    assert read_frames(content).features.tolist() == [[1, 2]]
 
 
 def test_numbers_in_a_title_are_not_the_names_of_numbered_columns():

@@ -192,6 +192,7 @@ def _read_test_set(
         require_ids=has_images,
         require_features=not has_images,
         rule=FeatureOrder(classifier.feature_names).create_rule(accepts_new_names=not has_images),
+        class_names=[*classifier.classes, *classifier.former_names],
     )
     newer_classes = _list_newer_classes(texts.unique().to_pylist(), classifier) if is_export else []
     classes = classifier.classes + newer_classes

@@ -62,7 +62,9 @@ def set_test_file(client: Client, file: Path, images: ImageOptions | None) -> No
 
 
 def _extract_test_file(file: Path, images: ImageOptions, session: JsonObject) -> bytes:
-    rows, labels = read_table(file, require_ids=True, require_features=False)
+    rows, labels = read_table(
+        file, require_ids=True, require_features=False, class_names=session["classes"]
+    )
     root = images.image_root or file.parent
     paths = [root / frame_id for frame_id in rows.frame_ids.to_pylist()]
     batches = list(images.create_site_reader([root], session).read_all(paths))

@@ -13,6 +13,7 @@ import pyarrow as pa
 from fedlabel.errors import InvalidInputError
 
 OPTIONAL_COLUMNS = ("group_id", "captured_at", "image_uri")
+_RESERVED_NAMES = {name.replace("_", ""): name for name in ("frame_id", *OPTIONAL_COLUMNS)}
 # The row index that pandas or R adds, after `normalize_name`.
 _INDEX_COLUMN = re.compile(r"|index_level_\d+|unnamed:_\d+")
 _LABEL_STUDIO_COLUMNS = {"image": "frame_id", "choice": "label"}
@@ -70,9 +71,10 @@ def join_short_columns(columns: Sequence[pa.Array]) -> Iterator[tuple[pa.Array, 
 
 
 def normalize_name(name: str) -> str:
-    """Convert a header such as `Frame ID` or `frameId` to `frame_id`."""
+    """Convert a header such as `Frame ID`, `frameId` or `FRAMEID` to `frame_id`."""
     name = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", unicodedata.normalize("NFC", name))
-    return re.sub(r"[\s_-]+", "_", name).strip("_").lower()
+    name = re.sub(r"[\s_-]+", "_", name).strip("_").lower()
+    return _RESERVED_NAMES.get(name, name)
 
 
 def select_columns(names: Sequence[str]) -> dict[str, int]:

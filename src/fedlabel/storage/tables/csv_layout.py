@@ -11,10 +11,11 @@ from typing import NamedTuple
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import OPTIONAL_COLUMNS, normalize_name, select_columns
 from fedlabel.storage.tables.numbers import (
+    Notation,
     NumberFormat,
     check_decimal_mark,
+    detect_notation,
     detect_number_format,
-    has_ungrouped_decimals,
     is_number,
 )
 
@@ -48,13 +49,11 @@ class CsvLayout(NamedTuple):
             check_decimal_mark(name, column, number_format)
         return number_format
 
-    def find_ungrouped_columns(self, names: Collection[str], mark: str) -> set[str]:
-        """Return the `names` whose sample has the decimal `mark` and no thousands separator."""
+    def detect_notations(self, names: Collection[str], mark: str) -> dict[str, Notation]:
         rows = self.sample_rows.values()
         return {
-            name
+            name: detect_notation((row[self.column_indices[name]] for row in rows), mark)
             for name in names
-            if has_ungrouped_decimals((row[self.column_indices[name]] for row in rows), mark)
         }
 
     def check_extra_fields(self, names: Collection[str], numeric_names: Collection[str]) -> None:

@@ -1,6 +1,7 @@
 """Streaming of a CSV file in blocks of bounded decoded size."""
 
 import codecs
+import csv
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
@@ -67,7 +68,11 @@ class CsvTable:
     ) -> None:
         self._open_stream = open_stream
         with open_stream() as stream:
-            sample = codecs.getincrementaldecoder("utf-8-sig")().decode(stream.read(_SAMPLE_BYTES))
+            data = stream.read(_SAMPLE_BYTES)
+            if max(map(data.rfind, b"\r\n")) < _SAMPLE_BYTES // 2:  # No row may be complete.
+                data += stream.read(_BLOCK_BYTES)
+        sample = codecs.getincrementaldecoder("utf-8-sig")().decode(data)
+        csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
         self._layout = layout = detect_layout(sample, text_columns)
         self.column_types = (
             dict.fromkeys(layout.column_indices, pa.string())
@@ -87,7 +92,7 @@ class CsvTable:
         layout.check_extra_fields(names, numeric_names)
         number_format = layout.detect_number_format(numeric_names)
         mark = number_format.decimal_mark
-        ungrouped_names = layout.find_ungrouped_columns(numeric_names, mark)
+        notations = layout.detect_notations(numeric_names, mark)
         indices = [layout.column_indices[name] for name in names]
         indices += range(layout.header_field_count, layout.field_count)
         schema = pa.schema([(str(index), pa.string()) for index in indices])
@@ -99,10 +104,10 @@ class CsvTable:
             _check_repeated_headers(batch, layout.header)
             texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
             numbers: list[pa.Array] = []
-            for joined, count in join_short_columns([texts.pop(name) for name in numeric_names]):
-                if number_format.allows_grouping:
-                    joined_names = list(numeric_names)[len(numbers) : len(numbers) + count]
-                    check_grouping(joined, joined_names, ungrouped_names, mark)
+            parts = list(join_short_columns([texts.pop(name) for name in numeric_names]))
+            if number_format.allows_grouping:
+                check_grouping([joined for joined, _ in parts], notations, mark)
+            for joined, count in parts:
                 values = parse_numbers(joined, number_format)
                 numbers += [values.slice(index * row_count, row_count) for index in range(count)]
             columns = {name: parsers[name].parse_texts(column) for name, column in texts.items()}

@@ -1,6 +1,6 @@
 """Files with features and a label in each row. They are read whole, and must have no bad row."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 from urllib.parse import unquote
@@ -22,10 +22,17 @@ from fedlabel.storage.tables.frames import (
 )
 from fedlabel.storage.tables.numbers import is_number
 from fedlabel.storage.tables.source import TableSource, open_table
-from fedlabel.storage.tables.texts import MAX_ID_BYTES, convert_to_texts
+from fedlabel.storage.tables.texts import (
+    MAX_ID_BYTES,
+    MISSING_MARKERS,
+    clear_missing_markers,
+    convert_to_texts,
+)
 
 _LABEL_STUDIO_PREFIX = r"^(?:https?://[^?]+)?/data/local-files/\?d="
 _EXPORT_COLUMNS = {"assignment_id", "round_index", "first_model_version", "expert"}
+_AMBIGUOUS_MARKERS = ("None", "N/A")
+"""People write them to mean "no defect", so their rows are not skipped."""
 
 
 class TableLimits(NamedTuple):
@@ -54,8 +61,14 @@ def read_table(
     require_features: bool = True,
     rule: FeatureRule = DEFAULT_RULE,
     limits: TableLimits = _DEFAULT_LIMITS,
+    class_names: Iterable[str] = (),
 ) -> tuple[FrameBatch, pa.StringArray]:
-    """Return the frames that have a label, and the labels as text."""
+    """Return the frames that have a label, and the labels as text.
+
+    A text such as `NA` is no label, unless it is one of `class_names`.
+    """
+    label_names = set(map(normalize_name, [*class_names, *_AMBIGUOUS_MARKERS]))
+    markers = [text for text in MISSING_MARKERS if normalize_name(text) not in label_names]
     label_column = normalize_name(label_column)
     reserved_columns = RESERVED_COLUMNS | _EXPORT_COLUMNS | {label_column}
     batches, labels, row_count, byte_count = [], [], 0, 0
@@ -73,7 +86,7 @@ def read_table(
             raise InvalidInputError("the file has neither a 'features' column nor numeric columns")
         chunk_row_count = compute_batch_row_count(feature_count or MAX_FEATURE_COUNT)
         for chunk in reader.read_chunks(chunk_row_count, label_column):
-            chunk = _drop_unlabeled_rows(chunk, label_column)
+            chunk = _drop_unlabeled_rows(chunk, label_column, markers)
             row_count += len(chunk.row_numbers)
             decoded_count = sum(column.nbytes for column in chunk.columns.values())
             byte_count += min(decoded_count, chunk.text_byte_count or decoded_count)
@@ -98,7 +111,10 @@ def read_labeled_frames(
 
     `former_names` maps earlier names of classes to current ones. `options` are for `read_table`.
     """
-    batch, texts = read_table(source, "label", feature_count, require_ids, **options)
+    names = [*classes, *(former_names or {})]
+    batch, texts = read_table(
+        source, "label", feature_count, require_ids, class_names=names, **options
+    )
     return batch, encode_labels(texts, classes, former_names or {})
 
 
@@ -133,8 +149,11 @@ def _check_no_rejections(batch: FrameBatch) -> FrameBatch:
     return batch
 
 
-def _drop_unlabeled_rows(chunk: TableChunk, label_column: str) -> TableChunk:
+def _drop_unlabeled_rows(
+    chunk: TableChunk, label_column: str, markers: Sequence[str]
+) -> TableChunk:
     labels = convert_to_texts(chunk.get_column(label_column), label_column)
+    labels = clear_missing_markers(labels, markers)
     if pc.greater(pc.binary_length(labels), MAX_ID_BYTES).true_count:
         raise InvalidInputError(f"column {label_column!r} has a value over {MAX_ID_BYTES} bytes")
     has_label = np.asarray(labels.is_valid())

@@ -1,7 +1,7 @@
 """Numbers written as text, with a decimal point or a decimal comma."""
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +34,13 @@ class NumberFormat(NamedTuple):
     decimal_mark: str = "."
     allows_grouping: bool = False
     """True only if the file proves its decimal mark, so that the other mark separates thousands."""
+
+
+class Notation(NamedTuple):
+    """What the sample of one column proves."""
+
+    has_decimals: bool
+    has_grouping: bool
 
 
 def is_number(text: str) -> bool:
@@ -91,33 +98,38 @@ def check_decimal_mark(name: str, cells: Iterable[str], number_format: NumberFor
         )
 
 
-def has_ungrouped_decimals(cells: Iterable[str], mark: str) -> bool:
-    """Return whether `cells` have the decimal `mark`, and none proves a thousands separator."""
+def detect_notation(cells: Iterable[str], mark: str) -> Notation:
+    """Classify the sample `cells` of one column, in a file with the decimal `mark`."""
     texts = list(filter(_NUMBERS_BY_MARK[mark].fullmatch, map(str.strip, cells)))
-    return any(mark in text for text in texts) and not any(
-        _OTHER_MARK[mark] in text and not _AMBIGUOUS_NUMBER.fullmatch(text) for text in texts
+    return Notation(
+        any(mark in text for text in texts),
+        any(_OTHER_MARK[mark] in text and not _AMBIGUOUS_NUMBER.fullmatch(text) for text in texts),
     )
 
 
-def check_grouping(
-    texts: pa.Array, names: Sequence[str], ungrouped_names: Collection[str], mark: str
-) -> None:
-    """Raise if a column in `ungrouped_names` has a value such as 42.503 beside 35,19.
+def check_grouping(parts: Sequence[pa.Array], notations: Mapping[str, Notation], mark: str) -> None:
+    """Raise if a value such as 42.503, in a column with 35,19, may have another decimal mark.
 
-    `texts` is the concatenation of the columns `names`, whose decimal mark is `mark`.
+    It means 42503 only if its column proves a thousands separator and its row has the decimal
+    `mark`. The concatenation of `parts` is that of the columns of `notations`.
     """
     other_mark = _OTHER_MARK[mark]
-    if ord(other_mark) not in np.frombuffer(texts.buffers()[2] or b"", np.uint8):
+    buffers = (np.frombuffer(part.buffers()[2] or b"", np.uint8) for part in parts)
+    if not any(ord(other_mark) in buffer for buffer in buffers):
         return
-    texts = trim_texts(texts)
-    is_ambiguous = pc.match_substring_regex(texts, f"^{_AMBIGUOUS_NUMBER.pattern}$")
-    mask = np.asarray(pc.and_(is_ambiguous, pc.match_substring(texts, other_mark)))
-    is_ungrouped = np.repeat([name in ungrouped_names for name in names], len(texts) // len(names))
-    for index in np.flatnonzero(mask & is_ungrouped).tolist():
+    texts = trim_texts(pa.concat_arrays(parts))
+
+    def match_cells(pattern: str) -> np.ndarray:
+        return np.asarray(pc.match_substring_regex(texts, pattern)).reshape(len(notations), -1)
+
+    has_decimals, has_grouping = np.array(list(notations.values())).T[:, :, np.newaxis]
+    is_grouped = has_grouping & match_cells(f"[{mark}]").any(axis=0)
+    is_ambiguous = match_cells(f"^{_AMBIGUOUS_NUMBER.pattern}$") & match_cells(f"[{other_mark}]")
+    for index in np.flatnonzero(is_ambiguous & has_decimals & ~is_grouped).tolist():
         raise InvalidInputError(
             f"{texts[index].as_py()!r} is ambiguous, because other rows of column "
-            f"{names[index * len(names) // len(texts)]!r} have the decimal mark {mark!r}; use one "
-            "mark in all rows, and no thousands separators"
+            f"{list(notations)[index * len(notations) // len(texts)]!r} have the decimal mark "
+            f"{mark!r}; use one mark in all rows, and no thousands separators"
         )
 
 

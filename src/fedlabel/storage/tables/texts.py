@@ -1,5 +1,7 @@
 """Conversion of id, label and URI columns to strings."""
 
+from collections.abc import Sequence
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,7 +13,7 @@ ID_COLUMNS = ("frame_id", "group_id")
 MAX_ID_BYTES = 256
 MAX_URI_BYTES = 2048
 
-_MISSING_MARKERS = ("NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "NaT", "None", "NULL", "null", r"\N")
+MISSING_MARKERS = ("NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "NaT", "None", "NULL", "null", r"\N")
 """What R, spreadsheets, pandas and databases write for a missing value."""
 _FORMULA_START = r"'*(?:\s*[=+\-@]|[\t\r\n])"
 _DECIMAL_NUMBER = r"^-?\d+[.,]\d+$"
@@ -98,9 +100,11 @@ def _mask_quoted(ids: pa.Array) -> pa.Array:
     return pc.and_(is_enclosed, _mask_normalizable(pc.utf8_trim(ids, "'")))
 
 
-def clear_missing_markers(texts: pa.StringArray) -> pa.StringArray:
+def clear_missing_markers(
+    texts: pa.StringArray, markers: Sequence[str] = MISSING_MARKERS
+) -> pa.StringArray:
     """Replace texts such as `NA` by null."""
-    is_missing = pc.is_in(texts, pa.array(_MISSING_MARKERS))
+    is_missing = pc.is_in(texts, pa.array(markers, pa.string()))
     return pc.if_else(is_missing, None, texts) if is_missing.true_count else texts
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import re
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import dateutil.parser
 import numpy as np
@@ -125,11 +125,22 @@ def _detect_day_first(texts: pa.Array, dates: pa.Array, row_numbers: np.ndarray)
 
 
 def _may_start_with_year(date: dict[str, str]) -> bool:
-    """Hyphens are usual in both YY-MM-DD and DD-MM-YY. Other separators favor the year last."""
+    """Hyphens are usual in both YY-MM-DD and DD-MM-YY.
+
+    Other separators favor the year last, unless the year first gives the more recent past date.
+    """
     first, month, last = (int(date[name]) for name in ("first", "second", "year"))
     if first == last or not (10 <= first <= 31 and 1 <= month <= 12 and 1 <= last <= 31):
         return False
-    return date["separator"] == "-" or last < _MIN_RECENT_YEAR <= first
+    # The latest local date is one day ahead of UTC.
+    tomorrow = datetime.now(UTC) + timedelta(days=1)
+    latest_date = (tomorrow.year % 100, tomorrow.month, tomorrow.day)
+    readings = [(first, month, last), (last, month, first)]
+    is_more_recent = readings[0] == max(
+        (item for item in readings if item <= latest_date), default=None
+    )
+    is_likelier = first >= _MIN_RECENT_YEAR and (last < _MIN_RECENT_YEAR or is_more_recent)
+    return date["separator"] == "-" or is_likelier
 
 
 def _convert_timestamps(column: pa.Array, time_zone: str | None) -> np.ndarray:
