@@ -1,7 +1,16 @@
-# WRONG-68: a suspended site acknowledges corrections after a restore (open)
+# WRONG-68: a suspended site acknowledged corrections after a restore
 
-**Found by** an independent tester of the operator's tools (R5). The correction is stored, and trains once the site resumes.
+**Found by** an independent tester of the operator's tools (R5). The correction was stored, and trained only after the
+site had resumed.
 
-**Cause.** The departure key comes from the backup, and the coordinator sends nothing to a site outside the roster.
+**Cause.** The departure key came from the backup, and the coordinator sends nothing to a site outside the roster.
 
-No fix has been tried. `test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup` is the expected failure.
+**Fix.** A restore sets the key if the installed federation file suspends or omits the site. If the site's last round
+has yet to run, the site is still in the roster, and its rejoin deletes the key. A site that has already installed the
+file that resumes it accepts corrections after a restore, and they train once the others have installed it too.
+
+**Cost.** A leaving site refuses labels from the restore until its rejoin.
+
+**Tests.** In `tests/backup/test_early_restores.py`,
+`test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup` failed without the fix. The next test
+covers the leaving site.

@@ -12,11 +12,12 @@ from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessSite
-from tests.support.charges import run_round
+from tests.support.charges import RecordObserver, run_round
 from tests.support.protocol import (
     FEATURE_COUNT,
     create_alliance,
     create_member,
+    get_label_versions,
     label_queue,
     list_assignments,
     upload_frames,
@@ -102,7 +103,6 @@ async def test_backup_of_another_federation_is_refused(is_store_lost):
         await restore.select_newer_copy(Manifest("0123", ()), {})
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-68: the suspension is read from the backup")
 async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup():
     alliance, observer, site, (label, *_) = await start_alliance(
         members=tuple(map(create_member, "abcd"))
@@ -114,7 +114,28 @@ async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_bac
         await run_round(alliance)
     await restore_backup(site, backup, replica=observer.replicas["a"])
     await alliance.driver.check_site("a")
+    correction = Correction(label.assignment_id, 1 - label.label, "operator", 0)
     with pytest.raises(ConflictError):
-        await correct_label(
-            site.store, Correction(label.assignment_id, 1 - label.label, "operator", 0)
-        )
+        await correct_label(site.store, correction)
+    alliance.federation = replace(alliance.federation, suspended_sites=())
+    await run_round(alliance)
+    assert (await correct_label(site.store, correction)).label == correction.label
+
+
+@pytest.mark.parametrize("lost_round_count", [0, 1])
+async def test_site_that_is_restored_before_its_last_round_trains_a_correction(lost_round_count):
+    alliance = create_alliance(tuple(map(create_member, "abcd")))
+    observer, site = RecordObserver(alliance), alliance.sites["a"]
+    await run_round(alliance)
+    label, *_ = (await alliance.finish_queues(["a"]))["a"]
+    backup = await create_backup(site)
+    alliance.federation = replace(alliance.federation, suspended_sites=("a",))
+    for _ in range(lost_round_count):  # The other queues keep the batch open.
+        assert (await alliance.run_next_round()).model_version is None
+        assert alliance.driver.log.state.leaving_sites == ("a",)
+    await restore_backup(site, backup, replica=observer.replicas["a"])
+    await alliance.driver.check_site("a")
+    await correct_label(site.store, Correction(label.assignment_id, 1 - label.label, "operator", 0))
+    await alliance.finish_queues(["b", "c", "d"])
+    await run_round(alliance)
+    assert await get_label_versions(site, [label]) == {2}

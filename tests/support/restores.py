@@ -17,8 +17,9 @@ async def create_backup(site):
 async def restore_backup(site, backup, is_store_lost=True, replica=None, accepts_uploads=False):
     if is_store_lost:
         await delete_prefix(site.store, "")
+    membership = site.name, site.get_federation()
     await restore_store(
-        site.store, backup, await site.pool.get_sequence(), replica, accepts_uploads
+        site.store, backup, await site.pool.get_sequence(), replica, accepts_uploads, membership
     )
     site.participant = site.create_participant()
 

@@ -83,8 +83,9 @@ async def restore_site(
         with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
             await migrate_site_store(store)
         restore = StagedRestore(snapshot.items, await store.read_snapshot())
-        former_class_names = watch_federation(config)().former_class_names
-        base = await restore.select_newer_copy(snapshot.manifest, former_class_names)
+        federation = watch_federation(config)()
+        base = await restore.select_newer_copy(snapshot.manifest, federation.former_class_names)
+        await restore.mark_departure(config.site, federation)
         merge_erased_units(config, await list_erased_units(restore.other))
         replica, sources = await _read_ledger_replica(links), SegmentSources(links, storage)
         pool_id = base.pool_id

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
+from fedlabel.core.federation import Federation
 from fedlabel.core.state import PublicState
 from fedlabel.errors import FormatError, InvalidInputError, UnavailableError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
@@ -15,6 +16,7 @@ from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, Wr
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.assignments import (
     CUTOFF_KEY,
+    DEPARTURE_KEY,
     GENERATION_KEY,
     REGRESSION_KEY,
     UNPUBLISHED_PREFIX,
@@ -122,6 +124,15 @@ class StagedRestore:
         with contextlib.suppress(FormatError, UnavailableError):
             await self._create_merger().merge_records()
         return manifest
+
+    async def mark_departure(self, site_name: str | None, federation: Federation) -> None:
+        """Refuse labels if the installed `federation` suspends or omits `site_name`.
+
+        The site's last round may follow the backup. If it has yet to run, the rejoin undoes this.
+        """
+        if site_name not in federation.select_active().site_names:
+            position = codec.encode(await _count_entries(self.staging))
+            await self.staging.commit({}, {DEPARTURE_KEY: position})
 
     async def _merge_classes(self, former_class_names: Mapping[str, str]) -> None:
         public, other_public = (await open_site_log(self.staging).refresh()).public, PublicState()
@@ -253,9 +264,15 @@ async def restore_store(
     pool_sequence: int,
     replica: LedgerReplica | None = None,
     accepts_uploads: bool = False,
+    membership: tuple[str, Federation] | None = None,
 ) -> None:
-    """Restore the store of a site whose pool is not on workers, and needs no restore."""
+    """Restore the store of a site whose pool is not on workers, and needs no restore.
+
+    `membership` is the site's name and its installed federation file.
+    """
     restore = StagedRestore(backup_items, [item async for item in iterate_items(store, "")])
     await restore.select_newer_copy(_NO_POOL, former_class_names={})
+    if membership:
+        await restore.mark_departure(*membership)
     await restore.staging.commit({}, {GENERATION_KEY: codec.encode(restore.last_generation + 1)})
     await restore.write_store(store, pool_sequence, replica, accepts_uploads)

@@ -48,7 +48,11 @@ from fedlabel.services.site.reports import (
     read_status,
 )
 from fedlabel.services.site.round_outputs import write_round_outputs
-from fedlabel.services.site.snapshots import has_lost_steps, prepare_installation
+from fedlabel.services.site.snapshots import (
+    create_departure_writes,
+    has_lost_steps,
+    prepare_installation,
+)
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
@@ -283,7 +287,8 @@ class Participant:
             record = await prepare_installation(
                 self._store, self.name, state, request, is_attested=True
             )
-            return await self._append_record(state, record)
+            writes = create_departure_writes(self.name, record.public_state)
+            return await self._append_record(state, record, writes)
         return state
 
     async def _refuse_regression(
@@ -355,10 +360,7 @@ class Participant:
         if public.batch.releases and is_member and not has_wait:
             time = public.batch.releases[-1].time
             writes = await create_release_writes(self._store, public, self.name, time)
-        if self.name in public.departed_sites:
-            writes[DEPARTURE_KEY] = codec.encode(public.next_index)
-        elif is_member and self.name not in public.leaving_sites:
-            writes[DEPARTURE_KEY] = None  # A skipped opening may have ended a suspension.
+        writes |= create_departure_writes(self.name, public)
         return await self._append_record(state, record, writes)
 
     async def _apply_proposal(

@@ -2,11 +2,14 @@
 
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.entries import Step
 from fedlabel.core.messages import SyncRequest
 from fedlabel.core.snapshots import has_missed_last_commit
+from fedlabel.core.state import PublicState
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.site.assignments import DEPARTURE_KEY
 from fedlabel.services.site.ledger_recovery import recover_ledger
 from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.services.site.round_outputs import publish_labels
@@ -26,6 +29,14 @@ def has_lost_steps(site_name: str, state: SiteState, request: SyncRequest) -> bo
         item for item in entries if item.index >= next_index and not isinstance(item.action, Step)
     ]
     return state.restore is not None and next_index + len(ends) < request.snapshot.state.next_index
+
+
+def create_departure_writes(site_name: str, public: PublicState) -> dict[str, bytes | None]:
+    """Make a site in the roster of `public` accept labels if a later round will train on them."""
+    if not (public.federation and site_name in public.federation.site_names):
+        return {}
+    has_departed = site_name in public.departed_sites
+    return {DEPARTURE_KEY: codec.encode(public.next_index) if has_departed else None}
 
 
 async def prepare_installation(

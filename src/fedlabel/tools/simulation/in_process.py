@@ -43,6 +43,9 @@ class InProcessSite:
         self._alliance = alliance
         self.participant = self.create_participant()
 
+    def get_federation(self) -> Federation:
+        return self.federation or self._alliance.federation
+
     def create_participant(self, store: Store | None = None) -> Participant:
         """Return a new replica, which reaches the site's store through `store` if given."""
         alliance = self._alliance
@@ -50,7 +53,7 @@ class InProcessSite:
         key, secret = derive_masking_key(self.name), f"sampling/{alliance.seed}".encode()
         return Participant(
             SiteIdentity(self.name, lambda _: key, self._noise, secret, is_simulation=True),
-            lambda: self.federation or alliance.federation,
+            self.get_federation,
             store or self.store,
             self.pool,
             lambda: alliance.time + self.clock_offset_seconds,
