@@ -7,7 +7,13 @@ production site's log, and the right backup did not undo that (BK3).
 
 **Fix.** A backup is refused if its pool is unrelated to the store's, and their logs share no masking key.
 
-**Open.** An empty store has nothing to compare. Comparing with the federation file was rejected: after all sites have
-rotated their keys, it would refuse the right backup with no way around it.
+That first fix missed a store or a backup without rounds. So a backup now lists the public masking keys of its federation
+file. One of those, or of its log's, must be in the installed file or in the site's `masking.key`, which keeps every
+replaced key. The right backup fails this only if that file was lost and all sites have rotated their keys since.
+`--skip-key-check` exists for that case. A backup that an earlier release wrote before the site's first round has no
+keys, and cannot be checked.
 
-**Test.** `test_backup_of_another_federation_is_refused` failed without the fix. Its second case is an expected failure.
+**Cost.** One optional field in `snapshot.bin`, and one option.
+
+**Tests.** `test_backup_of_another_federation_is_refused` and `test_empty_store_accepts_only_a_backup_with_a_known_key`
+failed without the fixes.

@@ -80,18 +80,7 @@ async def test_pools_are_retired_if_no_site_can_tell_that_no_round_has_run():
     assert {item.frame.frame_id[0] for item in await list_assignments(alliance)} == {"9"}
 
 
-@pytest.mark.parametrize(
-    "is_store_lost",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, reason="LOSS-37: an empty store has no keys to compare"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_store_lost", [False, True])
 async def test_backup_of_another_federation_is_refused(is_store_lost):
     backups = []
     for names in "xyz", "abc":
@@ -99,8 +88,12 @@ async def test_backup_of_another_federation_is_refused(is_store_lost):
         await alliance.run_next_round()
         backups.append(await create_backup(alliance.sites[names[0]]))
     restore = StagedRestore(backups[0], [] if is_store_lost else backups[1])
+    known_keys = {member.masking_key for member in alliance.federation.members}
     with pytest.raises(InvalidInputError, match="another federation"):
-        await restore.select_newer_copy(Manifest("0123", ()), {})
+        await restore.check_federation((), known_keys)
+    if not is_store_lost:
+        with pytest.raises(InvalidInputError, match="another federation"):
+            await restore.select_newer_copy(Manifest("0123", ()), {})
 
 
 async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup():

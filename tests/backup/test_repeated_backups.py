@@ -10,10 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError
+from fedlabel.core.masks import MaskingKey
+from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.backup import create, restore
 from fedlabel.operations.backup.accounts import read_account_table
 from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
+from fedlabel.operations.deployment.organization import create_masking_key
 from fedlabel.services.site.assignments import REGRESSION_KEY, Assignment, create_assignments
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -22,6 +24,7 @@ from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH
 from fedlabel.storage.node.accounts import AccountTable
+from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import iterate_items
@@ -201,3 +204,33 @@ async def test_restore_after_a_key_rotation_keeps_the_revocations_on_the_workers
         await links.call(site.workers[0], ACCOUNT_TABLE_PATH, table, AccountTable, 30)
     await restore.restore_site(config, tmp_path, are_workers_intact=True)
     assert (await read_account_table(site.store)).revoked_hashes == table.revoked_hashes
+
+
+def replace_masking_keys(config, directory, keeps_old_key):
+    """Return `config` with a federation file in `directory`, in which every site has a new key."""
+    federation, key_file = read_federation(config.federation_file), directory / "masking.key"
+    if keeps_old_key:
+        key_file.write_bytes(config.masking_key_file.read_bytes())
+    config = replace(config, masking_key_file=key_file, federation_file=directory / "new.toml")
+    keys = {name: MaskingKey.generate().public_key for name in federation.site_names}
+    keys[config.site] = create_masking_key([config])
+    members = tuple(replace(item, masking_key=keys[item.name]) for item in federation.members)
+    write_federation(config.federation_file, replace(federation, members=members))
+    return config
+
+
+@pytest.mark.parametrize("is_same_federation", [False, True])
+async def test_empty_store_accepts_only_a_backup_with_a_known_key(
+    site, tmp_path, is_same_federation
+):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, backup := tmp_path / "backup")
+    config = replace_masking_keys(site.config, tmp_path, keeps_old_key=is_same_federation)
+    site.store = SnapshotStore()
+    if not is_same_federation:
+        old_paths = site.list_segment_paths()
+        with pytest.raises(InvalidInputError, match="another federation"):
+            await restore.restore_site(config, backup)
+        assert site.list_segment_paths() == old_paths
+    result = await restore.restore_site(config, backup, skips_key_check=not is_same_federation)
+    assert result.frame_count == 200

@@ -62,8 +62,17 @@ def backup(
     help="Confirm that no worker's disk was lost or rolled back. Without it, the site revokes "
     "all tokens, and refuses uploads until `fedlabel resume-uploads`.",
 )
+@click.option(
+    "--skip-key-check",
+    is_flag=True,
+    help="Confirm that the backup belongs to this federation, although none of its keys is known.",
+)
 def restore(
-    backup_directory: Path, directory: Path, site: str | None, workers_intact: bool
+    backup_directory: Path,
+    directory: Path,
+    site: str | None,
+    workers_intact: bool,
+    skip_key_check: bool,
 ) -> None:
     """Rebuild a site from a backup, and from whatever its store and workers still hold.
 
@@ -71,7 +80,14 @@ def restore(
     """
     config = find_site_servers(directory, site)[0]
     print_progress(f"Restoring {config.site}")
-    result = asyncio.run(restore_site(config, backup_directory, are_workers_intact=workers_intact))
+    result = asyncio.run(
+        restore_site(
+            config,
+            backup_directory,
+            are_workers_intact=workers_intact,
+            skips_key_check=skip_key_check,
+        )
+    )
     lines = [
         f"Restored the backup of {_format_time(result.backup_time)}: {result.frame_count:,} "
         f"frames, of which {result.recovered_frame_count:,} were recovered from the workers."

@@ -35,6 +35,8 @@ class Snapshot(msgspec.Struct, frozen=True):
     """The index and the number of hashes of each shard that `--skip-lost-shards` left out."""
     unlisted_names: tuple[str, ...] = ()
     """The workers' files that a rolled-back or incomplete `manifest` does not list."""
+    masking_keys: tuple[str, ...] = ()
+    """The public keys in the installed federation file. Before a round, `items` has none."""
 
     def list_file_names(self) -> list[str]:
         return [*self.manifest.locate_files(), *self.unlisted_names]

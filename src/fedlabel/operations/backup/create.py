@@ -24,6 +24,7 @@ from fedlabel.services.worker.manifest import KEY_PREFIX, Manifest, ManifestStor
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
 
 
@@ -83,7 +84,9 @@ async def _copy_site(
         if lost_indexes or is_rolled_back:
             copied_names.update(await _copy_unlisted_files(manifest, links, storage))
     unlisted_names = tuple(sorted(copied_names.difference(manifest.locate_files())))
-    return Snapshot(config.site, created_at, items, manifest, hash_counts, unlisted_names)
+    members = watch_federation(config)().members if config.federation_file.exists() else ()
+    keys = tuple(member.masking_key for member in members)
+    return Snapshot(config.site, created_at, items, manifest, hash_counts, unlisted_names, keys)
 
 
 async def _copy_pool(

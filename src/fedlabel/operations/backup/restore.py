@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.federation import Federation
 from fedlabel.errors import FormatError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.operations.backup.accounts import (
     add_fallback_operator,
@@ -45,6 +46,7 @@ from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.node.masking_keys import read_masking_keys
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store.interface import Store
 
@@ -68,13 +70,19 @@ class RestoreResult(msgspec.Struct, frozen=True):
 
 
 async def restore_site(
-    config: NodeConfig, directory: Path, *, are_workers_intact: bool = False
+    config: NodeConfig,
+    directory: Path,
+    *,
+    are_workers_intact: bool = False,
+    skips_key_check: bool = False,
 ) -> RestoreResult:
     """Restore the site of the server `config`. After an interruption, repeat the call.
 
     `are_workers_intact` states that the workers still hold every upload and revocation, so that
     uploads and tokens stay valid. It is off because rolled-back disks look intact. Turn it on if
     only the store was lost. See journal/backup-and-restore.md.
+
+    `skips_key_check` accepts a backup whose masking keys are all unknown to the site.
     """
     snapshot = read_snapshot(directory, config.site)
     storage = _open_verified_segments(directory, snapshot.list_file_names())
@@ -84,6 +92,9 @@ async def restore_site(
             await migrate_site_store(store)
         restore = StagedRestore(snapshot.items, await store.read_snapshot())
         federation = watch_federation(config)()
+        if not skips_key_check:
+            known_keys = _list_known_keys(config, federation)
+            await restore.check_federation(snapshot.masking_keys, known_keys)
         base = await restore.select_newer_copy(snapshot.manifest, federation.former_class_names)
         await restore.mark_departure(config.site, federation)
         merge_erased_units(config, await list_erased_units(restore.other))
@@ -142,6 +153,15 @@ async def restore_site(
         retired_count,
         token,
     )
+
+
+def _list_known_keys(config: NodeConfig, federation: Federation) -> set[str]:
+    """Return the public masking keys in `federation`, and those that this site has replaced."""
+    keys = {member.masking_key for member in federation.members}
+    if config.masking_key_file:
+        with contextlib.suppress(OSError, ValueError):  # A restore needs no private key.
+            keys.update(key.public_key for key in read_masking_keys(config.masking_key_file))
+    return keys
 
 
 async def _record_staged_pool(store: Store, pool_id: str) -> None:

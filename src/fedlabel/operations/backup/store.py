@@ -54,12 +54,14 @@ async def _count_entries(store: Store) -> int:
     return (await open_site_log(store).refresh()).public.next_index
 
 
+async def _read_logged_keys(store: Store) -> set[str]:
+    federation = (await open_site_log(store).refresh()).public.federation
+    return {member.masking_key for member in federation.members} if federation else set()
+
+
 async def _check_same_federation(backup: Store, current: Store) -> None:
-    federations = [
-        (await open_site_log(store).refresh()).public.federation for store in (backup, current)
-    ]
-    keys = [{member.masking_key for member in item.members} for item in federations if item]
-    if len(keys) == len(federations) and not set.intersection(*keys):
+    keys = [await _read_logged_keys(store) for store in (backup, current)]
+    if all(keys) and not set.intersection(*keys):
         raise InvalidInputError(
             "the backup belongs to another federation than this site's store: they share no pool "
             "and no masking key. If the backup is the right one, erase the store's disks first"
@@ -99,6 +101,17 @@ class StagedRestore:
         """Index keys of the answers that an interrupted restore has merged, and not charged."""
         self._conversion: ClassConversion | None = None
         """It has converted `other` to the class order of `staging`."""
+
+    async def check_federation(self, backup_keys: Iterable[str], known_keys: set[str]) -> None:
+        """Refuse a backup whose log and `backup_keys` have masking keys, but no `known_keys`."""
+        await migrate_site_store(self.staging)
+        keys = {*backup_keys, *await _read_logged_keys(self.staging)}
+        if keys and keys.isdisjoint(known_keys):
+            raise InvalidInputError(
+                "the backup belongs to another federation: none of its masking keys is in the "
+                "federation file or in this site's masking.key. If that file was lost, and every "
+                "site has rotated its keys since the backup, pass --skip-key-check"
+            )
 
     async def select_newer_copy(
         self, backup: Manifest, former_class_names: Mapping[str, str]
