@@ -6,9 +6,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import ConflictError, InvalidInputError
+from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.store import StagedRestore
 from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.services.site.snapshots import has_lost_steps
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessSite
@@ -38,12 +41,15 @@ async def prepare_join():
     return alliance, site
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-36: its first version is lost")
-async def test_backup_from_before_the_join_gives_its_label_the_right_version():
+@pytest.mark.parametrize(("round_count", "has_replica"), [(1, False), (3, False), (3, True)])
+async def test_backup_from_before_the_join_gives_its_label_the_right_version(
+    round_count, has_replica
+):
     alliance, site = await prepare_join()
-    backup = await create_backup(site)
-    await alliance.run_next_round()
-    await restore_backup(site, backup)
+    backup, observer = await create_backup(site), RecordObserver(alliance)
+    await run_round(alliance)
+    await observer.run_rounds(round_count - 1)
+    await restore_backup(site, backup, replica=observer.replicas["d"] if has_replica else None)
     await alliance.driver.check_site("d")
     (label,), _ = await site.queue.list_labels()
     assert label.first_model_version == 3
@@ -57,6 +63,16 @@ async def test_site_that_is_restored_before_it_joins_keeps_its_pool_and_labels()
     assert label.first_model_version == 3
     assert site.participant.log.state.ledger.retired_sequence == 0
     assert await label_queue(site)
+
+
+async def test_former_member_has_lost_steps_in_a_state_from_store_format_1():
+    alliance = create_alliance(tuple(map(create_member, "abcd")), frame_count=0)
+    await alliance.run_next_round()
+    roster = replace(alliance.federation, members=alliance.federation.members[:3])
+    state = replace(alliance.driver.log.state, federation=roster, departure_indexes={})
+    request = SyncRequest(get_versions(roster), state.head_digest, snapshot=Snapshot(state, {}))
+    await restore_backup(alliance.sites["d"], [])
+    assert has_lost_steps("d", await alliance.sites["d"].participant.log.refresh(), request)
 
 
 async def test_first_round_picks_after_all_sites_were_restored():

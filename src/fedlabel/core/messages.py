@@ -98,6 +98,8 @@ class Snapshot(msgspec.Struct, frozen=True):
     state: PublicState
     replies: dict[str, Reply]
     """Of other members to the same request. Their tags cover the digest of their own state."""
+    first_site_version: int = 0
+    """For a restored site: the first model version that includes it. No member signs it."""
 
 
 class VersionTransfer(msgspec.Struct, frozen=True):

@@ -159,7 +159,7 @@ def _list_known_keys(config: NodeConfig, federation: Federation) -> set[str]:
     """Return the public masking keys in `federation`, and those that this site has replaced."""
     keys = {member.masking_key for member in federation.members}
     if config.masking_key_file:
-        with contextlib.suppress(OSError, ValueError):  # A restore needs no private key.
+        with contextlib.suppress(OSError, FormatError):  # A restore needs no private key.
             keys.update(key.public_key for key in read_masking_keys(config.masking_key_file))
     return keys
 

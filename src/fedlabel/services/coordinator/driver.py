@@ -48,7 +48,7 @@ from fedlabel.services.protocol.holds import (
     get_reply_interval,
     has_planned_holds,
 )
-from fedlabel.services.protocol.models import create_lineage_writes
+from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.store.interface import ABSENT, Store
 from fedlabel.storage.store.log import ReplicatedLog
@@ -395,7 +395,10 @@ class RoundDriver:
     def _create_exchange(
         self, state: PublicState, site_names: Sequence[str], request: Request
     ) -> Exchange:
-        return Exchange(self._link, self.log, state, site_names, request, self._site_versions)
+        models = ModelRegistry(self._store)
+        return Exchange(
+            self._link, self.log, models, state, site_names, request, self._site_versions
+        )
 
     async def _list_unconfirmed_sites(self, state: PublicState) -> dict[str, str]:
         evicted_sites = self._get_federation().evicted_sites

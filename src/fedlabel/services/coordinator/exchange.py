@@ -19,6 +19,7 @@ from fedlabel.core.messages import (
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import list_clock_outliers
 from fedlabel.errors import UnavailableError
+from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.storage.store.log import ReplicatedLog
 
 _FIRST_RETRY_SECONDS = 0.01
@@ -36,6 +37,7 @@ class Exchange:
         self,
         link: SiteLink,
         log: ReplicatedLog[PublicState, Proposal],
+        models: ModelRegistry,
         state: PublicState,
         site_names: Sequence[str],
         request: Request,
@@ -47,6 +49,7 @@ class Exchange:
         self._state = state
         self._link = link
         self._log = log
+        self._models = models
         self._request = request
         self._site_versions = site_versions
         self._replies: dict[str, Reply] = {}
@@ -73,17 +76,19 @@ class Exchange:
         if is_ahead and (await self._log.refresh()).next_index >= reply.next_index:
             return reply  # The site would take an outdated snapshot for a rollback of this store.
         if isinstance(request, SyncRequest) and reply.status in ("behind", "restored"):
-            replies = dict(self._replies)
+            snapshot = Snapshot(self._state, dict(self._replies))
             if reply.status == "restored":
                 if request.restore_id:
                     return reply
                 replies = await self._collect_attestations(site_name, request, reply.restore_id)
+                first_version = await self._models.find_first_version(site_name)
+                snapshot = Snapshot(self._state, replies, first_version)
             end_index = self._state.next_index
             start_index = max(
                 reply.next_index, end_index - MAX_MISSING_ENTRY_COUNT, self._state.first_index
             )
             proposals = await self._log.list_retained_records(start_index, end_index)
-            request = replace(request, proposals=proposals, snapshot=Snapshot(self._state, replies))
+            request = replace(request, proposals=proposals, snapshot=snapshot)
             reply = await self._link.call(site_name, request)
         self._site_versions[site_name] = reply.versions or FIRST_VERSIONS
         return reply

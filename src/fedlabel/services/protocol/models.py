@@ -108,6 +108,18 @@ class ModelRegistry:
         key = format_descending_key(_LINEAGE_PREFIX, version)
         return codec.decode(await self._read_value(key, version), Lineage)
 
+    async def find_first_version(self, site_name: str) -> int:
+        """Return the first version that includes `site_name`, or else the next one to publish."""
+        low, high = 1, (await self.get_latest_version() or 0) + 1
+        while low < high:  # `Lineage.sites` only grows.
+            middle = (low + high) // 2
+            lineages = await self.list_lineages(limit=1, before_version=middle + 1)
+            if lineages and site_name in lineages[0].sites:
+                high = middle
+            else:
+                low = middle + 1
+        return low
+
     async def count_missing_versions(self) -> int:
         """Return how many versions before the latest are absent. A concurrent save can add 1."""
         stored_count = await self._store.count_keys(_LINEAGE_PREFIX)

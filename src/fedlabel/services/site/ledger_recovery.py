@@ -53,8 +53,12 @@ async def recover_ledger(
     current: PublicState,
     last_proposals: list[Proposal],
     is_attested: bool,
+    min_version: int,
 ) -> Ledger:
-    """Unless `current` `is_attested`, any number of steps may have followed it."""
+    """Unless `current` `is_attested`, any number of steps may have followed it.
+
+    No model version before `min_version` includes a label of the site.
+    """
     restore, own = backup.restore, create_replica(backup)
     assert restore is not None
     newest = max(own, restore.replica or own, key=lambda replica: replica.position)
@@ -72,8 +76,9 @@ async def recover_ledger(
     )
     tail_charge, sequence = _bound_tail_charge(newest, current, last_proposals), restore.sequence
     has_all_accounts = is_attested and newest.has_label_cutoff and tail_charge is not None
+    saved = await publish_saved_labels(store, backup, current, min_version)
     ledger = await _recover_labels(
-        store, backup, newest, current, is_attested, has_all_corrections, has_all_accounts
+        store, backup, saved, newest, current, is_attested, has_all_corrections, has_all_accounts
     )
     if tail_charge is None and restore.accepts_uploads:
         # The workers were rolled back, so they may lack uploads that the lost rounds have used.
@@ -131,6 +136,7 @@ def _bound_tail_charge(
 async def _recover_labels(
     store: Store,
     backup: SiteState,
+    saved: LabelAccounts,
     newest: LedgerReplica,
     current: PublicState,
     is_attested: bool,
@@ -151,7 +157,7 @@ async def _recover_labels(
         used_units = np.union1d(used_units, np.setdiff1d(picks, old_picks))
         expired_sequence = max(ledger.retired_sequence, int(ledger.pins.sequences[0]))
         ledger = replace(ledger, retired_sequence=expired_sequence)
-    saved = backup.ledger.labels.add_labels(await publish_saved_labels(store, backup, current))
+    saved = backup.ledger.labels.add_labels(saved)
     labels = charge_lost_steps(ledger.labels, newest.label_bounds, current)
     labels = labels.add_rows(charge_lost_steps(saved, bounds, current))
     if not is_attested:

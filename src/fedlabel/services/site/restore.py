@@ -130,7 +130,7 @@ async def _compute_version_offsets(store: Store, state: SiteState) -> dict[int, 
 
 
 async def publish_saved_labels(
-    store: Store, backup: SiteState, current: PublicState
+    store: Store, backup: SiteState, current: PublicState, min_version: int
 ) -> LabelAccounts:
     """Record the lost versions that include the backup's labels, and return their accounts."""
     assert backup.restore is not None
@@ -151,6 +151,7 @@ async def publish_saved_labels(
         2: min(next_version, public.lineage.version + 1 + is_version_missed),
     }
     versions = np.array([offset_versions[offset] for offset in offsets], np.int64)
+    versions = np.maximum(versions, min(next_version, min_version))
     labels = backup.ledger.create_labels(
         current,
         units=np.array([item.unit for item in saved], np.uint64),

@@ -22,7 +22,8 @@ def has_lost_steps(site_name: str, state: SiteState, request: SyncRequest) -> bo
     assert request.snapshot is not None
     public = request.snapshot.state
     members = public.federation.site_names if public.federation else ()
-    if not (state.has_entries or site_name in members or site_name in public.departure_indexes):
+    former_members = *public.departure_indexes, *public.lineage.sites  # Format 1 lacks the indexes.
+    if not (state.has_entries or site_name in members or site_name in former_members):
         return False  # It has never been in a round.
     next_index, entries = state.public.next_index, [item.entry for item in request.proposals]
     ends = [
@@ -54,8 +55,11 @@ async def prepare_installation(
         current = public
         if public.federation is None and request.opening:  # The log is empty.
             current = replace(public, federation=public.resolve_roster(request.opening)[0])
+        # The coordinator's value is unsigned, so it is used only if the site's log lacks the join.
+        has_joined = site_name in state.public.lineage.sites
+        min_version = 0 if has_joined else request.snapshot.first_site_version
         ledger = await recover_ledger(
-            store, site_name, state, current, request.proposals, is_attested
+            store, site_name, state, current, request.proposals, is_attested, min_version
         )
     elif has_missed_last_commit(state.public, public, site_name):
         ledger = ledger.close_round(state.public, is_committed=True)
