@@ -164,6 +164,8 @@ class StagedRestore:
     async def _select_newer_log(self, backup: Manifest) -> Manifest:
         """Stage the current content if it continues the backup. Return the staged manifest."""
         await migrate_site_store(self.staging)
+        if not self._current_values:
+            return backup
         # A store that cannot be read is what a restore is for.
         with contextlib.suppress(FormatError, UnavailableError):
             await migrate_site_store(self.other)
