@@ -176,6 +176,9 @@ async def test_a_rebuild_keeps_the_last_write_before_a_crash(members, only_copy)
     os.truncate(log_path, end if only_copy == "log" else start)
     if only_copy == "log":
         shutil.copy(directory.with_name("copy") / "etcd/member/snap/db", database_path)
+    else:  # The entry was in a later file, whose first sector is unreadable.
+        first_index = read_log_position(directory / "etcd").entry_index + 1
+        log_path.with_stem(f"{1:016x}-{first_index:016x}").write_bytes(bytes(4096))
     (directory / OVERRIDE_FILE_NAME).touch()
     members.start(0, 1, 2, wait=False)
     await members.assert_replicated("acknowledged")

@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 import google_crc32c
 
+from fedlabel.storage.node.files import sync_directory
+
 _ENTRY_RECORD = 2
 _STATE_RECORD = 3
 _CHECKSUM_RECORD = 4
@@ -121,7 +123,11 @@ def commit_log(etcd_directory: Path, position: LogPosition) -> None:
     indexes = range(position.entry_index + 1, last_index + 1)
     records = [(_ENTRY_RECORD, _encode_integers(0, term, index)) for index in indexes]
     records.append((_STATE_RECORD, _encode_integers(term, 0, last_index)))
-    path = max(etcd_directory.glob("member/wal/*.wal"))
+    for path in sorted(etcd_directory.glob("member/wal/*.wal"), reverse=True):
+        if any(_iterate_records(path)):
+            break
+        path.unlink()  # `position` precedes a file without a valid record.
+        sync_directory(path.parent)
     *_, (_, _, checksum, end_offset) = _iterate_records(path)
     with path.open("ab") as file:
         file.truncate(end_offset)
