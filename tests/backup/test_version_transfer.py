@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.messages import SyncRequest, VersionTransfer
-from fedlabel.errors import NotFoundError
+from fedlabel.core.messages import Reply, SyncRequest, VersionTransfer
+from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.bulk_writes import delete_prefix
+from fedlabel.services.coordinator import version_relay
 from fedlabel.services.protocol.models import Approval, ModelRegistry
 from tests.support.restores import create_backup, restore_backup, start_alliance
 
@@ -35,6 +36,26 @@ async def test_restored_site_lists_the_versions_published_after_its_backup():
     for version in 1, 2, 3:
         classifier = await models.get_classifier(version)
         assert codec.encode(classifier) == codec.encode(await expected.get_classifier(version))
+
+
+@pytest.mark.parametrize("failing_names", ["a", "bc"])
+@pytest.mark.parametrize("is_reachable", [False, True])
+async def test_failed_transfer_is_retried_without_a_round(monkeypatch, failing_names, is_reachable):
+    async def fail_request(other, request):
+        if other.name not in failing_names:
+            return await handle_request(other, request)
+        if is_reachable:
+            return Reply("unavailable", 0, 0, versions=request.versions)
+        raise UnavailableError("the site is not connected")
+
+    monkeypatch.setattr(version_relay, "_RETRY_SECONDS", 0)
+    alliance, site = await restore_site_without_version_2()
+    handle_request, alliance.intercept = alliance.intercept, fail_request
+    await alliance.driver.transfer_versions()
+    assert await list_versions(site) == [3, 1]
+    alliance.intercept = handle_request
+    await alliance.driver.transfer_versions()
+    assert await list_versions(site) == [3, 2, 1]
 
 
 async def test_site_refuses_a_version_that_the_coordinator_has_replaced():
