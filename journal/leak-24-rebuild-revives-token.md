@@ -7,10 +7,11 @@ alliance store was lost before it restarted. After the rebuild, coordinator 0 ac
 
 **Fix.** The rebuild merges every copy on its host. Each replica stores, every 5 s, what only its copies know.
 
-**Open.** With several hosts, the coordinator with the old copy accepts the token until the other one has started. The
-rebuild cannot read another host's disk while its coordinator is stopped. Waiting for both would make one lost host stop
-every request.
+With several hosts, the coordinator with the old copy still accepted the token until the other one had started. So the
+rebuild now stores the names of the coordinators whose copy it did not find. Each removes its name in the transaction
+that merges its copy, and until then the other one answers every token with 503.
 
-**Cost.** One more store read per replica and 5 s.
+**Cost.** One more store read per replica and 5 s. After such a rebuild, the coordinator's API can need both coordinators
+to have started once. Scheduled rounds do not. If a host never returns, rebuild without the option.
 
-**Tests.** `tests/backup/test_coordinator_accounts.py`: the first failed without the fix, and the second shows the open case.
+**Tests.** The first two in `tests/backup/test_coordinator_accounts.py` failed without the fixes.

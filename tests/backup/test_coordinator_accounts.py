@@ -3,9 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from fedlabel.operations.backup.accounts import recover_accounts
+from fedlabel.errors import UnavailableError
+from fedlabel.operations.backup.accounts import recover_coordinator_accounts
 from fedlabel.services.web.accounts import AccountRegistry
+from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.accounts import AccountFile
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.memory import MemoryStore
@@ -13,7 +16,7 @@ from fedlabel.storage.store.memory import MemoryStore
 
 def create_registry(store, config):
     copies = [AccountFile(config).exchange_table]
-    return AccountRegistry(store, config.initial_tokens, copies, config.key_id)
+    return AccountRegistry(store, config.initial_tokens, copies, config.key_id, config.name)
 
 
 async def list_added_names(registry):
@@ -21,17 +24,23 @@ async def list_added_names(registry):
 
 
 @pytest.fixture
-async def registries(stopped_cluster):
-    """The first coordinator has missed two changes, and the rebuild has read only its copy."""
-    configs = [
-        stopped_cluster.configs[name] for name in stopped_cluster.find_nodes(Role.COORDINATOR)
+def configs(stopped_cluster):
+    return [
+        replace(stopped_cluster.configs[name], is_local_cluster=False)
+        for name in stopped_cluster.find_nodes(Role.COORDINATOR)
     ]
+
+
+@pytest.fixture
+async def registries(configs, tmp_path):
+    """The first coordinator has missed two changes, and the rebuild has read only its copy."""
     lost_store, store = MemoryStore(), MemoryStore()
     first, second = (create_registry(lost_store, config) for config in configs)
-    await first.add_account("old", "operator", replace=False)
-    await second.add_account("new", "operator", replace=False)
+    await first.add_account("old", "operator", replace=False, token="old-token")
+    await second.add_account("new", "operator", replace=False, token="new-token")
     await second.remove_account("old")
-    await recover_accounts(configs[0], store, [], are_copies_current=True)
+    remote = replace(configs[1], data_directory=tmp_path / "absent")
+    await recover_coordinator_accounts([configs[0], remote], store, are_copies_current=True)
     return [create_registry(store, config) for config in configs]
 
 
@@ -47,10 +56,27 @@ async def test_newer_copy_reaches_the_other_coordinator(registries):
     assert names == {"new"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="LEAK-24: an old copy applies until the other host starts",
-)
 async def test_coordinator_that_starts_alone_accepts_no_revoked_token(registries):
-    assert "old" not in await list_added_names(registries[0])
+    await registries[0].synchronize_tables()
+    with pytest.raises(UnavailableError, match="may know of revoked tokens"):
+        await registries[0].authenticate_token("old-token")
+    await registries[1].synchronize_tables()
+    for registry in registries:
+        assert (await registry.authenticate_token("new-token")).name == "new"
+        with pytest.raises(UnauthorizedError):
+            await registry.authenticate_token("old-token")
+
+
+async def test_rebuild_that_revokes_all_tokens_needs_only_one_coordinator(configs):
+    store = MemoryStore()
+    for are_copies_current in True, False:
+        token = await recover_coordinator_accounts(configs, store, are_copies_current)
+    assert (await create_registry(store, configs[0]).authenticate_token(token)).role == "operator"
+
+
+async def test_revocation_reaches_the_other_coordinator_through_a_store_without_accounts(configs):
+    (initial, *_), store = configs[0].initial_tokens, MemoryStore()
+    await create_registry(MemoryStore(), configs[1]).add_account(initial.name, "operator", True)
+    first, second = (create_registry(store, config) for config in configs)
+    await second.synchronize_tables()
+    assert initial not in await first.list_accounts()

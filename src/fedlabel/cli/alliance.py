@@ -9,7 +9,7 @@ from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, organization_option, s
 from fedlabel.cli.output import print_result
 from fedlabel.cli.site_servers import find_coordinators, find_site_servers, save_operator_token
 from fedlabel.core.state import PublicState
-from fedlabel.operations.backup.accounts import recover_accounts
+from fedlabel.operations.backup.accounts import recover_coordinator_accounts
 from fedlabel.operations.backup.alliance import (
     Checkpoint,
     read_checkpoint,
@@ -18,7 +18,6 @@ from fedlabel.operations.backup.alliance import (
 )
 from fedlabel.operations.backup.server_check import check_servers_stopped
 from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
-from fedlabel.storage.node.accounts import AccountFile
 from fedlabel.storage.node.checked_files import write_checked_file
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.store.etcd import open_store
@@ -70,7 +69,8 @@ def rebuild_store(
     checkpoint_files: tuple[Path, ...], directory: Path, coordinators_intact: bool
 ) -> None:
     """At the coordinator: rebuild the store from the checkpoints of all sites."""
-    config, *other_configs = find_coordinators(directory)
+    configs = find_coordinators(directory)
+    config = configs[0]
     checkpoints = list(map(read_checkpoint_file, checkpoint_files))
     check_servers_stopped(config)
 
@@ -78,8 +78,7 @@ def rebuild_store(
         async with open_store(config) as store:
             await migrate_alliance_store(store)
             state = await rebuild_alliance_store(store, watch_federation(config)(), checkpoints)
-            copies = [AccountFile(other).table for other in other_configs]
-            return state, await recover_accounts(config, store, copies, coordinators_intact)
+            return state, await recover_coordinator_accounts(configs, store, coordinators_intact)
 
     state, token = asyncio.run(write_to_store())
     next_steps = [*save_operator_token(directory, token), "Start the coordinators."]

@@ -1,12 +1,13 @@
 """The accounts after a restore or a rebuild. No revoked token may become valid again."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from fedlabel.core import codec
 from fedlabel.storage.node.accounts import (
     ACCOUNTS_KEY,
     FALLBACK_ACCOUNTS_KEY,
+    UNREAD_COPIES_PREFIX,
     AccountFile,
     AccountTable,
 )
@@ -30,6 +31,18 @@ async def recover_accounts(
     if not (are_copies_current or config.is_local_cluster):
         token, table = _revoke_tokens(table, "operator")
     await store.commit({}, {ACCOUNTS_KEY: codec.encode(table), FALLBACK_ACCOUNTS_KEY: None})
+    return token
+
+
+async def recover_coordinator_accounts(
+    configs: Sequence[NodeConfig], store: Store, are_copies_current: bool
+) -> str | None:
+    """Like `recover_accounts`. No token is accepted until the copies on other hosts are merged."""
+    config, copies = configs[0], {item.name: AccountFile(item).table for item in configs}
+    token = await recover_accounts(config, store, copies.values(), are_copies_current)
+    names = [name for name, table in copies.items() if table == AccountTable()]
+    value = None if token or config.is_local_cluster else codec.encode(names)
+    await store.commit({}, {UNREAD_COPIES_PREFIX + config.key_id: value})
     return token
 
 

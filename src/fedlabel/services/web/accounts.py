@@ -5,10 +5,10 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError, NotFoundError
+from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.services.web.concurrency import CoalescedRead, TokenBucket, run_periodically
 from fedlabel.services.web.problems import UnauthorizedError
-from fedlabel.storage.node.accounts import ACCOUNTS_KEY, AccountTable
+from fedlabel.storage.node.accounts import ACCOUNTS_KEY, UNREAD_COPIES_PREFIX, AccountTable
 from fedlabel.storage.node.config import InitialToken, TokenRole, generate_token, hash_token
 from fedlabel.storage.store.interface import ABSENT, Store
 
@@ -37,7 +37,11 @@ class AccountRegistry:
         initial_accounts: Sequence[Account],
         copies: Sequence[TableExchange] = (),
         key_id: str = "",
+        node_name: str = "",
     ) -> None:
+        self._node_name = node_name
+        self._unread_copies_key = UNREAD_COPIES_PREFIX + key_id
+        self._has_unread_copies = True
         self._copies = copies
         self._known_table = AccountTable(key_id=key_id)
         self._known_revision = ABSENT
@@ -132,18 +136,34 @@ class AccountRegistry:
     async def synchronize_copies(self) -> None:
         """Deliver the changes that a copy has missed, until cancelled."""
         await run_periodically(
-            "copying the accounts", self._synchronize_tables, _SYNCHRONIZATION_SECONDS
+            "copying the accounts", self.synchronize_tables, _SYNCHRONIZATION_SECONDS
         )
 
-    async def _synchronize_tables(self) -> None:
+    async def synchronize_tables(self) -> None:
         """Also store what only the copies know, since the other replica may not read them."""
         await self.propagate_changes()
-        if item := await self._store.get(ACCOUNTS_KEY):
-            stored = codec.decode(item.value, AccountTable)
+        while True:
+            names, names_revision = await self._list_unread_copies()
+            stored, revision = AccountTable(key_id=self._known_table.key_id), ABSENT
+            if item := await self._store.get(ACCOUNTS_KEY):
+                stored, revision = codec.decode(item.value, AccountTable), item.revision
+            writes = {}
             if (merged := stored.merge_table(self._known_table)) != stored:
-                await self._store.commit(
-                    {item.key: item.revision}, {item.key: codec.encode(merged)}
-                )
+                writes[ACCOUNTS_KEY] = codec.encode(merged)
+            if self._node_name in names:
+                writes[self._unread_copies_key] = codec.encode(sorted(names - {self._node_name}))
+            expected = {ACCOUNTS_KEY: revision}
+            if names:
+                expected[self._unread_copies_key] = names_revision
+            if not writes or await self._store.commit(expected, writes):
+                return
+
+    async def _list_unread_copies(self) -> tuple[set[str], int]:
+        """Also return the list's revision. Only a rebuild adds names, while no replica runs."""
+        item = await self._store.get(self._unread_copies_key) if self._has_unread_copies else None
+        names = codec.decode(item.value, set[str]) if item else set()
+        self._has_unread_copies = bool(names)
+        return names, item.revision if item else ABSENT
 
     async def _exchange_copies(self) -> None:
         for exchange_table in self._copies:
@@ -170,6 +190,12 @@ class AccountRegistry:
         return has_revoked
 
     async def _refresh_cache(self) -> None:
+        unread_names, _ = await self._list_unread_copies()
+        if names := ", ".join(sorted(unread_names - {self._node_name})):
+            raise UnavailableError(
+                f"the store was rebuilt, and only {names} may know of revoked tokens; start it, or "
+                "repeat `fedlabel alliance rebuild` without --coordinators-intact"
+            )
         start_time = time.monotonic()
         accounts = await self.list_accounts()
         self._cache_revision = self._known_revision

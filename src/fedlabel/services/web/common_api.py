@@ -70,7 +70,9 @@ class CommonApi:
         account_copies: Sequence[TableExchange] = (),
     ) -> None:
         copies = [AccountFile(config).exchange_table, *account_copies]
-        self.accounts = AccountRegistry(store, config.initial_tokens, copies, config.key_id)
+        self.accounts = AccountRegistry(
+            store, config.initial_tokens, copies, config.key_id, config.name
+        )
         self._config = config
         self._get_federation = get_federation
         self.store = store

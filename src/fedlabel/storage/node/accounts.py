@@ -13,6 +13,8 @@ from fedlabel.storage.node.config import InitialToken, NodeConfig
 ACCOUNTS_KEY = "accounts"
 FALLBACK_ACCOUNTS_KEY = "fallback_accounts"
 """Replaces the table if a restored site finds that its workers were rolled back after all."""
+UNREAD_COPIES_PREFIX = "unread_account_copies/"
+"""Followed by a `key_id`. Lists the coordinators whose copy a rebuilt store has yet to receive."""
 
 _logger = logging.getLogger(__name__)
 
