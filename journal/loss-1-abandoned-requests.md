@@ -25,9 +25,20 @@ correction that was acknowledged before it staged that record. The answers that 
 compared at its commit too, and it is rolled back on a conflict. Without a revision header, they are compared with
 the revision at which the request arrived. Leaving out the other rows caused LOSS-35.
 
-**Limits.** A plain request whose closure is hidden, and that is delayed before the server reads it, looks like a
-new one. A running import still corrects an expert's first answer to one of its picks, which stays in the history.
+**Plain requests at a paused server.** The wait of 1 s counted from the first read of the scope, so a request without
+a revision that had waited in the socket buffer, or for the store, looked new. An answer, a correction and an import
+each undid a later label. The wait now counts from the arrival time in the kernel's `TCP_INFO`. A request that is older
+than 1 s at its first read is compared with the last revision that this server had seen before the arrival. That needs
+no synchronized clocks. It costs one system call for each request, and one needless 503 if a delayed request follows an
+earlier write through the other server.
+
+**Still open.** A plain request that the network or a proxy delays, and delivers without its closure, has the same bytes
+and arrival time as a new request on an idle connection. The only bound on its age is the connection's last response.
+Using that would give 503, without any fault, to every client that keeps a connection and shares a scope. A client that
+gives up within 1 s is not covered either.
+
+**Limits.** A running import still corrects an expert's first answer to one of its picks, which stays in the history.
 
 **Test.** `tests/web/test_write_order.py`: delayed copies, retries after a lost reply, and a resumed server.
 `tests/lifecycle/test_import_fencing.py` has the import that holds its lock.
-The late plain request has no test, because no server could tell it from a new one.
+`test_a_plain_request_that_the_network_delays_does_not_undo_a_later_write` is an expected failure.

@@ -3,7 +3,9 @@
 import contextlib
 import http.client
 import json
+import os
 import signal
+import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +19,7 @@ from tests.support.api import finish_queue, queue_frames, send_request, upload_s
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster
 
 SITE = "site_0"
+CLIENT_TIMEOUT_SECONDS = 1.2
 
 
 @pytest.fixture(scope="module")
@@ -181,6 +184,90 @@ def test_a_resumed_server_drops_plain_requests_whose_connections_are_closed(clus
     operator = cluster.create_site_client(SITE)
     assert operator.get_assignment(assignment_id)["label"] == "hot_spot"
     assert list(operator.iterate_items("/v1/claims")) == []
+
+
+def create_plain_writes(cluster):
+    """Return an answer, a correction and an import that set "cold_cell", by assignment id."""
+    site = cluster.description.get_site(SITE)
+    claims = [save_first_label(cluster) for _ in range(3)]
+    answer_id, correction_id, import_id = (claim["assignment_id"] for claim in claims)
+    expert, operator = (
+        {"Authorization": f"Bearer {token}"}
+        for token in (site.expert_tokens[0], site.operator_token)
+    )
+    answer = json.dumps({"label": "cold_cell", "replace": True})
+    correction = json.dumps({"label": "cold_cell"})
+    label_file = f"frame_id,label\n{claims[2]['frame_id']},cold_cell\n"
+    return {
+        answer_id: ("PUT", f"/v1/labels/{answer_id}", answer, expert),
+        correction_id: ("POST", f"/v1/labels/{correction_id}/corrections", correction, operator),
+        import_id: ("POST", "/v1/labels?replace=1&confirm=1", label_file, operator),
+    }
+
+
+def test_a_resumed_server_refuses_overtaken_plain_requests_on_open_connections(cluster):
+    """The server cannot distinguish these connections from ones whose closure a partition hides."""
+    requests, site = create_plain_writes(cluster), cluster.description.get_site(SITE)
+    connections = {assignment_id: open_connection(cluster) for assignment_id in requests}
+    server_name = cluster.find_nodes(Role.SITE_SERVER, SITE)[0]
+    later_body = json.dumps({"label": "hot_spot", "replace": True}).encode()
+    cluster.send_signal(server_name, signal.SIGSTOP)
+    try:
+        for assignment_id, request in requests.items():
+            connections[assignment_id].request(*request)
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+        for assignment_id in requests:
+            url = f"{site.urls[1]}/v1/labels/{assignment_id}"
+            response = send_request(cluster, "PUT", url, site.expert_tokens[0], later_body)
+            assert response.status == 200
+    finally:
+        cluster.send_signal(server_name, signal.SIGCONT)
+    operator = cluster.create_site_client(SITE)
+
+    def read_result(assignment_id):
+        response = connections[assignment_id].getresponse()
+        response.read()
+        return response.status, operator.get_assignment(assignment_id)["label"]
+
+    assert list(map(read_result, requests)) == [(503, "hot_spot")] * len(requests)
+    for assignment_id, request in requests.items():
+        with contextlib.closing(connections[assignment_id]) as connection:
+            connection.request(*request)
+            assert read_result(assignment_id) == (200, "cold_cell")
+
+
+def test_a_resumed_server_applies_a_plain_request_that_none_has_overtaken(cluster):
+    request = next(iter(create_plain_writes(cluster).values()))
+    method, path, body, headers = request
+    server_name = cluster.find_nodes(Role.SITE_SERVER, SITE)[0]
+    with contextlib.closing(open_connection(cluster)) as connection:
+        connection.request(method, path, body.replace("cold_cell", "hot_spot"), headers)
+        connection.getresponse().read()
+        cluster.send_signal(server_name, signal.SIGSTOP)
+        try:
+            connection.request(*request)
+            time.sleep(CLIENT_TIMEOUT_SECONDS)
+        finally:
+            cluster.send_signal(server_name, signal.SIGCONT)
+        assert json.load(connection.getresponse()).get("label") == "cold_cell"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-1: a delay in the network leaves no evidence"
+)
+def test_a_plain_request_that_the_network_delays_does_not_undo_a_later_write(cluster):
+    assignment_id, request = next(iter(create_plain_writes(cluster).items()))
+    proxy_input, proxy_output = socket.socketpair()
+    with contextlib.closing(open_connection(cluster)) as connection, proxy_input, proxy_output:
+        descriptor = connection.sock.fileno()
+        with socket.socket(fileno=os.dup(descriptor)) as upstream:
+            os.dup2(proxy_input.fileno(), descriptor)  # Diverts the request's TLS records.
+            connection.request(*request)
+            os.dup2(upstream.fileno(), descriptor)
+            cluster.create_site_client(SITE, 0).save_label(assignment_id, "hot_spot", replace=True)
+            upstream.sendall(proxy_output.recv(1 << 16))
+        connection.getresponse().read()
+    assert cluster.create_site_client(SITE).get_assignment(assignment_id)["label"] == "hot_spot"
 
 
 @pytest.mark.parametrize("resource", ["accounts", "labels?confirm=true", "frames"])

@@ -13,6 +13,7 @@ from fedlabel.services.web.bodies import UploadSpool
 from fedlabel.services.web.common_api import CommonApi
 from fedlabel.services.web.dispatch import create_error_response, create_handler
 from fedlabel.services.web.endpoints import collect_endpoints
+from fedlabel.services.web.fencing import RevisionHistory
 from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
 from fedlabel.services.web.problems import JSON_TYPE, REQUEST_ID_HEADER, REVISION_HEADER
@@ -106,9 +107,9 @@ def create_application(
     origins = [server.address.url.lower().removesuffix(":443") for server in config.servers]
     application = web.Application(middlewares=[_create_middleware(origins)])
     endpoints = collect_endpoints(*apis, common_api)
-    spool = UploadSpool(config.data_directory / "uploads")
+    spool, history = UploadSpool(config.data_directory / "uploads"), RevisionHistory()
     for endpoint in endpoints:
-        handler = create_handler(endpoint, common_api.accounts, common_api.store, spool)
+        handler = create_handler(endpoint, common_api.accounts, common_api.store, spool, history)
         application.router.add_route(endpoint.route.method, endpoint.route.path, handler)
     document = msgspec.json.encode(create_openapi_document(title, endpoints))
     _add_constant(application, "/openapi.json", document, JSON_TYPE)

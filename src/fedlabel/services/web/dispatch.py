@@ -2,6 +2,9 @@
 
 import contextlib
 import select
+import socket
+import struct
+import time
 from typing import Any
 
 import msgspec
@@ -19,7 +22,7 @@ from fedlabel.services.web.endpoints import (
     Route,
     WritePolicy,
 )
-from fedlabel.services.web.fencing import WriteRequest, fence_request
+from fedlabel.services.web.fencing import RevisionHistory, WriteRequest, fence_request
 from fedlabel.services.web.problems import (
     JSON_TYPE,
     PROBLEM_TYPE,
@@ -36,6 +39,9 @@ _ERROR_HEADERS = {
     429: {"Retry-After": "1"},
     503: {"Retry-After": "1"},
 }
+_LAST_DATA_RECEIVED = struct.Struct("52xI")
+"""`tcpi_last_data_recv` of Linux's `struct tcp_info`, in milliseconds."""
+_MAX_KERNEL_TICK_SECONDS = 0.01
 
 
 async def _authorize_request(
@@ -84,11 +90,27 @@ def _create_response(result: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(result), content_type=JSON_TYPE)
 
 
+def _get_open_socket(request: web.Request) -> socket.socket | None:
+    transport = request.transport
+    connection: socket.socket | None = transport.get_extra_info("socket") if transport else None
+    if not transport or transport.is_closing() or not connection or connection.fileno() < 0:
+        return None
+    return connection
+
+
+def _read_arrival_time(request: web.Request) -> float:
+    """Return when the kernel last received data for `request`, even for a paused server."""
+    now = time.monotonic()
+    if not (connection := _get_open_socket(request)):
+        return now
+    tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
+    age_seconds = int(_LAST_DATA_RECEIVED.unpack(tcp_info)[0]) / 1000
+    return now - max(0.0, age_seconds - _MAX_KERNEL_TICK_SECONDS)
+
+
 def _is_connected(request: web.Request) -> bool:
     """Ask the kernel, because the event loop of a resumed process has not seen the FIN yet."""
-    transport = request.transport
-    connection = transport.get_extra_info("socket") if transport else None
-    if not transport or transport.is_closing() or not connection or connection.fileno() < 0:
+    if not (connection := _get_open_socket(request)):
         return False
     poller = select.poll()
     poller.register(connection.fileno(), select.POLLRDHUP)
@@ -96,7 +118,7 @@ def _is_connected(request: web.Request) -> bool:
 
 
 def _describe_write(
-    request: web.Request, route: Route, policy: WritePolicy, account: Account
+    request: web.Request, route: Route, policy: WritePolicy, account: Account, arrival_time: float
 ) -> WriteRequest:
     """An expert's requests share one scope. So do the operators' requests under `/v1/NAME`."""
     scope = f"experts/{account.name}" if account.role in EXPERT else route.path.split("/")[2]
@@ -105,17 +127,22 @@ def _describe_write(
         for name, value_type in WRITE_HEADER_TYPES.items()
     )
     return WriteRequest(
-        account, scope, policy, lambda: _is_connected(request), revision, request_id
+        account, scope, policy, lambda: _is_connected(request), revision, request_id, arrival_time
     )
 
 
 def create_handler(
-    endpoint: Endpoint, accounts: AccountRegistry, store: Store, spool: UploadSpool
+    endpoint: Endpoint,
+    accounts: AccountRegistry,
+    store: Store,
+    spool: UploadSpool,
+    history: RevisionHistory,
 ) -> Handler:
     """Return the aiohttp handler of `endpoint`. No body is read before authorization."""
     route = endpoint.route
 
     async def handle_request(request: web.Request) -> web.Response:
+        arrival_time = _read_arrival_time(request)
         account = await _authorize_request(request, route, accounts) if route.roles else None
         arguments = _parse_url_parameters(request, endpoint)
         if endpoint.has_account:
@@ -126,8 +153,8 @@ def create_handler(
                 arguments["body"] = _parse_body(data, endpoint.body.value_type)
         if account is None or route.write_policy is None:
             return await call_endpoint(request, account, arguments)
-        write = _describe_write(request, route, route.write_policy, account)
-        async with fence_request(store, accounts, write) as fence:
+        write = _describe_write(request, route, route.write_policy, account, arrival_time)
+        async with fence_request(store, accounts, write, history) as fence:
             response = await call_endpoint(request, account, arguments)
         response.headers[REVISION_HEADER] = str(fence.revision)
         return response

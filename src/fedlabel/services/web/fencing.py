@@ -3,12 +3,15 @@
 Requests that can undo each other share a scope, which is one store key. The transaction in which a
 request takes effect compares and rewrites that key, and compares the account table. Between reading
 the key and committing, the server checks that the client still waits. So a later request either
-fails that comparison, or had committed before the check. See docs/api.md, "Order of writes".
+fails that comparison, or had committed before the check. A partition can hide a closure, so a
+request that has waited on this host applies only if its scope is unchanged since its arrival.
+See docs/api.md, "Order of writes".
 """
 
 import contextlib
 import contextvars
 import time
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from typing import NamedTuple
 
@@ -27,6 +30,7 @@ _RESOURCE_PREFIX = "requests/resources/"
 """By scope and resource. The revision of a key is that of the resource's last write."""
 ALL_RESOURCES = "*"
 _MAX_APPLIED_COUNT = 64
+_MAX_OBSERVATION_COUNT = 64
 _MAX_OVERTAKEN_SECONDS = 1.0
 """A proxy may hide that a client has timed out, so an older request yields to a later one."""
 
@@ -38,6 +42,25 @@ class OvertakenRequestError(UnavailableError):
         super().__init__("a later request was committed while this one waited; retry")
 
 
+class RevisionHistory:
+    """For each scope, its last revisions and the monotonic times at which this server saw them."""
+
+    def __init__(self) -> None:
+        self._observations: dict[str, deque[tuple[int, float]]] = defaultdict(
+            lambda: deque(maxlen=_MAX_OBSERVATION_COUNT)
+        )
+
+    def record_revision(self, scope: str, revision: int) -> None:
+        observations = self._observations[scope]
+        if revision not in dict(observations):
+            observations.append((revision, time.monotonic()))
+
+    def find_revision(self, scope: str, end_time: float) -> int:
+        """Return the last revision of `scope` that is known to precede `end_time`, or `ABSENT`."""
+        observations = reversed(self._observations[scope])
+        return next((revision for revision, seen_at in observations if seen_at <= end_time), ABSENT)
+
+
 class WriteRequest(NamedTuple):
     account: Account
     scope: str
@@ -47,12 +70,20 @@ class WriteRequest(NamedTuple):
     """The revision of `scope` that the client knew when it sent the request."""
     request_id: str | None = None
     """The same for all attempts of one call."""
+    arrival_time: float | None = None
+    """The monotonic time at which this host received the request."""
 
 
 class RequestFence:
     """The conditions under which one request may take effect."""
 
-    def __init__(self, store: Store, accounts: AccountRegistry, request: WriteRequest) -> None:
+    def __init__(
+        self,
+        store: Store,
+        accounts: AccountRegistry,
+        request: WriteRequest,
+        history: RevisionHistory,
+    ) -> None:
         self.revision = ABSENT
         self.is_repeat = False
         """An earlier attempt with the same `request_id` has taken effect."""
@@ -61,6 +92,7 @@ class RequestFence:
         self._store = store
         self._accounts = accounts
         self._request = request
+        self._history = history
         self._scope_key = _SCOPE_PREFIX + request.scope
         self._applied_key = _APPLIED_PREFIX + request.scope
         self._scope_writes = {self._scope_key: b""}
@@ -68,7 +100,7 @@ class RequestFence:
         self._applied_ids: list[str] = []
         self._conditions: dict[str, int] = {}
         self._resources: set[str] | None = None
-        self._start_time = time.monotonic()
+        self._start_time = request.arrival_time or time.monotonic()
 
     def include_scope(self, scope: str, resource: str) -> None:
         """Make this request's commit refuse the earlier requests for `resource` of `scope`."""
@@ -89,10 +121,18 @@ class RequestFence:
         """Make this request fail unless `key` still has `revision` at its commit."""
         self._conditions[key] = revision
 
+    async def start_request(self) -> None:
+        """Read the scope. A delayed request without a revision gets the one from its arrival."""
+        await self.read_scope()
+        if self._request.revision is None and self._is_delayed():
+            revision = self._history.find_revision(self._request.scope, self._start_time)
+            self.revision = self._start_revision = revision
+
     async def read_scope(self) -> None:
         """Raise `StaleRevisionError` if the scope does not have the client's revision."""
         scope, applied = await self._store.get_many([self._scope_key, self._applied_key])
         self.revision = scope.revision if scope else ABSENT
+        self._history.record_revision(self._request.scope, self.revision)
         if self._resources is not None:
             await self._check_resources(self._resources)
         elif self._request.revision in (None, self.revision):
@@ -126,7 +166,8 @@ class RequestFence:
             self.is_commit_sent = is_commit_point
             if revision := await store.commit({**expected, **comparisons}, fenced_writes):
                 if is_commit_point:
-                    self.revision, self._is_committed = revision, True
+                    self._record_commit(revision)
+                    self._is_committed = True
                 return revision
             self.is_commit_sent = False
             await self._check_conditions()
@@ -154,11 +195,19 @@ class RequestFence:
 
     async def supersede_requests(self) -> None:
         """An acknowledgement supersedes earlier requests even if it needed no change."""
-        self.revision = await self._store.commit({}, self._scope_writes) or ABSENT
+        self._record_commit(await self._store.commit({}, self._scope_writes) or ABSENT)
+
+    def _record_commit(self, revision: int) -> None:
+        self.revision = revision
+        for key in self._scope_writes:
+            if key.startswith(_SCOPE_PREFIX):
+                self._history.record_revision(key.removeprefix(_SCOPE_PREFIX), revision)
+
+    def _is_delayed(self) -> bool:
+        return time.monotonic() - self._start_time > _MAX_OVERTAKEN_SECONDS
 
     def _check_overtaken_request(self) -> None:
-        is_old = time.monotonic() - self._start_time > _MAX_OVERTAKEN_SECONDS
-        if self.is_repeat or (is_old and not self._request.policy.lock_key):
+        if self.is_repeat or (self._is_delayed() and not self._request.policy.lock_key):
             raise OvertakenRequestError
 
 
@@ -172,11 +221,14 @@ def get_request_fence() -> RequestFence:
 
 @contextlib.asynccontextmanager
 async def fence_request(
-    store: Store, accounts: AccountRegistry, request: WriteRequest
+    store: Store,
+    accounts: AccountRegistry,
+    request: WriteRequest,
+    history: RevisionHistory | None = None,
 ) -> AsyncIterator[RequestFence]:
     """Fence the commits of the block. `store` must be, or write through, a `FencedStore`."""
-    fence = RequestFence(store, accounts, request)
-    await fence.read_scope()
+    fence = RequestFence(store, accounts, request, history or RevisionHistory())
+    await fence.start_request()
     reset_token = _current_fence.set(fence)
     try:
         yield fence
