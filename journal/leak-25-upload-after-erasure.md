@@ -7,5 +7,5 @@
   duplicates, and an import without their `group_id` gets 409.
 - **Rejected.** Entries in the frame index would grow the site store with each such upload, and make every
   concurrent upload retry.
-- **Cost.** 16 bytes of hashes for each frame. A test file still needs `group_id` to exclude them (LEAK-22).
+- **Cost.** 16 bytes of hashes for each frame. LEAK-29 later added tombstones, which replace the 409.
 - **Test.** `test_frames_uploaded_to_an_erased_group_do_not_return_without_it`.

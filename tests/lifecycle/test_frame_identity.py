@@ -366,11 +366,50 @@ def test_frames_uploaded_to_an_erased_group_do_not_return_without_it(client, tmp
         return write_table(path, features[1:], frame_id=["late-1"], **columns)
 
     assert client.upload_frames(write_row(group_id=["late"]))["duplicate_count"] == 1
-    with pytest.raises(ConflictError, match="Give it the group_id of its upload"):
-        client.import_labels(write_row(label=["normal"]))
+    assert client.import_labels(write_row(label=["normal"]))["duplicate_count"] == 1
     result = client.import_labels(write_row(group_id=["late"], label=["normal"]))
     assert result["duplicate_count"] == 1
     assert client.upload_frames(write_row())["duplicate_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("seed", "operation"), list(enumerate(["replace", "id_import", "test_id", "test_vector"], 7300))
+)
+def test_files_drop_a_frame_that_was_uploaded_to_an_erased_group(client, tmp_path, seed, operation):
+    path, features = tmp_path / "rows.csv", create_features(seed, 3)
+    frame_ids = kept_id, _, late_id = [f"{seed}-{index}" for index in range(3)]
+    groups = [f"kept-{seed}", f"erased-{seed}"]
+    client.upload_frames(write_table(path, features[:2], frame_id=frame_ids[:2], group_id=groups))
+    client.start_erasure(group_id=groups[1])
+    client.upload_frames(write_table(path, features[2:], frame_id=[late_id], group_id=groups[1:]))
+    label_file = f"frame_id,label\n{kept_id},normal\n"
+    if operation == "replace":
+        client.import_labels(label_file.encode())
+        write_table(path, features[2:], frame_id=[late_id], group_id=groups[:1], label=["hot_spot"])
+        client.import_labels(path, replace=True)
+        assert client.find_label(group_id=groups[0])["frame_id"] == kept_id
+    elif operation == "id_import":
+        result = client.import_labels(f"{label_file}{late_id},normal\n".encode())
+        assert (result["imported_count"], result["duplicate_count"]) == (1, 1)
+    else:
+        columns = {"frame_id": frame_ids} if operation == "test_id" else {}
+        values = features.round(2) if columns else features
+        write_table(path, values, label=["normal"] * 3, **columns)
+        assert client.set_test_file(path)["test_row_count"] == 1
+
+
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_erasure_of_a_grouped_frame_names_its_group(client, tmp_path, is_upload):
+    path, features = tmp_path / "rows.csv", create_features(7310 + is_upload, 1)
+    frame_id, group_id = f"member-{is_upload}", f"owner-{is_upload}"
+    columns = {"frame_id": [frame_id], "label": ["normal"]}
+    client.set_test_file(write_table(path, features, **columns))
+    if is_upload:
+        client.upload_frames(write_table(path, features, frame_id=[frame_id], group_id=[group_id]))
+    else:
+        client.import_labels(write_table(path, features, group_id=[group_id], **columns))
+    with pytest.raises(ConflictError, match=f"belongs to group '{group_id}'"):
+        client.start_erasure(frame_id=frame_id)
 
 
 def test_row_numbers_of_a_test_file_are_no_frame_ids(client, tmp_path):

@@ -24,3 +24,15 @@ def test_guard_finds_a_swap_of_two_learned_classes_beside_an_unlearned_one():
             pytest.fail(f"class {label} is not learned")
     labels, probabilities = draw_scored_labels([400, 40, 40, 40], seed=1)
     assert find_contradictions(ScoredLabels(np.array([0, 2, 1, 3])[labels], probabilities), known)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-27: the model agrees with half of the swap"
+)
+def test_guard_finds_a_swap_of_two_classes_that_the_model_confuses():
+    known = draw_scored_labels([2000, 50, 50, 0], seed=0)
+    rows = draw_scored_labels([400, 40, 40, 0], seed=1)
+    for labels, probabilities in known, rows:
+        probabilities[labels == 2, :2] += -0.32, 0.32
+    swapped_rows = rows._replace(labels=np.array([0, 2, 1, 3])[rows.labels])
+    assert find_contradictions(swapped_rows, known)

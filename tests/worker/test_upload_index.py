@@ -16,7 +16,9 @@ from fedlabel.services.worker.frame_registry import (
     add_index_part,
     write_part_chunks,
 )
+from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.pool.frame_index import build_index
+from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from tests.support.worker_site import create_batch
 
@@ -74,3 +76,22 @@ async def test_imports_pause_for_an_upload_whose_commit_they_preempt(site, monke
     is_uploaded.set()
     assert result.accepted_count == 200
     assert set(await asyncio.gather(*imports)) == {1}
+
+
+async def test_batch_of_only_erased_rows_does_not_conflict_with_its_successor(site, monkeypatch):
+    write_rows, sequences, is_overlapping = Ingestor._write_rows, [], asyncio.Event()
+
+    async def read_erased_units(*_):
+        return np.array([hash_unit("", "group-0")], np.uint64)
+
+    async def write_concurrently(ingestor, manifest, upload, accepted, run_step):
+        sequences.append(accepted.sequence)
+        if len(sequences) > 1:
+            is_overlapping.set()
+        await is_overlapping.wait()
+        return await write_rows(ingestor, manifest, upload, accepted, run_step)
+
+    monkeypatch.setattr(ManifestStore, "read_erased_units", read_erased_units)
+    monkeypatch.setattr(Ingestor, "_write_rows", write_concurrently)
+    await site.pools[0].ingest([create_batch(0, 200, group_count=1), create_batch(1, 200)])
+    assert sequences == [1, 2]

@@ -17,7 +17,7 @@ from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import add_index_part, read_frame_index
 from fedlabel.storage.pool.frame_index import FrameIndex, build_index, hash_frame_ids, merge_indexes
 from fedlabel.storage.pool.hash_segment import NO_HASHES
-from fedlabel.storage.pool.hashing import hash_units, hash_vectors
+from fedlabel.storage.pool.hashing import hash_tombstones, hash_units, hash_vectors
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.lookup import Probe
 from fedlabel.storage.pool.text import TextColumn
@@ -51,6 +51,8 @@ class FrameLookup(NamedTuple):
     erased_units: set[int]
     expired_units: set[int]
     """Uploaded units of renamed rows that have no frame left in the pool, and no import."""
+    erased_fingerprints: frozenset[int] = frozenset()
+    """Of frames that were uploaded to a unit after its erasure."""
 
 
 def hash_batch(batch: FrameBatch) -> BatchHashes:
@@ -94,6 +96,12 @@ def _list_renamed_units(
     return np.intersect1d(hashes.units[is_renamed], stored_units)
 
 
+async def mask_erased_uploads(pool: WorkerPool, fingerprints: np.ndarray) -> np.ndarray:
+    """Return which `fingerprints` were uploaded to a unit after its erasure."""
+    tombstones, inverse = np.unique(hash_tombstones(fingerprints), return_inverse=True)
+    return np.asarray((await pool.probe_hashes(Probe(tombstones, NO_HASHES))).is_known[inverse])
+
+
 async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> FrameLookup:
     """The probe comes first, so an uploaded id without a frame has expired or was erased."""
     hashes, frame_ids = await asyncio.to_thread(hash_batch, batch), batch.frame_ids.to_pylist()
@@ -127,8 +135,17 @@ async def look_up_frames(store: Store, pool: WorkerPool, batch: FrameBatch) -> F
     erased_units = set((await list_erased_units(store)).tolist())
     imported_units = np.intersect1d(renamed_units, index.units).tolist()
     expired_units = empty_units.difference(erased_units, imported_units)
+    known = probe.fingerprints[result.is_known]
+    erased = known[await mask_erased_uploads(pool, known)] if erased_units else NO_HASHES
     return FrameLookup(
-        hashes, frames, indexed, uploaded, set(stored_units.tolist()), erased_units, expired_units
+        hashes,
+        frames,
+        indexed,
+        uploaded,
+        set(stored_units.tolist()),
+        erased_units,
+        expired_units,
+        frozenset(erased.tolist()),
     )
 
 

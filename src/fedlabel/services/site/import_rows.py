@@ -65,6 +65,7 @@ class _RowResolver:
             )
         is_repeated = vector_hash in lookup.uploaded_fingerprints and not is_uploaded
         is_repeated &= unit not in lookup.expired_units  # Its original cannot be looked up.
+        is_repeated |= vector_hash in lookup.erased_fingerprints
         if original_unit == unit or (original_unit is None and not is_repeated):
             if unit != file_unit:
                 sibling = self._frames_by_unit.get(unit)
@@ -107,10 +108,12 @@ def select_unit_labels(
     for index, frame_id in enumerate(batch.frame_ids.to_pylist()):
         if labels_by_id.setdefault(frame_id, labels[index]) != labels[index]:
             raise InvalidInputError(f"frame_id {frame_id!r} has two different labels; keep one")
+        id_hash = lookup.hashes.frame_ids.item(index)
+        if id_hash in lookup.erased_fingerprints:
+            continue
         row = resolver.resolve_row(index, frame_id, labels[index])
         if row.unit not in lookup.erased_units:
             rows_by_unit[row.unit].append(row)
-        id_hash = lookup.hashes.frame_ids.item(index)
         if row.unit is not None and id_hash not in lookup.indexed_units:
             new_rows[id_hash] = row
     frameless_rows, selected = rows_by_unit.pop(None, []), {}

@@ -34,6 +34,7 @@ class Domain(enum.IntEnum):
     TAIL = 6
     SAMPLE = 7
     SAMPLED_ROW = 8
+    TOMBSTONE = 9
 
 
 def mix_bits(values: np.ndarray) -> np.ndarray:
@@ -118,6 +119,11 @@ def hash_vectors(features: np.ndarray) -> np.ndarray:
 
 def hash_with_salt(units: np.ndarray, domain: Domain, salt: int) -> np.ndarray:
     return mix_bits(units ^ derive_seed(domain, salt))
+
+
+def hash_tombstones(fingerprints: np.ndarray) -> np.ndarray:
+    """Return the fingerprints that mark `fingerprints` as uploaded to an erased unit."""
+    return hash_with_salt(fingerprints, Domain.TOMBSTONE, 0)
 
 
 def probability_to_threshold(probabilities: np.ndarray | float) -> np.ndarray:

@@ -14,7 +14,14 @@ from numba import int64, uint64
 from fedlabel.storage.pool.compiler import compile_kernel, declare_input
 from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex
 from fedlabel.storage.pool.hash_segment import NO_HASHES
-from fedlabel.storage.pool.hashing import Domain, hash_text, hash_units, hash_vectors, match_sorted
+from fedlabel.storage.pool.hashing import (
+    Domain,
+    hash_text,
+    hash_tombstones,
+    hash_units,
+    hash_vectors,
+    match_sorted,
+)
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
 from fedlabel.storage.pool.rows import Rows
 from fedlabel.storage.pool.segment import ExpiredUnits, Segment, build_segment
@@ -156,8 +163,12 @@ class Upload:
             is_added = np.zeros(len(added), bool)
             is_added[fingerprints.inverse[np.tile(is_accepted, 2)]] = True
             # The fingerprints of these rows are stored, so that they cannot return in another unit.
-            is_accepted &= ~np.isin(self._units.inverse, self._erased_indices)
+            is_erased = is_accepted & np.isin(self._units.inverse, self._erased_indices)
+            is_accepted &= ~is_erased
             added, indices = added[is_added], indices[is_accepted[indices]]
+            if is_erased.any():
+                erased = fingerprints.values[fingerprints.inverse[np.tile(is_erased, 2)]]
+                added = np.sort(np.concatenate([added, hash_tombstones(erased)]))
         stored = result.unit_sequences[self._units.inverse[indices]]
         unit_sequences = np.where(stored, stored, np.uint32(sequence))
         return AcceptedRows(sequence, indices, self._row_units[indices], unit_sequences, added)

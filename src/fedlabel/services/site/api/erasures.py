@@ -1,13 +1,15 @@
 """Erasure of a group, or of a frame without a group."""
 
+import contextlib
 from datetime import datetime
 from typing import Annotated
 
 import msgspec
 
-from fedlabel.errors import InvalidInputError
+from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import format_assignment_id, read_assignments
+from fedlabel.services.site.corrections import find_by_frame_ids
 from fedlabel.services.site.erasure import Erasure, ErasureStage
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
@@ -46,6 +48,8 @@ class ErasureApi(SiteApi):
         if bool(body.group_id) == bool(body.frame_id):
             raise InvalidInputError("give either a group_id or a frame_id")
         unit, now = hash_unit(body.frame_id, body.group_id), self._services.clock()
+        if body.frame_id:
+            await self._check_ungrouped_frame(body.frame_id, unit)
         return await self._describe_erasure(
             await self._services.eraser.start_erasure(unit, account.name, now)
         )
@@ -56,6 +60,21 @@ class ErasureApi(SiteApi):
         return await self._describe_erasure(
             await self._services.eraser.get_erasure(int(erasure_id, 16))
         )
+
+    async def _check_ungrouped_frame(self, frame_id: str, unit: int) -> None:
+        """Raise `ConflictError` if the site holds `frame_id`, but not in `unit`."""
+        frames = []
+        with contextlib.suppress(UnavailableError):  # An erasure may start while a shard is down.
+            frames = await self._services.pool.find_frames([frame_id])
+        if not frames:
+            assignments = await find_by_frame_ids(self._services.store, {frame_id})
+            frames = [assignment.frame for assignment in assignments]
+        if frames and all(frame.unit != unit for frame in frames):
+            group = f"group {frames[0].group_id!r}" if frames[0].group_id else "a group"
+            raise ConflictError(
+                f"nothing was erased, because frame_id {frame_id!r} belongs to {group}; "
+                "erase the whole group by its group_id"
+            )
 
     async def _describe_erasure(self, erasure: Erasure) -> ErasureItem:
         erasure_id = format_assignment_id(erasure.unit)

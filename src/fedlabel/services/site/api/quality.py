@@ -7,11 +7,12 @@ import numpy as np
 from fedlabel.errors import TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.frame_lookup import hash_batch
+from fedlabel.services.site.frame_lookup import hash_batch, mask_erased_uploads
 from fedlabel.services.site.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
 from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
+from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.hashing import mix_bits
 from fedlabel.storage.tables.frames import FrameBatch
 
@@ -35,6 +36,12 @@ class QualityApi(SiteApi):
             raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
         units = await self._resolve_units(batch)
         held_out = HeldOutSet(units, batch.features.astype(np.float32), np.array(labels, np.int64))
+        if len(await list_erased_units(self._services.store)):
+            hashes, pool = hash_batch(batch), self._services.pool
+            is_erased = await mask_erased_uploads(pool, hashes.vectors)
+            if batch.has_ids:
+                is_erased |= await mask_erased_uploads(pool, hashes.frame_ids)
+            held_out = held_out.select_rows(~is_erased)
         await write_held_out(self._services.store, held_out)
         return await self._services.monitor.refresh_report()
 

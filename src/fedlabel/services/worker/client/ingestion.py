@@ -54,7 +54,7 @@ class _Attempt:
     def __init__(self) -> None:
         self.is_deduplicated = asyncio.Event()
         self.outcome: tuple[Manifest, AcceptedRows] | None = None
-        """The probed manifest and the new rows, if there are any."""
+        """The probed manifest and the new rows, if the attempt takes a sequence."""
         self.is_finished = asyncio.Event()
         self.is_committed = False
 
@@ -268,7 +268,7 @@ class Ingestor:
         accepted = await run_serial_step(
             lambda: _accept_rows(upload, results, manifest.sequence, pending)
         )
-        if len(accepted.indices):
+        if len(accepted.fingerprints):
             attempt.outcome = manifest, accepted
         attempt.is_deduplicated.set()
         written = await self._write_rows(manifest, upload, accepted, run_step)

@@ -1,0 +1,10 @@
+# WRONG-73: erasing a grouped frame by its id gave a false answer
+
+- **Found by** independent testers of the clients and of the fixes, as leads.
+- **Symptom.** `frames erase --frame-id` said that the site holds no such frame. If a test file had the id without its
+  group, the command succeeded and removed only that row. The frame stayed in both cases.
+- **Cause.** The id was hashed to a unit, and the frame was never looked up.
+- **Fix.** The pool and the assignments are searched for the id. A frame of a group gets 409, which names the group.
+- **Cost.** Each erasure by `frame_id` reads the pool's ids, and the assignments if the pool lacks it.
+- **Limit.** While both workers of a shard are down, an erasure still starts without a search of the pool.
+- **Test.** `test_erasure_of_a_grouped_frame_names_its_group`
