@@ -1,5 +1,8 @@
 """An import whose disconnection is hidden must not undo a later write."""
 
+import itertools
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -57,3 +60,35 @@ async def test_abandoned_import_that_has_its_lock_does_not_undo_a_later_correcti
     assert [(await queue.get_assignment(key)).label for key in assignment_ids] == expected
     assert status_code == (200 if unit == 2 else refusal_code)
     assert await store.get(IMPORT_WRITE_POLICY.lock_key) is None
+
+
+async def test_import_commits_between_corrections_at_a_site_with_many_earlier_ones(monkeypatch):
+    """An unrelated correction commits after every 10 reads of the import."""
+    store, operator = MemoryStore(), Account("operator", "operator", "hash")
+    accounts, read_counts = AccountRegistry(store, [operator]), itertools.count(1)
+
+    async def correct_resources(resources):
+        keys = [
+            "requests/scopes/labels",
+            *(f"requests/resources/labels/{key}" for key in resources),
+        ]
+        await store.commit({}, dict.fromkeys(keys, b""))
+
+    async def read_with_contention(read, *arguments, **options):
+        read_count = next(read_counts)
+        assert read_count < 1000
+        if read_count % 10 == 0:
+            await correct_resources([0])
+        return await read(*arguments, **options)
+
+    await accounts.confirm_account(operator)
+    for start in range(0, 20_000, 100):
+        await correct_resources(range(start, start + 100))
+    for name in "get_many", "list_items", "count_keys":
+        monkeypatch.setattr(store, name, partial(read_with_contention, getattr(store, name)))
+    request = WriteRequest(operator, "labels", IMPORT_WRITE_POLICY, lambda: True)
+    async with fence_request(store, accounts, request) as fence:
+        fence.limit_conflicts([], unchanged=["1"])
+        await correct_resources([0])
+        rows = [(Frame(0, "new", np.ones(4, np.float32)), 0)]
+        assert await LabelingQueue(FencedStore(store)).import_labels(rows) == 1

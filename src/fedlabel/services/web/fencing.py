@@ -21,7 +21,13 @@ from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.problems import StaleRevisionError
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY
-from fedlabel.storage.store.interface import ABSENT, Store, iterate_items
+from fedlabel.storage.store.interface import (
+    ABSENT,
+    MAX_TRANSACTION_OPERATIONS,
+    Item,
+    Store,
+    iterate_items,
+)
 
 _SCOPE_PREFIX = "requests/scopes/"
 _APPLIED_PREFIX = "requests/applied/"
@@ -30,6 +36,7 @@ _RESOURCE_PREFIX = "requests/resources/"
 """By scope and resource. The revision of a key is that of the resource's last write."""
 ALL_RESOURCES = "*"
 _MAX_APPLIED_COUNT = 64
+_PAGE_SIZE = 500
 _MAX_OBSERVATION_COUNT = 64
 _MAX_OVERTAKEN_SECONDS = 1.0
 """A proxy may hide that a client has timed out, so an older request yields to a later one."""
@@ -186,12 +193,26 @@ class RequestFence:
     async def _check_resources(self, resources: Collection[str]) -> None:
         if not resources or self.revision == self._start_revision:
             return
-        prefix = f"{_RESOURCE_PREFIX}{self._request.scope}/"
-        async for item in iterate_items(self._store, prefix):
-            if item.revision > self._start_revision and item.key.removeprefix(prefix) in resources:
+        async for item in self._iterate_resources(resources):
+            if item.revision > self._start_revision:
                 if self._request.revision is None:
                     raise OvertakenRequestError
                 raise StaleRevisionError(self.revision)
+
+    async def _iterate_resources(self, resources: Collection[str]) -> AsyncIterator[Item]:
+        """Use the fewest reads, because any write to the scope meanwhile causes a retry."""
+        prefix = f"{_RESOURCE_PREFIX}{self._request.scope}/"
+        page_count = await self._store.count_keys(prefix) / _PAGE_SIZE
+        if page_count <= len(resources) / MAX_TRANSACTION_OPERATIONS:
+            async for item in iterate_items(self._store, prefix, page_size=_PAGE_SIZE):
+                if item.key.removeprefix(prefix) in resources:
+                    yield item
+            return
+        keys = [prefix + resource for resource in resources]
+        for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
+            items = await self._store.get_many(keys[start : start + MAX_TRANSACTION_OPERATIONS])
+            for item in filter(None, items):
+                yield item
 
     async def supersede_requests(self) -> None:
         """An acknowledgement supersedes earlier requests even if it needed no change."""
