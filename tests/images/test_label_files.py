@@ -108,6 +108,16 @@ def test_test_file_may_name_images(site, tmp_path):
     assert report["test_row_count"] == len(IMAGES)
 
 
+def test_test_file_of_images_keeps_its_group_ids(site, tmp_path):
+    for index in range(3):
+        tifffile.imwrite(tmp_path / f"{index}.tif", render_celsius(False, 500 + index))
+    rows = "0.tif,erased,normal", "1.tif,kept,normal", "2.tif,,normal"
+    (path := tmp_path / "test.csv").write_text("\n".join(["frame_id,group_id,label", *rows]))
+    run_command("quality", "set-test-file", path, *site.image_options[:2], *site.options)
+    site.client.start_erasure(group_id="erased")
+    assert site.client.get_quality()["test_row_count"] == 2
+
+
 def test_pack_that_was_imported_as_normal_can_be_corrected(site):
     images = {"later/pack/1.tif": ("normal", 300), "later/pack/2.tif": ("hot_spot", 301)}
     site.write_images(images)

@@ -1,5 +1,6 @@
 """`fedlabel quality`."""
 
+import dataclasses
 from pathlib import Path
 
 import click
@@ -68,7 +69,10 @@ def _extract_test_file(file: Path, images: ImageOptions, session: JsonObject) ->
     root = images.image_root or file.parent
     paths = [root / frame_id for frame_id in rows.frame_ids.to_pylist()]
     batches = list(images.create_site_reader([root], session).read_all(paths))
-    return concatenate_batches(batches).encode_parquet(label=labels)
+    batch = concatenate_batches(batches)
+    if rows.group_ids is not None and batch.group_ids is not None:
+        batch = dataclasses.replace(batch, group_ids=rows.group_ids.fill_null(batch.group_ids))
+    return batch.encode_parquet(label=labels)
 
 
 @quality.command("remove-test-file")
