@@ -10,6 +10,9 @@
   no ids. After expiry the site has no link from a frame to its group. Keeping one would change the segment format
   and add at least 8 bytes for each frame ever uploaded. Refusing such rows would refuse documented test files. A
   `group_id` column avoids the problem.
+- **Rejected without trying.** A fingerprint of each pair of frame and group fits the segment format. Rows match by id or
+  by vector, so it would double the permanent 16 bytes of each frame. A restore also detects lost frames by counting
+  fingerprints, and could not tell which surviving rows were uploaded with such pairs.
 - **Cost.** Setting a test file with such rows reads the ids of the pool, and gives 503 while a shard is
   unreachable. A test file that was set earlier must be set again.
 - **Test.** `test_erasure_removes_expired_frames_from_a_test_file_without_groups`, whose second case is an expected

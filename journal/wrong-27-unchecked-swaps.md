@@ -14,6 +14,7 @@ Found by a review of the journal and the manual. Three of its four parts are par
   above its own there, so the model agrees with half of the swap.
 - **Cost.** One median for each class of a file, and a ranking for each suspect pair.
 - **Test.** `test_guard_finds_a_swap_of_two_learned_classes_beside_an_unlearned_one`.
+  `test_guard_finds_a_swap_of_two_classes_that_the_model_confuses` is an expected failure.
 
 ## A label file's features bypassed the extractor check
 
@@ -22,6 +23,11 @@ Found by a review of the journal and the manual. Three of its four parts are par
   over 20% of their norm, and the file adds frames, it needs `confirm`.
 - **Open.** A file without any stored frame gives no evidence, and test files are not compared. Requiring the extractor's
   settings would refuse the documented import of `labels export`, and every existing program that imports features.
+- **Tried.** A file's distance to its nearest pool frames, relative to their norm, for ten random one-layer extractors on
+  rendered images. An unrelated extractor gave 0.93 to 1.16. One whose weights had changed by 30% gave only 0.20 to 0.26,
+  less than correct features of hot spots (0.33 to 0.43) or of a camera with an offset of 8 K (0.37 to 0.42). So a
+  threshold finds only unrelated extractors, and needs a pool. None was added, because these data cannot show how
+  many correct files from real cameras it would refuse.
 - **Test.** `test_label_file_with_features_of_another_extractor_is_refused`, whose second case is an expected failure.
 
 ## `defects list` can omit suspect packs above about 300,000 frames
