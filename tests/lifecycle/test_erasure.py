@@ -2,6 +2,8 @@
 
 import signal
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
 from fedlabel.core.mechanisms.reservation import ReservationQuery
@@ -11,7 +13,8 @@ from fedlabel.services.site.assignments import update_assignments
 from fedlabel.services.site.erasure import _create_tombstone, redact_frames
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.store.interface import iterate_items
-from tests.support.cluster import wait_until
+from fedlabel.storage.tables.frames import FrameBatch
+from tests.support.cluster import FEATURE_COUNT, wait_until
 from tests.support.protocol import create_alliance
 from tests.support.sites import ROW_COUNT, OperatedSite, find_files
 
@@ -20,6 +23,13 @@ GROUP_ID = "0-2999"
 
 def count_frames(site):
     return site.client.get_status()["pool"]["frame_count"]
+
+
+def encode_imported_frames(group_id=None):
+    features = np.random.default_rng(9000).standard_normal((2, FEATURE_COUNT), np.float32)
+    group_ids = pa.array([group_id] * 2) if group_id else None
+    batch = FrameBatch(pa.array(["imported-0", "imported-1"]), features, group_ids)
+    return batch.encode_parquet(label=pa.array(["normal"] * 2))
 
 
 def test_erasure_starts_without_a_worker_and_excludes_later_uploads(running_cluster, tmp_path):
@@ -43,7 +53,10 @@ def test_older_backup_does_not_restore_an_erased_group(running_cluster, tmp_path
     site.client.upload_frames(site.write_frames(0))
     (tmp_path / "labels.csv").write_text(f"frame_id,label\n{GROUP_ID}/0,normal\n0-1/0,normal\n")
     site.client.import_labels(tmp_path / "labels.csv")
+    site.client.set_test_file(encode_imported_frames())
     site.run_command("backup", backup)
+    site.client.import_labels(encode_imported_frames("after-backup"))
+    site.client.start_erasure(group_id="after-backup")
     erasure_id = site.client.start_erasure(group_id=GROUP_ID)["erasure_id"]
     site.erase_nodes(lost_role)
     assert site.run_command("restore", backup)["frame_count"] == ROW_COUNT - 1
@@ -51,6 +64,9 @@ def test_older_backup_does_not_restore_an_erased_group(running_cluster, tmp_path
     assert [item["frame_id"] for item in site.client.list_labels()] == ["0-1/0"]
     assert site.client.get_erasure(erasure_id)["requested_by"] == "restore"
     site.run_command("resume-uploads", "--no-files")
+    assert site.client.get_quality()["test_row_count"] == 0
+    assert site.client.upload_frames(encode_imported_frames())["accepted_count"] == 0
+    assert site.client.import_labels(encode_imported_frames())["imported_count"] == 0
     assert site.client.upload_frames(site.write_frames(1, group_seed=0))["duplicate_count"] == 1
 
 
@@ -58,9 +74,9 @@ def test_deleted_lists_of_erased_groups_are_written_again(running_cluster, tmp_p
     site = OperatedSite(running_cluster, "site_0", tmp_path)
     site.client.upload_frames(site.write_frames(5, row_count=10))
     site.run_command("frames", "erase", "--group-id", "5-0", "--timeout-seconds", 200)
-    paths = list((running_cluster.directory / site.name).glob("nodes/*/erased-units.bin"))
+    paths = list((running_cluster.directory / site.name).glob("nodes/*/erased-*.bin"))
     expected = [path.read_bytes() for path in paths]
-    assert len(paths) == 4
+    assert len(paths) == 8
     for path in paths:
         path.unlink()
     wait_until(lambda: all(path.exists() for path in paths))

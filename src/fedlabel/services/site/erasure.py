@@ -32,10 +32,15 @@ from fedlabel.services.worker.erased_units import (
     OPEN_ERASURE_PREFIX,
     list_erased_units,
 )
-from fedlabel.services.worker.frame_registry import add_index_part, read_group_links
+from fedlabel.services.worker.frame_registry import (
+    add_index_part,
+    read_frame_index,
+    read_group_links,
+    read_index_revision,
+)
 from fedlabel.services.worker.manifest import REPLICA_COUNT
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.pool.frame_index import build_index, hash_frame_ids
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex, build_index, hash_frame_ids
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 from fedlabel.storage.store.log_redaction import redact_log
@@ -116,6 +121,7 @@ class Eraser:
         self._pool = pool
         self._exchanged_marker: Item | None = None
         self._next_exchange_time = 0.0
+        self._erased_index, self._index_version = EMPTY_INDEX, (ABSENT, 0)
 
     async def start_erasure(self, unit: int, operator: str, now: float) -> Erasure:
         """Durably start erasing `unit`, unless that is under way."""
@@ -136,6 +142,7 @@ class Eraser:
         if len(known_units):
             files, errors = await self._pool.locate_frames(known_units.tolist())
             _check_workers(errors)
+            await add_index_part(self._store, await self._pool.read_index())
             lost_units = np.setdiff1d(known_units, await list_erased_units(self._store)).tolist()
             frames = await self._list_frames(lost_units, files)
             units = sorted({*lost_units, *(frame.unit for frame in frames)})
@@ -158,7 +165,7 @@ class Eraser:
         is_due = marker is not None and time.monotonic() >= self._next_exchange_time
         if is_due or marker != self._exchanged_marker:
             self._next_exchange_time = time.monotonic() + _EXCHANGE_SECONDS
-            _, errors = await self._pool.exchange_units()
+            errors = await self._replicate_erasures()
             self._exchanged_marker = None if errors else marker
         stages: dict[ErasureStage, list[Erasure]] = {}
         async for item in iterate_items(self._store, OPEN_ERASURE_PREFIX):
@@ -224,7 +231,21 @@ class Eraser:
             )
             await self._store.commit({key: ABSENT}, {key: codec.encode(erasure)})
         await self._erase_records(units, frames)
-        await self._pool.exchange_units()
+        await self._replicate_erasures()
+
+    async def _replicate_erasures(self) -> list[str]:
+        """Send the hashes of erased units and frames to the nodes. Return the workers' errors."""
+        units = await list_erased_units(self._store)
+        version = await read_index_revision(self._store), len(units)
+        if version != self._index_version:
+            index = await read_frame_index(self._store)
+            is_erased = np.isin(index.units, units)
+            self._erased_index = FrameIndex(index.fingerprints[is_erased], index.units[is_erased])
+            self._index_version = version
+        (_, unit_errors), index_errors = await asyncio.gather(
+            self._pool.exchange_units(), self._pool.replicate_index(self._erased_index)
+        )
+        return unit_errors + index_errors
 
     async def _erase_records(self, units: Sequence[int], frames: Sequence[Frame]) -> None:
         await add_index_part(self._store, build_index(frames))

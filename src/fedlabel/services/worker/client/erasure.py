@@ -12,11 +12,19 @@ from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.worker.client.compaction import Compactor
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.writes import SegmentWriter
-from fedlabel.services.worker.erased_units import ERASED_UNITS_PATH, merge_erased_units
+from fedlabel.services.worker.erased_units import (
+    ERASED_FRAMES_READ_PATH,
+    ERASED_FRAMES_WRITE_PATH,
+    ERASED_UNITS_PATH,
+    merge_erased_frames,
+    merge_erased_units,
+    read_erased_frames,
+)
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
 from fedlabel.services.worker.messages import READ_PATH, ReadRequest, ShardTask, UnitFramesQuery
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex, merge_indexes
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.lookup import list_unit_frames
 
@@ -51,6 +59,31 @@ class PoolEraser:
             )
         )
         return np.unique(np.concatenate([units, *copies])), errors
+
+    async def replicate_index(self, index: FrameIndex) -> list[str]:
+        """Add the erased frames of `index` to the nodes' copies, and return the workers' errors."""
+        digest = await asyncio.to_thread(merge_erased_frames, self._config, index)
+
+        async def send_index(worker: str, part: FrameIndex) -> bytes:
+            return await self._links.call(
+                worker, ERASED_FRAMES_WRITE_PATH, part, bytes, _QUERY_TIMEOUT_SECONDS
+            )
+
+        async def update_worker(worker: str) -> None:
+            if await send_index(worker, EMPTY_INDEX) != digest:
+                await send_index(worker, index)
+
+        _, errors = await self._call_workers(update_worker)
+        return errors
+
+    async def read_index(self) -> FrameIndex:
+        """Return the erased frames that any reachable node knows."""
+        copies, _ = await self._call_workers(
+            lambda worker: self._links.call(
+                worker, ERASED_FRAMES_READ_PATH, None, FrameIndex, _QUERY_TIMEOUT_SECONDS
+            )
+        )
+        return merge_indexes([await asyncio.to_thread(read_erased_frames, self._config), *copies])
 
     async def locate_frames(self, units: Sequence[int]) -> tuple[dict[str, list[Frame]], list[str]]:
         """Return the frames of `units` by file name, and the errors of unreachable workers."""

@@ -15,7 +15,14 @@ from aiohttp.typedefs import Handler
 from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, NotFoundError, UnavailableError
 from fedlabel.services.worker import messages, transport
-from fedlabel.services.worker.erased_units import ERASED_UNITS_PATH, merge_erased_units
+from fedlabel.services.worker.erased_units import (
+    ERASED_FRAMES_READ_PATH,
+    ERASED_FRAMES_WRITE_PATH,
+    ERASED_UNITS_PATH,
+    merge_erased_frames,
+    merge_erased_units,
+    read_erased_frames,
+)
 from fedlabel.services.worker.ledger_replica import (
     LEDGER_READ_PATH,
     LEDGER_WRITE_PATH,
@@ -38,6 +45,7 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer
 from fedlabel.storage.node.http_server import serve_https
 from fedlabel.storage.node.tls import create_internal_client_context, create_internal_server_context
+from fedlabel.storage.pool.frame_index import FrameIndex
 from fedlabel.storage.pool.merge import merge_segments
 
 MAX_REQUEST_BYTES = 1 << 30
@@ -70,6 +78,12 @@ def _create_recovery_routes(config: NodeConfig) -> list[web.RouteDef]:
         _create_route(LEDGER_WRITE_PATH, LedgerReplica, create_threaded(ledger.write_replica)),
         _create_route(LEDGER_READ_PATH, NoneType, create_threaded(ledger.read_replicas)),
         _create_route(ERASED_UNITS_PATH, np.ndarray, create_threaded(merge_erased_units, config)),
+        _create_route(
+            ERASED_FRAMES_READ_PATH, NoneType, create_threaded(read_erased_frames, config)
+        ),
+        _create_route(
+            ERASED_FRAMES_WRITE_PATH, FrameIndex, create_threaded(merge_erased_frames, config)
+        ),
     ]
 
 
