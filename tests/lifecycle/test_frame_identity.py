@@ -9,11 +9,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.services.site.erasure import Erasure, _create_tombstone
 from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
 from fedlabel.services.site.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.worker.client.pool_client import open_worker_pool
+from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
 from fedlabel.services.worker.frame_registry import add_index_part
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.node.config import Role
@@ -428,3 +431,19 @@ def test_erased_test_rows_do_not_return_without_their_group(client, tmp_path):
     client.set_test_file(write_table(path, features, group_id=["held-0", "held-1"], label=labels))
     client.start_erasure(group_id="held-0")
     assert client.set_test_file(write_table(path, features, label=labels))["test_row_count"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-32: release 0.3.0 kept no hash of these frames"
+)
+def test_group_erased_by_an_earlier_release_does_not_return(running_cluster, client, tmp_path):
+    async def store_legacy_erasure(unit):
+        assignment_id, erasure = format_assignment_id(unit), Erasure(unit, "operator", 0, 1, "done")
+        async with open_store(get_server_config(running_cluster)) as store:
+            await create_assignments(store, [_create_tombstone(assignment_id, None)])
+            await store.commit({}, {DONE_ERASURE_PREFIX + assignment_id: codec.encode(erasure)})
+
+    asyncio.run(store_legacy_erasure(hash_unit("", "legacy")))
+    path, features = tmp_path / "rows.csv", create_features(7320, 1)
+    write_table(path, features, frame_id=["legacy-0"], label=["normal"])
+    assert client.import_labels(path)["imported_count"] == 0
