@@ -245,7 +245,7 @@ class Eraser:
         (_, unit_errors), index_errors = await asyncio.gather(
             self._pool.exchange_units(), self._pool.replicate_index(self._erased_index)
         )
-        return unit_errors + index_errors
+        return [*unit_errors, *index_errors]
 
     async def _erase_records(self, units: Sequence[int], frames: Sequence[Frame]) -> None:
         await add_index_part(self._store, build_index(frames))
