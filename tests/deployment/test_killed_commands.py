@@ -3,7 +3,9 @@
 import contextlib
 import itertools
 import json
+import os
 import shutil
+import signal
 import ssl
 
 import pytest
@@ -15,6 +17,7 @@ from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.deployment.organization import Organization, get_server_urls
 from fedlabel.services.worker.ledger_replica import LedgerFiles, LedgerReplica
+from fedlabel.storage.node.pid_file import find_pid
 from tests.support.cluster import wait_until
 from tests.support.commands import (
     invoke_command,
@@ -101,15 +104,20 @@ def test_worker_remove_can_be_repeated_and_leaves_no_file(site):
     assert site.list_workers() == [site.list_worker_directories()] * 2
 
 
-def test_worker_remove_keeps_the_only_ledger_replica(site):
+@pytest.mark.parametrize("is_reachable", [True, False])
+def test_worker_remove_keeps_the_only_ledger_replica(site, is_reachable):
     def open_ledger_files(name):
         return LedgerFiles(site.directory / "nodes" / name / "data")
 
+    removed_name, position = min(site.list_worker_directories()), (7 if is_reachable else 8, 1)
     site.run_command("worker add")
-    open_ledger_files("a-worker-1").write_replica(LedgerReplica(Ledger(), (7, 1), (0, 0)))
-    site.run_command("worker remove a-worker-1")
+    open_ledger_files(removed_name).write_replica(LedgerReplica(Ledger(), position, (0, 0)))
+    if not is_reachable:  # Without its certificate, the worker cannot restart.
+        (site.directory / "nodes" / removed_name / "identity.pem").unlink()
+        os.kill(find_pid(site.directory / "nodes" / removed_name / "node.toml"), signal.SIGKILL)
+    site.run_command(f"worker remove {removed_name}")
     for name in site.list_worker_directories():
-        assert [replica.position for replica in open_ledger_files(name).read_replicas()] == [(7, 1)]
+        assert [item.position for item in open_ledger_files(name).read_replicas()] == [position]
 
 
 def test_replacing_the_stored_operator_token_never_locks_out_the_directory(site):

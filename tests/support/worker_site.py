@@ -91,10 +91,16 @@ class WorkerSite:
             for name in self.servers:
                 context = open_worker_pool(self.cluster.configs[name], self.store, FEATURE_COUNT)
                 self.pools.append(await stack.enter_async_context(context))
+            stack.callback(self._kill_assigned_workers)
             stack.push_async_callback(self.stop_maintenance)
             for name in self.workers:
                 stack.callback(self.cluster.send_signal, name, signal.SIGCONT)
             yield
+
+    def _kill_assigned_workers(self) -> None:
+        """A worker with an assignment would repair its disk while the next test erases it."""
+        if self.maintenance_tasks:
+            self.cluster.kill(self.workers)
 
     def start_maintenance(self) -> None:
         self.maintenance_tasks = [

@@ -98,7 +98,7 @@ def drain_worker(organization: Organization, name: str) -> None:
 async def transfer_ledger(organization: Organization, name: str) -> None:
     """Keep the ledger replica of the worker `name`. Servers write one only during a round."""
     async with open_worker_links(_read_server(organization)) as links:
-        await transfer_replica(links, name)
+        await transfer_replica(links, name, _plan_worker(organization, name).data_directory)
 
 
 def delete_worker(organization: Organization, name: str) -> None:

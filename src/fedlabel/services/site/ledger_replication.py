@@ -7,6 +7,7 @@ against the alliance's log before it relies on it.
 import asyncio
 import contextlib
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.ledger_replica import (
     LEDGER_READ_PATH,
     LEDGER_WRITE_PATH,
+    LedgerFiles,
     LedgerReplica,
 )
 from fedlabel.services.worker.manifest import ManifestStore
@@ -46,9 +48,14 @@ def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerRe
     )
 
 
-async def transfer_replica(links: WorkerLinks, removed_worker: str) -> None:
-    """Copy the newest reachable replica to the listed workers. Raise if none of them stores it."""
+async def transfer_replica(links: WorkerLinks, removed_worker: str, data_directory: Path) -> None:
+    """Copy the newest readable replica to the listed workers. Raise if none of them stores it.
+
+    `removed_worker` may be down, so its `data_directory` on this host is read too.
+    """
     workers, replicas = links.list_worker_names(), list[LedgerReplica]()
+    with contextlib.suppress(OSError):  # A worker with a failed disk must be removable.
+        replicas += await asyncio.to_thread(LedgerFiles(data_directory).read_replicas)
     for worker in {removed_worker, *workers}:
         with contextlib.suppress(UnavailableError):
             replicas += await links.call(

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import re
 import secrets
 import shutil
@@ -18,6 +19,8 @@ from fedlabel.storage.pool.segment import Segment, open_segment
 
 WRITE_FAILURE_SECONDS = 30.0
 """How long a directory is reported as not writable after a failed write."""
+WRITE_TIMEOUT_SECONDS = 30.0
+"""A directory is also reported as not writable while a write has been running for longer."""
 _SUFFIX = ".segment"
 _FILE_NAME_PATTERN = re.compile(r"([0-9a-f]+)-([0-9]+)-([0-9a-f]+)")
 
@@ -67,13 +70,15 @@ class SegmentStorage:
         self._directory = get_segment_path(data_directory, "").parent
         self._open_files: dict[str, _OpenFile] = {}
         self._unwritable_until = 0.0
+        self._write_deadlines: dict[Path, float] = {}
         self.corrupt_count = 0
         for path in self._directory.glob("*.tmp"):
             path.unlink()
 
     @property
     def is_writable(self) -> bool:
-        return time.monotonic() >= self._unwritable_until
+        deadline = min(self._write_deadlines.copy().values(), default=math.inf)
+        return self._unwritable_until <= time.monotonic() < deadline
 
     def get_free_bytes(self) -> int:
         self._data_directory.mkdir(parents=True, exist_ok=True)
@@ -113,6 +118,7 @@ class SegmentStorage:
         """Store a segment durably. Raises `FormatError` if its content does not match `name`."""
         path = get_segment_path(self._data_directory, str(parse_file_name(name)))
         temporary_path = self._directory / f"{secrets.token_hex(8)}.tmp"
+        self._write_deadlines[temporary_path] = time.monotonic() + WRITE_TIMEOUT_SECONDS
         try:
             self._create_directory()
             with temporary_path.open("wb") as file:
@@ -125,6 +131,7 @@ class SegmentStorage:
             self._unwritable_until = time.monotonic() + WRITE_FAILURE_SECONDS
             raise UnavailableError(f"cannot write to {self._directory}: {error}") from error
         finally:
+            del self._write_deadlines[temporary_path]
             with contextlib.suppress(OSError):
                 temporary_path.unlink()
 
