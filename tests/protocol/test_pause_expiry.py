@@ -1,14 +1,26 @@
-"""The lifetime of units across a period without rounds."""
+"""The lifetime of units across a period without rounds (WRONG-67)."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.core.federation import SECONDS_PER_DAY
-from tests.support.protocol import create_alliance, list_assignments
+from fedlabel.core.mechanisms.sums import CountQuery
+from tests.support.protocol import create_alliance, list_assignments, upload_frames
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-67: a pause ages the pool by only one day"
-)
+async def run_round_after(alliance, day_count, upload_seed):
+    alliance.time += day_count * SECONDS_PER_DAY
+    for site in alliance.sites.values():
+        upload_frames(site, 1000, upload_seed)
+    await alliance.finish_queues(list(alliance.sites))
+    await alliance.run_next_round()
+    return alliance.sites["a"].participant.log.state
+
+
+def get_sequence_range(ledger, public):
+    return ledger.get_sequence_range(public, "a", CountQuery("count", 1e-9))
+
+
 async def test_units_expire_during_a_pause():
     alliance = create_alliance()
     await alliance.run_next_round()
@@ -16,3 +28,28 @@ async def test_units_expire_during_a_pause():
     alliance.time += 45 * SECONDS_PER_DAY
     await alliance.run_next_round()
     assert {item.round_index for item in await list_assignments(alliance)} == {0}
+    await run_round_after(alliance, 0, upload_seed=7)
+    picks = [item.frame for item in await list_assignments(alliance) if item.round_index]
+    assert {frame.frame_id.partition("-")[0] for frame in picks} == {"7"}
+
+
+@pytest.mark.parametrize(
+    ("day_counts", "first_sequence"),
+    [([29], 1), ([20, 20], 2), ([45, -45], 1), ([-45, 45], 1)],
+)
+async def test_only_cohorts_beyond_their_lifetime_are_excluded(day_counts, first_sequence):
+    alliance = create_alliance(frame_count=0)
+    for seed, day_count in enumerate([0, *day_counts]):
+        state = await run_round_after(alliance, day_count, seed)
+    assert get_sequence_range(state.ledger, state.public) == (first_sequence, len(day_counts) + 1)
+
+
+async def test_ledger_that_lacks_an_admission_does_not_exclude_it_early():
+    """A restore or an upgrade leaves such a ledger."""
+    alliance = create_alliance(frame_count=0)
+    backup = await run_round_after(alliance, 0, upload_seed=0)
+    await run_round_after(alliance, 45, upload_seed=1)
+    state = await run_round_after(alliance, 0, upload_seed=2)
+    for clock_offsets, first_sequence in (backup.ledger.clock_offsets, 2), ((), 1):
+        ledger = replace(state.ledger, clock_offsets=clock_offsets)
+        assert get_sequence_range(ledger, state.public) == (first_sequence, 3)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.accounts import LabelAccounts, PinnedSequences, UnitAccounts
 from fedlabel.core.entries import Query
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
@@ -37,6 +38,8 @@ def _get_budget(public: PublicState, purpose: Purpose) -> int:
 
 class Ledger(msgspec.Struct, frozen=True):
     pins: PinnedSequences = PinnedSequences()
+    clock_offsets: tuple[tuple[int, int], ...] = ()
+    """Pairs of a round and the `time - age_seconds` of the admissions since the previous pair."""
     retired_sequence: int = 0
     """Units up to this sequence are never used again, because a restore lost their spend."""
     lost_tail_charge: tuple[int, int] = (-1, 0)
@@ -68,6 +71,7 @@ class Ledger(msgspec.Struct, frozen=True):
         first_round = public.first_scan_round
         if isinstance(query, CohortQuery):
             first_round = public.find_first_cohort(query)
+        first_round = max(first_round, self._find_first_unexpired_round(public))
         first_sequence = self.pins.get_first_sequence(first_round)
         return max(first_sequence, self.retired_sequence + 1), last_sequence
 
@@ -132,7 +136,12 @@ class Ledger(msgspec.Struct, frozen=True):
             return self
         pins = self.pins.add_round(round_index, sequence, first_round_index)
         units = self.units.select_rows(self.units.round_indexes >= first_round_index)
-        return replace(self, pins=pins, units=units)
+        offset = public.time - public.age_seconds
+        offsets = [pair for pair in self.clock_offsets if pair[0] >= first_round_index]
+        if offsets and offsets[-1][1] == offset:
+            offsets.pop()
+        offsets.append((round_index, offset))
+        return replace(self, pins=pins, units=units, clock_offsets=tuple(offsets))
 
     def add_step(self, public: PublicState, query: Query, paid: Contribution) -> "Ledger":
         if isinstance(query, CohortQuery):
@@ -182,6 +191,20 @@ class Ledger(msgspec.Struct, frozen=True):
         if charge <= self.max_charges.get(purpose, 0):
             return self
         return replace(self, max_charges=self.max_charges | {purpose: int(charge)})
+
+    def _find_first_unexpired_round(self, public: PublicState) -> int:
+        """Return the oldest cohort that was unexpired, by the clock, at the last admission.
+
+        `age_seconds` omits most of a pause, because wrong clocks look the same and a deletion is
+        final. This exclusion ends if the clocks are corrected. A cohort whose offset is unknown
+        gets the next known one, so a pause that a restore has skipped cannot exclude it early.
+        """
+        cohorts, current = public.cohorts, (public.round_index, public.time - public.age_seconds)
+        round_indexes, offsets = np.array([*self.clock_offsets, current]).T
+        times = cohorts.ages + offsets[round_indexes[:-1].searchsorted(cohorts.round_indexes)]
+        lifetime_seconds = public.get_federation().privacy.unit_lifetime_days * SECONDS_PER_DAY
+        unexpired = cohorts.round_indexes[times > times[-1:] - lifetime_seconds]
+        return int(unexpired[0]) if len(unexpired) else 0
 
     def _get_tail_budget(self, public: PublicState) -> int:
         return _get_budget(public, Purpose.TAILS) - self.get_lost_tail_charge(public)
