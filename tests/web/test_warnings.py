@@ -3,7 +3,13 @@
 import pytest
 
 from fedlabel.core.messages import Versions
-from fedlabel.services.coordinator.documents import MemberStatus, list_version_warnings
+from fedlabel.services.coordinator.documents import (
+    MemberStatus,
+    describe_round,
+    list_round_warnings,
+    list_version_warnings,
+)
+from fedlabel.services.coordinator.rounds import RoundSummary
 
 
 @pytest.mark.parametrize(
@@ -21,3 +27,10 @@ def test_version_warning_names_who_is_behind(coordinator, sites, expected_names)
     ]
     warnings = list_version_warnings(Versions(coordinator, 2, 1), members)
     assert [warning.split(": ")[1].split(".")[0] for warning in warnings] == expected_names
+
+
+@pytest.mark.parametrize("error", [None, "The round could not be planned"])
+def test_aborted_round_has_a_note_but_only_an_error_causes_a_warning(error):
+    document = describe_round(RoundSummary(0, "aborted", is_scheduled=False, note=error))
+    assert (error or "was aborted") in document.note
+    assert len(list(list_round_warnings([document]))) == bool(error)

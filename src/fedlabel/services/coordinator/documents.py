@@ -23,6 +23,8 @@ from fedlabel.services.web.node_health import NodeHealth
 from fedlabel.services.web.outlook import Outlook
 from fedlabel.services.web.stalls import list_stall_warnings
 
+_ABORT_NOTE = "No model was published, because the round was aborted."
+
 
 class Round(msgspec.Struct, frozen=True):
     """`model_version` is the version that this round published, if any."""
@@ -46,6 +48,7 @@ def describe_round(summary: RoundSummary) -> Round:
     fields = msgspec.structs.asdict(summary) | {
         "finished_at": convert_time(summary.finished_at),
         "budget_day": convert_day(summary.budget_day),
+        "note": summary.note or (_ABORT_NOTE if summary.state == "aborted" else None),
     }
     return msgspec.convert(fields, Round)
 
@@ -123,7 +126,7 @@ def list_version_warnings(versions: Versions, sites: list[MemberStatus]) -> Iter
 
 
 def list_round_warnings(rounds: list[Round]) -> Iterator[str]:
-    if rounds and rounds[0].state != "committed" and rounds[0].note:
+    if rounds and rounds[0].state != "committed" and rounds[0].note not in (None, _ABORT_NOTE):
         yield (
             f"{rounds[0].note}. Labeling continues. Check the coordinator's log, and the plugins "
             "and settings in the federation file."
