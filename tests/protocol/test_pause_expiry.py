@@ -12,8 +12,8 @@ async def run_round_after(alliance, day_count, upload_seed):
     alliance.time += day_count * SECONDS_PER_DAY
     for site in alliance.sites.values():
         upload_frames(site, 1000, upload_seed)
-    await alliance.finish_queues(list(alliance.sites))
     await alliance.run_next_round()
+    await alliance.finish_queues()
     return alliance.sites["a"].participant.log.state
 
 

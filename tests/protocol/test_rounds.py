@@ -185,7 +185,7 @@ async def test_step_that_the_sites_cannot_reproduce_can_be_aborted(monkeypatch):
 
 
 async def test_reservation_that_waits_past_midnight_releases_nothing():
-    alliance = create_alliance()
+    alliance = create_alliance(is_scheduled=True)
     alliance.time = MIDNIGHT - 1800
     alliance.cut_off("b", ReservationQuery)
     blocked_round = await alliance.start_blocked_round()
@@ -196,7 +196,7 @@ async def test_reservation_that_waits_past_midnight_releases_nothing():
 
 
 async def test_picks_that_were_reserved_before_midnight_stay_candidates():
-    alliance = create_alliance()
+    alliance = create_alliance(is_scheduled=True)
     site, alliance.time = alliance.sites["a"], MIDNIGHT - 1800
     alliance.cut_off("b", ReservationQuery)
     blocked_round = await alliance.start_blocked_round()

@@ -160,6 +160,15 @@ class Ledger(msgspec.Struct, frozen=True):
         is_charged = bool(self.get_assigned_count(public) or len(paid.units))
         return replace(self, reserved=paid).raise_max_charge(Purpose.BUDGET, charge * is_charged)
 
+    def refuse_picks(self, public: PublicState) -> "Ledger":
+        """Return the reserved picks to the pool.
+
+        A refused pick pays for its count from its tail budget, which keeps its count budget whole
+        for a later day. If it overdraws, it is never picked again, so its unused count budget
+        covers the excess.
+        """
+        return replace(self, reserved=Contribution())._charge_tails(public, self.reserved)
+
     def close_round(self, public: PublicState, is_committed: bool) -> "Ledger":
         current, picks = public.get_round(), self.reserved
         ledger = replace(self, reserved=Contribution())
@@ -168,10 +177,7 @@ class Ledger(msgspec.Struct, frozen=True):
             labels = self.labels.select_rows(self.labels.versions >= current.first_retained_version)
             ledger = replace(ledger, labels=labels, first_retained_version=version)
         if not (current.released and len(picks.units)):
-            # A refused pick pays for its count from its tail budget, which keeps its count budget
-            # whole for a later day. If it overdraws, it is never picked again, so its unused count
-            # budget covers the excess.
-            return ledger._charge_tails(public, picks)
+            return replace(ledger, reserved=picks).refuse_picks(public)
         count = self.get_assigned_count(public) + len(picks.units)
         # A pick may be labeled after the lost charge has expired, so its row keeps a copy.
         charges = np.full_like(picks.charges, self.get_lost_tail_charge(public))

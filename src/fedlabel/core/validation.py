@@ -14,7 +14,7 @@ from fedlabel.core.entries import (
     Step,
     list_queries,
 )
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
@@ -111,7 +111,7 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     require(is_vector, f"the sum must have {length} values", "invalid_sum")
     if isinstance(action, Abort) or isinstance(query, LearnerStepQuery):
         require(entry.time == previous.time, "this entry cannot change the time", "invalid_time")
-    if not isinstance(action, Abort):
+    if not (isinstance(action, Abort) or _is_repeated_reservation(previous, entry)):
         is_final = isinstance(query, FinalQuery)
         require(isinstance(action, Commit) == is_final, "only a commit follows a final query")
     if not isinstance(action, Step):
@@ -121,6 +121,16 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     if isinstance(action, Step):
         _validate_step(current, action)
     return current
+
+
+def _is_repeated_reservation(previous: PublicState, entry: Entry) -> bool:
+    """A count of another day releases nothing, so a second reservation may follow it."""
+    return (
+        isinstance(previous.pending_query, ReservationQuery)
+        and entry.time // SECONDS_PER_DAY != previous.budget.day
+        and isinstance(entry.action, Step)
+        and isinstance(entry.action.query, ReservationQuery)
+    )
 
 
 def _validate_step(state: PublicState, step: Step) -> None:

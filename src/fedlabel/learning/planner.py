@@ -28,7 +28,8 @@ from fedlabel.core.mechanisms.reservation import (
 from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState, apply_results
 from fedlabel.learning import batching, pacing
-from fedlabel.learning.interface import LearnerState, PickLimits, RoundContext
+from fedlabel.learning.interface import LearnerState, PickLimits, PickPlan, RoundContext
+from fedlabel.learning.selection.selector import is_pool_used_up
 from fedlabel.learning.settings import get_learner
 
 _TOLERANCE = 1e-4
@@ -43,7 +44,7 @@ def plan_entry(state: PublicState, time: int, total: np.ndarray, opening: Openin
     """Return the entry that opens `total`, or a round, and plans the next action."""
     entry = Entry(state.next_index, state.head_digest, time, Commit(), total, {}, opening)
     if isinstance(state.pending_query, FinalQuery):
-        return entry
+        return replace(entry, action=_plan_after_final_query(state, entry))
     entry = replace(entry, learner_changes=_compute_learner_changes(state, entry))
     return replace(entry, action=_plan_step(apply_results(state, entry)))
 
@@ -55,7 +56,9 @@ def verify_plan(previous: PublicState, current: PublicState, entry: Entry) -> No
         f"the model in entry {entry.index} does not follow from the opened sum",
         "invalid_model",
     )
-    is_planned = _is_close(entry.action, _plan_step(current))
+    is_after_final = isinstance(previous.pending_query, FinalQuery)
+    expected = _plan_after_final_query(previous, entry) if is_after_final else _plan_step(current)
+    is_planned = _is_close(entry.action, expected)
     require(is_planned, f"the step of entry {entry.index} does not follow from the public state")
 
 
@@ -147,9 +150,38 @@ def _plan_step(state: PublicState) -> Step:
 def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
     federation, limits = state.get_federation(), context.pick_limits
     plan = get_learner(federation).plan_picks(state.learner, context) if limits.max_count else None
-    if plan is None:
+    if plan is None or _is_pool_emptied_by_clock_jump(state):
         return ConfirmationQuery()
-    count = float(plan.expected_count)
+    return _plan_reservation(state, plan)
+
+
+def _is_pool_emptied_by_clock_jump(state: PublicState) -> bool:
+    """A reservation would count only noise, which wrong clocks would charge to the true day."""
+    lifetime_days = max(1, state.get_federation().privacy.unit_lifetime_days)
+    has_jumped = state.clock_jump_seconds > lifetime_days * SECONDS_PER_DAY
+    return has_jumped and is_pool_used_up(state.learner)
+
+
+def _plan_after_final_query(previous: PublicState, entry: Entry) -> Step | Commit:
+    """Commit, or repeat a reservation whose day has ended against the new day's budget.
+
+    After a scheduled round, the new day's first round is already due and plans for that day.
+    """
+    query, is_same_day = (
+        previous.pending_query,
+        entry.time // SECONDS_PER_DAY == previous.budget.day,
+    )
+    if is_same_day or previous.is_scheduled or not isinstance(query, ReservationQuery):
+        return Commit()
+    state, forecast = apply_results(previous, entry), query.forecast
+    if pacing.compute_available_count(state.budget, state.get_federation()) < 1:
+        return Commit()
+    plan = PickPlan(query.tails, forecast.pick_count, query.tail_counts, forecast.exclusive_count)
+    return Step(_plan_reservation(state, plan), state.get_round().next_deadline)
+
+
+def _plan_reservation(state: PublicState, plan: PickPlan) -> ReservationQuery:
+    federation, count = state.get_federation(), float(plan.expected_count)
     assigned = pacing.estimate_assigned_count(state.budget, federation)
     forecast = Forecast(count, float(plan.exclusive_count), *assigned)
     level = pacing.plan_noise_level(state.budget, federation, count)

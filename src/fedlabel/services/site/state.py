@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.entries import Commit, Query, Step
 from fedlabel.core.ledger import Contribution, Ledger
+from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.state import PublicState, apply_action, apply_results, charge_query
 from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
 from fedlabel.storage.pool.interface import Frame
@@ -87,6 +88,8 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     """Return the state in which the action of the record's entry runs."""
     entry = record.proposal.entry
     public = apply_results(state.public, entry)
+    if isinstance(state.public.pending_query, ReservationQuery) and isinstance(entry.action, Step):
+        return replace(state, public=public, ledger=state.ledger.refuse_picks(public))
     if entry.opening is None:
         return replace(state, public=public)
     ledger = state.ledger.admit_uploads(public, record.admitted_sequence)

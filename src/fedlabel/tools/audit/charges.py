@@ -37,7 +37,8 @@ class ChargeReplay:
             return
         self._federation, action = public.get_federation(), record.proposal.entry.action
         if isinstance(action, Step):
-            self._reserved_units = []
+            self._move_unreleased_charges()  # A reservation is repeated after midnight.
+            self._reservation, self._reserved_units = Contribution(), []
             for query, paid in record.list_paid_queries():
                 self._charge_step(public, query, paid)
                 public = charge_query(public, query)
