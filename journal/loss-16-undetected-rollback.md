@@ -12,7 +12,16 @@ alternating runs on a loaded machine, and a claim waits for one such write. The 
 **A rollback of every disk: no fix is possible.** Unless a round has run since, the site is in a state that it
 also has after a power loss, when it must go on labeling without contact to anyone.
 
-**Midnight: the picks return to the pool.** They pay for their count, like any refused pick. In four in-process
+**Midnight in a round on request: fixed.** The opened count bounds the old day, so it cannot release picks on the new
+one. The round now repeats the reservation against the new day's budget, and then commits. Sites accept a second
+reservation only after a change of day, and still accept the commit of an earlier release. It costs one more step, and
+the picks pay for the void count from their tail budgets. The tests are in `tests/protocol/test_repeated_reservation.py`.
+With the repetition forced into `faults simulate`, 52 schedules of `restores` and `combined` had 82 repetitions and no
+violation.
+
+**Midnight in a scheduled round: the picks return to the pool.** The new day's first round is due at once, and it plans
+for the working time that is left. A repetition would instead spend the new day's budget on a plan for the old one.
+The picks pay for their count, like any refused pick. In four in-process
 runs, none of one site's 54 reserved units was excluded afterwards, and 19 were picked within 12 rounds
 (`test_picks_that_were_reserved_before_midnight_stay_candidates`). That round's share of the old day's budget stays
 unused. Three ways to release them were rejected without being built:
@@ -21,8 +30,6 @@ unused. Three ways to release them were rejected without being built:
 - Counting them against the new day needs a bound on them alone. The opened count includes the old day's other
   picks, so after a full day it would leave the new day no budget.
 - Counting them again is what the next round does.
-
-So `test_picks_that_were_reserved_before_midnight_are_released` remains an expected failure.
 
 **Upgrades: open.** Only a migration from 0.1.0 or 0.2.0 during a round's last step drops picks, and only that round's.
 An old server may have queued some before it stopped, so the ledger must treat all as assigned. No fix was built.

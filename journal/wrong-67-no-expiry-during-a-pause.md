@@ -1,17 +1,27 @@
-# WRONG-67: units do not expire during a pause (open)
+# WRONG-67: units did not expire during a pause
 
 An independent tester of the core paused rounds for 45 days. Afterwards 243 frames of the first day went to experts,
-although `unit_lifetime_days` was 30, and all 12,000 frames were still stored.
+although `unit_lifetime_days` was 30. With the fix, none does.
 
-`apply_results` adds at most a day to the pool's age for each entry, so that wrong clocks cannot expire it.
-Privacy charges are not affected.
+**Cause.** `apply_results` adds at most a day to the pool's age for each entry, so that wrong clocks cannot expire it.
 
-Attempt: without that limit, this bug's test passes, but both cases of
-`test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead` fail. The pools expire, and an expired unit can
-never be uploaded again. That is worse than a late expiry. The first round after a pause and the first under wrong
-clocks have the same log, so no rule that reads only the log can expire the pool in one and keep it in the other.
+**Failed attempt.** Without that limit, one round under clocks that are 30 days ahead deletes the pools, and an expired
+unit can never be uploaded again. The first round after a pause has the same log, so no rule can tell the two apart.
 
-Not tried: a reversible exclusion of old cohorts, with the deletion after the new time has lasted some days, or an
-operator's confirmation of the pause. Both need a protocol version, because stored logs must replay to the same state.
+**Fix.** Exclusion and deletion are now separate. Each site's ledger records the clock's offset from the age at each
+admission, and no query reads a cohort that had outlived its lifetime, by the clock, at the last admission. The cohort
+returns if the clocks are corrected. The public state is unchanged, so stored logs replay to the same digests.
 
-Test: `tests/protocol/test_pause_expiry.py`, expected to fail.
+The round under wrong clocks then found empty pools, and its reservation counted only noise against the true day's
+budget: 503 of 900 in `test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead`, which left no room for picks.
+A round that finds the pools empty after such a jump now reserves nothing.
+
+**Cost and limits.**
+
+- Deletion still follows the age. Excluded frames stay on disk, and in `defects list`, until rounds have run for the
+  rest of their lifetime.
+- Rounds that are days apart now use up the lifetime by the calendar.
+- If the first rounds run under clocks that are a lifetime behind, the correction excludes their units.
+- A ledger of an earlier release has no offsets, so a pause that began before the upgrade may still count as one day.
+
+**Tests.** `tests/protocol/test_pause_expiry.py`
