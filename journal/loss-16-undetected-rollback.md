@@ -33,6 +33,9 @@ unused. Three ways to release them were rejected without being built:
 
 **Upgrades: open.** Only a migration from 0.1.0 or 0.2.0 during a round's last step drops picks, and only that round's.
 An old server may have queued some before it stopped, so the ledger must treat all as assigned. No fix was built.
+A site could queue them when it installs the coordinator's migrated state. But that state is unsigned and has no replies,
+so the site could not check that the count was within the budget, and a deviating coordinator could exceed it.
+`tests/migration/test_undelivered_commit.py` is expected to fail.
 
 **A rebuild: open.** It loses a commit only if no site has stored it. No site has then served its version or its
 picks: sites answer 503 for `latest` while a training round's last step is pending. The round resumes from the stored
