@@ -12,12 +12,19 @@ member, so one current replica exposes an older head. To hide a sum, a deviating
 store, and all of their replicas to have stopped at the same earlier state, although each operator has
 passed `--workers-intact`. An ordinary restore relies on the word of a single member.
 
-**Cost.** 32 bytes in a replica, and in a restored site's reply.
+Inside a round, a replica holds the digest of the state that the abort will produce, without the learner's arrays. They
+bound no charge, and restored sites already took them from the coordinator. Sites stop at different steps, so each also
+signs its replica's entry count. The replicas with the most entries must match the snapshot, and the others may lack two
+entries. A hidden sum still needs every replica to lack its step.
 
-**What remains.** Labels and pools are still retired if all sites are restored and one has no current replica,
-or if all were stopped inside a round. A single site without a replica still charges the public bound. Without
+**Cost.** 32 bytes in a replica, and a digest and a count in a restored site's reply. The digest takes 0.2 ms of CPU time in
+each step with 512 features. A first attempt hashed the whole state, which took 3.1 ms, against a reply hold of 25 ms.
+
+**What remains.** Labels and pools are still retired if all sites are restored and one has no current replica, or if no
+site had stored the coordinator's last entry. A single site without a replica still charges the public bound. Without
 a replica, two histories leave the same disks: one in which a label has spent its budget, and one in which it
-has not. Training on it would exceed the cap in the first. The case inside a round could be fixed, at the
-cost of a digest of the whole public state in every step. That was not built.
+has not. Training on it would exceed the cap in the first. For an entry that no site has stored, the coordinator would
+have to send the state before it, and each site would have to validate and replay the entry. That was not built.
 
-**Tests.** `tests/backup/test_rejoin.py`, and an expected failure in `tests/backup/test_lost_answers.py`.
+**Tests.** `tests/backup/test_rejoin.py`, where `test_labels_train_after_all_sites_were_restored_inside_a_round` failed
+without the second fix. Its last case is an expected failure, as is one test in `tests/backup/test_lost_answers.py`.

@@ -8,6 +8,9 @@ Found by a review of the documents. `/v1/privacy` showed the cap for ever after 
 with `is_provisional`. Afterwards, the site reports the recovered ledger. It still reports the cap if neither the
 store nor a replica has every entry's charges, because a lower number could understate the spend.
 
+The cap is then a true upper bound, though not always the least one. The report is the maximum over all units, and the
+public state keeps neither the tail charges of lost steps nor the charges of expired cohorts, so it cannot bound those.
+
 **Cost.** A program that reads `/v1/privacy` must wait for the rejoin.
 
 **Test.** `tests/backup/test_rejoin.py::test_restore_reports_the_exact_spend_unless_charges_were_lost`

@@ -1,10 +1,12 @@
 """What restored sites may conclude from their ledger replicas when they rejoin."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
@@ -12,7 +14,7 @@ from fedlabel.services.site import label_publication, participant
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.corrections import Correction, correct_label
 from tests.support.charges import run_round
-from tests.support.protocol import create_member, get_label_versions
+from tests.support.protocol import create_member, get_label_versions, has_query
 from tests.support.restores import create_backup, list_trained_units, restore_backup, start_alliance
 
 
@@ -29,6 +31,44 @@ async def test_backed_up_labels_train_after_all_sites_were_restored():
     assert ledger.retired_sequence == 0
     await observer.run_rounds(1)
     assert units <= list_trained_units(observer.answers["a"])
+    assert await get_label_versions(site, labels) == {2}
+    await observer.check_spend(site)
+
+
+UNDELIVERED_STEP_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-15: no replica has the last step"
+)
+
+
+@pytest.mark.parametrize(
+    "answering_names", ["abc", "bc", pytest.param("", marks=UNDELIVERED_STEP_XFAIL)]
+)
+async def test_labels_train_after_all_sites_were_restored_inside_a_round(answering_names):
+    alliance, observer, site, labels = await start_alliance()
+    backups = {name: await create_backup(other) for name, other in alliance.sites.items()}
+    handle_request, stopped_names = alliance.intercept, set()
+
+    async def stop_at_label_step(other, request):
+        if not has_query(request, LabelQuery):
+            return await handle_request(other, request)
+        if other.name in answering_names:
+            await handle_request(other, request)
+        stopped_names.add(other.name)
+        if stopped_names == backups.keys():
+            for name, backup in backups.items():
+                await restore_backup(alliance.sites[name], backup, replica=observer.replicas[name])
+            alliance.intercept = handle_request
+            restored_event.set()
+        await restored_event.wait()
+        raise UnavailableError("the site was stopped")
+
+    alliance.intercept, restored_event = stop_at_label_step, asyncio.Event()
+    assert (await run_round(alliance)).state == "aborted"
+    assert site.participant.log.state.ledger.retired_sequence == 0
+    answer_count = len(observer.answers["a"])
+    await observer.run_rounds(1)
+    trained_units = list_trained_units(observer.answers["a"][answer_count:])
+    assert {item.frame.unit for item in labels} <= trained_units
     assert await get_label_versions(site, labels) == {2}
     await observer.check_spend(site)
 

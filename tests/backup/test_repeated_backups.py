@@ -11,12 +11,15 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.masks import MaskingKey
+from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError
-from fedlabel.operations.backup import create, restore
+from fedlabel.operations.backup import create, restore, resume
 from fedlabel.operations.backup.accounts import read_account_table
 from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
 from fedlabel.operations.deployment.organization import create_masking_key
 from fedlabel.services.site.assignments import REGRESSION_KEY, Assignment, create_assignments
+from fedlabel.services.site.ledger_replication import LedgerReplicator
+from fedlabel.services.site.state import SiteState
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links, open_worker_pool
@@ -62,9 +65,9 @@ def worker_cluster(tmp_path_factory):
 @pytest.fixture
 def site(worker_cluster, monkeypatch):
     site = BackupSite(worker_cluster, SnapshotStore())
-    for module in create, restore:
+    for module in create, restore, resume:
         monkeypatch.setattr(module, "open_store", lambda _: contextlib.nullcontext(site.store))
-    for path in site.list_segment_paths():
+    for path in *site.list_segment_paths(), *worker_cluster.directory.rglob("ledger/*.bin"):
         path.unlink()
     return site
 
@@ -234,3 +237,23 @@ async def test_empty_store_accepts_only_a_backup_with_a_known_key(
         assert site.list_segment_paths() == old_paths
     result = await restore.restore_site(config, backup, skips_key_check=not is_same_federation)
     assert result.frame_count == 200
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+async def test_second_restore_of_a_backup_keeps_uploads_suspended(site, tmp_path, is_resumed):
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    await site.upload_frames(1)
+    for path in site.list_segment_paths():
+        path.unlink()
+    site.store = SnapshotStore()
+    assert (await restore.restore_site(site.config, tmp_path)).are_uploads_suspended
+    async with open_worker_links(site.config) as links:
+        replicator = LedgerReplicator(site.store, links)
+        await replicator.replicate_ledger(SiteState(PublicState(next_index=1)), None)
+        if is_resumed:
+            await resume.resume_uploads(site.config)
+        await replicator.replicate_ledger(SiteState(PublicState(next_index=2)), None)
+    site.store = SnapshotStore()
+    result = await restore.restore_site(site.config, tmp_path, are_workers_intact=True)
+    assert result.are_uploads_suspended != is_resumed

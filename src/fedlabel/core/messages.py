@@ -50,6 +50,8 @@ class Reply(msgspec.Struct, frozen=True):
     """A MAC of `next_index` and `time` for the site itself, which later proves a lost entry."""
     replica_digest: bytes = b""
     """From a restored site: the digest of the public state at which its ledger replica ends."""
+    replica_entry_count: int = 0
+    """The number of log entries that this replica covers."""
     missing_versions: tuple[int, ...] = ()
     """The newest model versions that the site skipped by a restore or a suspension."""
     model: bytes = b""

@@ -61,9 +61,10 @@ def compute_sync_context(
     return state.digest + codec.compute_digest(opening) + restore_id
 
 
-def compute_restored_context(restore_id: bytes, replica_digest: bytes) -> bytes:
+def compute_restored_context(restore_id: bytes, reply: Reply) -> bytes:
     """Return what a site attests if it was restored too, and so does not know the head."""
-    return codec.compute_digest(("restored", restore_id)) + replica_digest
+    statement = "restored", restore_id, reply.replica_digest, reply.replica_entry_count
+    return codec.compute_digest(statement)
 
 
 def _encode_statement(reply: Reply, sender_key: str, context: bytes) -> bytes:

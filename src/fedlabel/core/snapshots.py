@@ -1,9 +1,10 @@
 """When a site may replace its copy of the public state by the coordinator's."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.batches import Batch
 from fedlabel.core.federation import Federation
@@ -12,6 +13,9 @@ from fedlabel.core.messages import SyncRequest
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_restored_context, compute_sync_context, list_signers
 from fedlabel.core.state import PublicState
+
+_MAX_REPLICA_LAG = 2
+"""Every step needs every site, so a current replica lacks at most one step and its abort."""
 
 
 def has_missed_last_commit(own: PublicState, snapshot: PublicState, name: str) -> bool:
@@ -35,7 +39,7 @@ def verify_snapshot(
     name: str,
     get_key: Callable[[Federation], MaskingKey],
     restore_id: bytes = b"",
-    replica_digest: bytes = b"",
+    replica_head: tuple[int, bytes] = (0, b""),
 ) -> Literal["attested", "all_restored", "unsigned"]:
     """Return whether a member that this site's own file pins has signed the snapshot.
 
@@ -43,7 +47,8 @@ def verify_snapshot(
     must sign the same state in the prepare phase, before the site sends any vector.
 
     If all members were restored, their ledger replicas attest the snapshot only unanimously,
-    because a single replica may lack steps. `replica_digest` is that of this site.
+    because a single replica may lack steps. `replica_head` is the entry count and the state digest
+    of this site's replica.
     """
     assert request.snapshot is not None
     state, replies, opening = request.snapshot.state, request.snapshot.replies, request.opening
@@ -63,15 +68,29 @@ def verify_snapshot(
     pinned_keys = {site.masking_key for site in local.members if site.name != name}
     if any(federation.get_member(signer).masking_key in pinned_keys for signer in signers):
         return "attested"
-    digests = {name: replica_digest}
+    heads = {name: replica_head}
     for sender, reply in replies.items():
-        context = compute_restored_context(restore_id, reply.replica_digest)
+        context = compute_restored_context(restore_id, reply)
         if list_signers({sender: reply}, context, local, name, key):
-            digests.setdefault(sender, reply.replica_digest)
-    if restore_id and digests.keys() >= set(local.select_active().site_names):
+            heads.setdefault(sender, (reply.replica_entry_count, reply.replica_digest))
+    if restore_id and heads.keys() >= set(local.select_active().site_names):
         _verify_unsigned_state(own, state, local)
-        return "attested" if set(digests.values()) == {state.digest} else "all_restored"
+        return "attested" if _is_confirmed_by_replicas(state, heads.values()) else "all_restored"
     return "unsigned"
+
+
+def compute_accounting_digest(state: PublicState) -> bytes:
+    """Omit the learner's arrays, which bound no charge, and are too large to hash in each step."""
+    return replace(state, learner={}, unconfirmed_arrays={}, published_arrays={}).digest
+
+
+def _is_confirmed_by_replicas(state: PublicState, heads: Collection[tuple[int, bytes]]) -> bool:
+    """Return whether all replicas are current, and those with the most entries end at `state`."""
+    max_count = max(count for count, _ in heads)
+    newest_digests = {digest for count, digest in heads if count == max_count}
+    return newest_digests <= {state.digest, compute_accounting_digest(state)} and all(
+        digest and max_count - count <= _MAX_REPLICA_LAG for count, digest in heads
+    )
 
 
 def verify_upgrade(own: PublicState, state: PublicState, local: Federation) -> None:

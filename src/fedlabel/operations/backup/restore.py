@@ -253,6 +253,8 @@ async def _rebuild_pool(
     manifest = await rebuilder.manifests.read()
     if count_missing_fingerprints(manifest, expected_counts).any():
         return False
+    if replica and replica.are_uploads_suspended and base.pool_id in base.obsolete_pool_ids:
+        return False  # The pool that replaced `base` still lacks uploads.
     return base.suspended_at is None and all(
         count_hashes(manifest.shards[index]) >= count
         for index, count in omitted_hash_counts.items()

@@ -11,9 +11,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.entries import Opening
-from fedlabel.core.state import PublicState
+from fedlabel.core.messages import Proposal
+from fedlabel.core.snapshots import compute_accounting_digest
+from fedlabel.core.state import PublicState, apply_action, apply_results
 from fedlabel.errors import UnavailableError
+from fedlabel.learning.planner import plan_abort
 from fedlabel.services.site.state import SiteState
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.worker.client.links import WorkerLinks
@@ -36,9 +40,18 @@ def get_label_bounds(public: PublicState) -> tuple[int, int]:
     return public.label_charge_bound, public.label_decay_bound
 
 
+def _compute_closed_digest(public: PublicState) -> bytes:
+    """Return the digest of `public` after the abort that a restore causes in an open round."""
+    if public.round is None:
+        return public.digest
+    abort = Proposal(codec.encode(plan_abort(public)))
+    aborted = apply_action(apply_results(public, abort.entry), abort.entry, abort.digest)
+    return compute_accounting_digest(aborted)
+
+
 def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerReplica:
     position = state.public.next_index, (opening or state.public).round_index
-    digest = state.public.digest if state.can_attest and not state.public.round else b""
+    digest = _compute_closed_digest(state.public) if state.can_attest else b""
     return LedgerReplica(
         state.ledger,
         position,
@@ -85,11 +98,14 @@ class LedgerReplicator:
     async def replicate_ledger(self, state: SiteState, opening: Opening | None) -> None:
         """Return once one worker has stored the ledger of `state`, or none can."""
         manifest = await self._manifests.read_at_least(state.ledger.pins.get_last_sequence())
+        if manifest.suspended_at is not None:  # `resume-uploads` may have followed the cached one.
+            manifest = await self._manifests.read()
         replica = replace(
             create_replica(state, opening),
             pool_id=manifest.pool_id,
             sequence=manifest.sequence,
             fingerprint_counts=manifest.count_fingerprints(),
+            are_uploads_suspended=manifest.suspended_at is not None,
         )
         self._latest = max(replica, self._latest, key=lambda item: item.position)
         writes = [

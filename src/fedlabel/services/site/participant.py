@@ -238,8 +238,12 @@ class Participant:
             reply = replace(reply, status="restored")
             if self.name not in local.site_names:
                 return reply  # A leaving site's key is pinned in no file, so nobody needs its tags.
-            reply = replace(reply, replica_digest=state.replica_digest)
-            context = compute_restored_context(request.restore_id, reply.replica_digest)
+            reply = replace(
+                reply,
+                replica_digest=state.replica_digest,
+                replica_entry_count=state.replica_entry_count,
+            )
+            context = compute_restored_context(request.restore_id, reply)
             return sign_reply(reply, context, local, self._identity.get_key(local))
         caught_up = await self._catch_up(state, request)
         if isinstance(caught_up, str):
@@ -335,7 +339,7 @@ class Participant:
                 self.name,
                 self._identity.get_key,
                 restore_id,
-                state.replica_digest,
+                (state.replica_entry_count, state.replica_digest),
             )
             if verdict == "unsigned":
                 return "restored" if state.restore else "behind"

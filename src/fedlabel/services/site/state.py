@@ -48,8 +48,11 @@ class SiteState(msgspec.Struct, frozen=True):
     @property
     def has_entries(self) -> bool:
         """Whether the log, or the ledger replica of a restore, has got past any entry."""
-        replica = self.restore.replica if self.restore else None
-        return bool(self.public.next_index or (replica and replica.position[0]))
+        return bool(self.public.next_index or self.replica_entry_count)
+
+    @property
+    def replica_entry_count(self) -> int:
+        return self.restore.replica.position[0] if self.restore and self.restore.replica else 0
 
     @property
     def replica_digest(self) -> bytes:

@@ -46,9 +46,11 @@ class LedgerReplica(msgspec.Struct, frozen=True):
     fingerprint_counts: list[int] = []
     """Those of the pool at `sequence`. A shard that now has fewer was rolled back."""
     state_digest: bytes = b""
-    """Between rounds: the digest of the public state, if the site could attest it."""
+    """That of the public state after an abort of any open round, if the site could attest it."""
     has_label_cutoff: bool = False
     """`ledger` has an account for every label that the open round can use."""
+    are_uploads_suspended: bool = False
+    """An earlier restore may have lost uploads, which `fingerprint_counts` then omits."""
 
     def extract_changes(self, base: "LedgerReplica") -> "LedgerReplica":
         new, old = self.ledger, base.ledger
