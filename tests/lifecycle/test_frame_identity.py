@@ -179,6 +179,7 @@ class ReferenceGroup:
     is_pooled: bool = False
     is_labeled: bool = False
     is_erased: bool = False
+    is_expired: bool = False
 
     def get_label_count(self):
         return self.unit_count * (self.is_labeled and not self.is_erased)
@@ -202,7 +203,7 @@ class ReferenceGroup:
         if operation == "upload":
             is_new, self.was_uploaded = not self.was_uploaded, True
             self.is_pooled |= is_new
-            return FRAME_COUNT * is_new
+            return FRAME_COUNT * (is_new and not self.is_expired)
         self.is_labeled = True
         return self.get_label_count() - label_count
 
@@ -283,7 +284,8 @@ def test_any_order_of_operations_matches_the_reference_model(running_cluster, cl
     for step in range(len(OPERATIONS)):
         if step in (2, 5):
             asyncio.run(expire_pool(get_server_config(running_cluster)))
-            groups = [dataclasses.replace(group, is_pooled=False) for group in groups]
+            for group in groups:
+                group.is_pooled, group.is_expired = False, group.unit_count > 0
         for index, (group, order) in enumerate(zip(groups, orders, strict=True)):
             actual = run_operation(client, tmp_path / "rows.csv", index, order[step])
             assert actual == group.apply_operation(order[step]), order[: step + 1]

@@ -75,6 +75,7 @@ async def test_expired_unit_never_returns(site: WorkerSite) -> None:
     await site.upload_batch(expired)
     await site.upload_batch(dataclasses.replace(create_batch(1), group_ids=None))
     await site.pools[0].expire_units(2)
+    await site.reference.expire_units(2)
     site.start_maintenance()
 
     async def is_deleted() -> bool:
@@ -85,6 +86,15 @@ async def test_expired_unit_never_returns(site: WorkerSite) -> None:
     await site.upload_batch(create_batch(2, group_count=50))
     assert await site.pools[0].count_units(PoolView(2, 3)) == 2000
     await site.assert_matches_reference(min_sequence=2)
+
+
+async def test_new_frames_of_expired_units_count_as_duplicates(site: WorkerSite) -> None:
+    await site.pools[0].ingest([create_batch(0, 10, group_count=1)])
+    await site.pools[0].expire_units(2)
+    batch = create_batch(1, 20, group_count=2)
+    result = await site.pools[0].ingest([batch])
+    assert result.duplicate_count == batch.group_ids.to_pylist().count("group-0") > 0
+    assert result.accepted_count == batch.group_ids.to_pylist().count("group-1") > 0
 
 
 async def test_upload_is_refused_if_deduplication_could_miss(site: WorkerSite) -> None:

@@ -45,14 +45,15 @@ class MemoryPool:
     def ingest(self, batch: FrameBatch) -> IngestResult:
         upload = Upload(batch, shard_count=1)
         result = probe_segments(self.segments, upload.get_probe(0))
-        segment = upload.build_segments([result], self._sequence + 1).get(0)
+        accepted = upload.accept_rows(result, self._sequence + 1)
+        segment = dict(upload.serialize_rows(accepted)).get(0)
         if segment is None:
             return batch.create_result(0)
         self._sequence += 1
         self.segments = [*self.segments, segment]
         while indices := select_merge([segment.byte_count for segment in self.segments]):
             self._merge_segments([self.segments[index] for index in indices])
-        return batch.create_result(segment.row_count)
+        return batch.create_result(len(accepted.list_live_indices(self._min_sequence)))
 
     async def get_sequence(self) -> int:
         return self._sequence

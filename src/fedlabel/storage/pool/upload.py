@@ -89,6 +89,10 @@ class AcceptedRows(NamedTuple):
     fingerprints: np.ndarray
     """Sorted."""
 
+    def list_live_indices(self, min_sequence: int) -> np.ndarray:
+        """Omit the rows of units below `min_sequence`, which the next compaction deletes."""
+        return np.asarray(self.indices[self.unit_sequences >= min_sequence])
+
 
 def concatenate_results(results: Sequence[ProbeResult]) -> ProbeResult:
     """Combine the results of all shards into the result of `Upload.probe`."""

@@ -280,7 +280,7 @@ class Ingestor:
             manifest, accepted.sequence, written, precondition
         ):
             return None
-        return _split_result(batches, accepted.indices)
+        return _split_result(batches, accepted.list_live_indices(manifest.min_sequence))
 
     async def _run_in_thread(self, step: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._builders.submit(step))
