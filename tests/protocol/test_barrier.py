@@ -193,6 +193,8 @@ async def test_cancelling_an_open_frame_closes_the_batch_within_one_units_budget
     claim = await site.queue.claim("removed")
     labeled = (await alliance.finish_queues())["a"]
     assert await cancel_unanswered_picks(site.store, alliance.driver.log.state) == 1
+    with pytest.raises(ConflictError, match="cancelled by an operator"):
+        await site.queue.save_label(claim.assignment_id, "removed", 0)
     assert (await alliance.run_next_round()).model_version == 2
     assert await get_label_versions(site, labeled) == {2}
     accounts = site.participant.log.state.ledger.labels

@@ -175,7 +175,9 @@ class LabelingQueue:
             if old.expert != expert:
                 raise ForbiddenError(f"assignment {assignment_id} is not claimed by this expert")
             if old.state == "cancelled" or (old.import_id and not old.history):
-                cause = "a site restore" if old.import_id is None else "an import of its label"
+                cause = "an operator or a site restore"
+                if old.import_id is not None:
+                    cause = "an import of its label"
                 raise ConflictError(f"assignment {assignment_id} was cancelled by {cause}")
             _check_not_erased(old)
             if old.state != "claimed":
