@@ -11,3 +11,5 @@
   were read in the first order. It now refuses the file (`test_second_header_with_another_order_refuses_the_file`).
 - **Regression.** An independent tester found that numbers in a title matched columns named `0`, `1`, and refused the file.
   Numbers no longer count as names (`test_numbers_in_a_title_are_not_the_names_of_numbered_columns`).
+- **Second regression.** Another tester then found that headers with only numbered columns and `label` went unnoticed again.
+  Numbers count beside a shared name (`test_rows_above_a_second_header_with_numbered_columns_refuse_the_file`).

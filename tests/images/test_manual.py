@@ -69,20 +69,34 @@ def test_model_finds_the_defects_in_new_images(directory):
     assert (rows[1]["frame_id"], rows[1]["group_id"]) == ("pack-0000/0002.tiff", "pack-0000")
 
 
-@pytest.mark.parametrize("pattern", ["images", "{label}"])
-def test_evaluation_does_not_take_a_class_or_the_whole_set_for_a_pack(directory, tmp_path, pattern):
+def create_evaluation(directory, tmp_path, defect_pattern, normal_pattern):
+    """Copy the test images into the patterns' directories, and return the command for them."""
     lines = ["frame_id,label"]
     for index, row in enumerate(
         pyarrow.csv.read_csv(directory / "new-images/labels.csv").to_pylist()
     ):
-        frame_id = f"{pattern.format(**row)}/{index}.tiff"
-        (tmp_path / frame_id).parent.mkdir(exist_ok=True)
+        pattern = normal_pattern if row["label"] == "normal" else defect_pattern
+        frame_id = f"{pattern.format(pack=index // 20, **row)}/{index}.tiff"
+        (tmp_path / frame_id).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(directory / "new-images" / row["frame_id"], tmp_path / frame_id)
         lines.append(f"{frame_id},{row['label']}")
     (label_file := tmp_path / "labels.csv").write_text("\n".join(lines))
-    words = [label_file if word.endswith(".csv") else word for word in get_command("evaluate")]
+    return [label_file if word.endswith(".csv") else word for word in get_command("evaluate")]
+
+
+@pytest.mark.parametrize("pattern", ["images", "{label}"])
+def test_evaluation_does_not_take_a_class_or_the_whole_set_for_a_pack(directory, tmp_path, pattern):
+    words = create_evaluation(directory, tmp_path, pattern, pattern)
     expected = run_json_command(*words, "--group-by", "none", cwd=directory)
     assert run_json_command(*words, cwd=directory) == expected
+
+
+@pytest.mark.parametrize("pattern", ["{pack}", "{pack}/{label}"])
+def test_directory_of_normal_images_leaves_the_packs_grouped(directory, tmp_path, pattern):
+    words = [*create_evaluation(directory, tmp_path, pattern, "normal"), "--recall", 0.5]
+    result = run_json_command(*words, cwd=directory)
+    assert result == run_json_command(*words, "--group-by", "directory", cwd=directory)
+    assert result != run_json_command(*words, "--group-by", "none", cwd=directory)
 
 
 def test_expert_gets_the_image_of_a_selected_frame(directory):

@@ -407,3 +407,8 @@ def test_ignored_cell_may_be_as_long_as_a_row():
 
 def test_numbers_in_a_title_are_not_the_names_of_numbered_columns():
     assert len(read_frames(b"Camera,0,Line,1\nDate,today\nframe_id,0,1\na,1.5,2.5\n")) == 1
+
+
+def test_rows_above_a_second_header_with_numbered_columns_refuse_the_file():
+    with pytest.raises(InvalidInputError, match="lines 1 and 3 are both headers"):
+        read_table(b"0,1,label\n1.5,2.5,hot\n0,1,label,comment\n3.5,4.5,hot,a\n")

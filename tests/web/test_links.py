@@ -5,6 +5,7 @@ import contextlib
 import functools
 import os
 
+import aiohttp
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -237,3 +238,18 @@ async def test_a_reply_that_outlasts_the_timeout_survives_the_socket_renewal(slo
     first_step = StepRequest(versions, Proposal(codec.encode(entry)))
     reply = await asyncio.wait_for(slow_site.link.call("site_0", first_step), 20)
     assert np.array_equal(reply.vector, vector)
+
+
+async def test_site_connects_although_the_handshake_takes_over_three_seconds(site, monkeypatch):
+    connect = aiohttp.ClientSession.ws_connect
+
+    async def connect_slowly(*arguments, **options):
+        await asyncio.sleep(3.2)
+        return await connect(*arguments, **options)
+
+    monkeypatch.setattr(aiohttp.ClientSession, "ws_connect", connect_slowly)
+    members, site.members = site.members, ()
+    await wait_for_condition(lambda: not site.link._rank_connections("site_0"))
+    site.members = members
+    await wait_for_condition(lambda: site.link.is_site_connected("site_0"))
+    assert (await site.link.call("site_0", REQUEST)).status == "ok"

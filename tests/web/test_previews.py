@@ -55,3 +55,16 @@ def test_an_image_with_too_many_pixels_is_refused(tmp_path):
     Image.new("1", (8000, 8000)).save(tmp_path / "large.png")
     with pytest.raises(InvalidInputError, match="over 50,000,000 pixels"):
         create_preview(tmp_path / "large.png", 256)
+
+
+@pytest.mark.parametrize(("scale", "offset"), [(1, 0), (100, 0), (100, 27_315)])
+@pytest.mark.parametrize(
+    ("spot", "expected"),
+    [((120, 118), (22, 118)), ((45, 44), (22, 44)), ((2, 1), (2, 30)), ((380, 31), (22, 30))],
+)
+def test_spot_of_two_pixels_sets_the_range_in_any_unit(scale, offset, spot, expected):
+    samples = np.full((50, 50), 22)
+    samples[0, 0], samples[10:40, 10:40], samples[20, 20:22] = 21, 30, spot
+    for image in samples, samples.T:
+        limits = compute_display_range(np.uint16(scale * image + offset))
+        assert limits == tuple(scale * value + offset for value in expected)

@@ -1,5 +1,6 @@
 """`fedlabel predict` and `evaluate`."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import click
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from tqdm import tqdm
 
 from fedlabel.cli.evaluation import compute_clip_length, describe_alarms, describe_ranking
@@ -212,17 +214,18 @@ def _read_test_set(
         raise InvalidInputError(
             f"{frames.total.rejected_count:,} images of {file} are unreadable in {root}"
         )
-    has_packs = images.group_by or _has_pack_directories(files, classes)
-    group_ids = batch.group_ids or (extracted.group_ids if has_packs else None)
-    return replace(extracted, group_ids=group_ids), labels, classes
+    group_ids = extracted.group_ids
+    if group_ids and not images.group_by:
+        group_ids = pc.if_else(_mask_pack_images(files, classes), group_ids, None)
+    return replace(extracted, group_ids=batch.group_ids or group_ids), labels, classes
 
 
-def _has_pack_directories(files: Sequence[Path], classes: Sequence[str]) -> bool:
-    """A directory that holds the whole test set, or is named after a class, is not one pack."""
-    directories, class_names = {path.parent for path in files}, set(map(normalize_name, classes))
-    return len(directories) > 1 and class_names.isdisjoint(
-        normalize_name(path.name) for path in directories
-    )
+def _mask_pack_images(files: Sequence[Path], classes: Sequence[str]) -> list[bool]:
+    """A directory that holds the whole test set, or alone has a class's name, is not one pack."""
+    names = {path.parent: normalize_name(path.parent.name) for path in files}
+    counts = Counter(names.values())
+    class_names = {name for name in map(normalize_name, classes) if counts[name] == 1}
+    return [len(names) > 1 and names[path.parent] not in class_names for path in files]
 
 
 @click.command()

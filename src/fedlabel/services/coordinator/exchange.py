@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from fedlabel.core.entries import LearnerStepQuery
 from fedlabel.core.messages import (
     FIRST_VERSIONS,
     Proposal,
@@ -57,7 +58,8 @@ class Exchange:
     async def collect_replies(self) -> dict[str, Reply]:
         await self._call_all_sites()
         times = [reply.time for reply in self._replies.values()]
-        if max(times) - min(times) > _MAX_REPLY_AGE_SECONDS:
+        sets_time = not isinstance(self._state.pending_query, LearnerStepQuery)
+        if sets_time and max(times) - min(times) > _MAX_REPLY_AGE_SECONDS:
             # After a long wait for one site, the early replies no longer tell the time.
             await self._call_all_sites()
         while outliers := self._list_clock_outliers():

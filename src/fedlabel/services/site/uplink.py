@@ -35,6 +35,7 @@ from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.link_messages import (
     CHUNK_PROTOCOL,
+    DISCONNECT_SECONDS,
     FAILOVER_SECONDS,
     LINK_PATH,
     MAX_MESSAGE_BYTES,
@@ -45,7 +46,6 @@ from fedlabel.storage.node.tls import create_uplink_client_context
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
 _MAX_CONFIRMATION_AGE_SECONDS = 5.0
-_CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_SECONDS = 0.25
 _URL_RELOAD_SECONDS = 1.0
 _MAX_UNCONFIRMED_PONG_COUNT = 64
@@ -169,7 +169,7 @@ class Uplink:
         raise UnavailableError(str(error) or type(error).__name__) from error
 
     async def _open_socket(self, session: aiohttp.ClientSession, url: str) -> MessageSocket:
-        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+        async with asyncio.timeout(DISCONNECT_SECONDS):
             socket = await session.ws_connect(
                 url.rstrip("/") + LINK_PATH,
                 params={"server": self._config.name},

@@ -153,13 +153,13 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
 
 def _check_title_lines(lines: list[str], header: list[str]) -> None:
     """Raise if the `lines` above `header` include another header and a row, which would be lost."""
-    header_names = {
-        normalize_name(field.lstrip("\ufeff")) for field in header if not is_number(field)
-    }
+    header_names = {normalize_name(field.lstrip("\ufeff")) for field in header}
     indices = [index for index, line in enumerate(lines) if line.strip(f'{_DELIMITERS} "\n')]
     for index, delimiter in itertools.product(indices[:-1], _DELIMITERS):
         names = set(map(normalize_name, _split_line(lines[index], delimiter))) - {""}
-        if len(names & header_names) > 1 or ("frame_id" in names and len(names) > 2):
+        shared_names = names & header_names
+        is_header = len(shared_names) > 1 and not all(map(is_number, shared_names))
+        if is_header or ("frame_id" in names and len(names) > 2):
             raise InvalidInputError(
                 f"lines {index + 1} and {len(lines) + 1} are both headers, as in concatenated "
                 "files; save each table as a separate file"
