@@ -1,7 +1,9 @@
 """What restored sites may conclude from their ledger replicas when they rejoin."""
 
 import asyncio
+import dataclasses
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +13,8 @@ from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.services.site import label_publication, participant
+from fedlabel.services.site.api.models import ModelApi
+from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.corrections import Correction, correct_label
 from tests.support.charges import run_round
@@ -143,6 +147,28 @@ async def test_resumed_site_saves_labels_after_restoring_a_backup_from_its_suspe
     await alliance.driver.check_site("a")
     correction = Correction(label.assignment_id, 1 - label.label, "operator", 0)
     assert (await correct_label(site.store, correction)).label == correction.label
+
+
+async def test_suspended_site_names_its_suspension_instead_of_announcing_a_model():
+    alliance, observer, site, _ = await start_alliance(members=tuple(map(create_member, "abcd")))
+    alliance.federation = replace(alliance.federation, suspended_sites=("a",))
+    await observer.run_rounds(1)
+    uplink = Mock(get_stalled_sites=dict, get_link_states=lambda: {"coordinator": True})
+    uplink.are_rounds_paused, uplink.confirm_latest_version = False, AsyncMock(return_value=3)
+    fields = {
+        item.name: vars(site).get(item.name)
+        for item in dataclasses.fields(SiteServices)
+        if item.init
+    }
+    fields |= {
+        "uplink": uplink,
+        "get_federation": site.get_federation,
+        "clock": lambda: alliance.time,
+    }
+    services = SiteServices(**fields)
+    assert "suspended" in (await services.get_outlook()).model
+    with pytest.raises(UnavailableError, match=r"suspended.*--version 2"):
+        await ModelApi(services).get_latest_model()
 
 
 async def test_backup_during_a_deferred_publication_keeps_the_first_version(monkeypatch):

@@ -99,6 +99,11 @@ class ModelApi:
             with contextlib.suppress(NotFoundError):
                 return await self.get_model(version)
             await asyncio.sleep(_DELIVERY_POLL_SECONDS)
+        if await self._services.has_departed() and (own := await self._models.get_latest_version()):
+            raise UnavailableError(
+                f"this site is suspended or has left the alliance, so it lacks model version "
+                f"{version}; request its last version, as with `model export --version {own}`"
+            )
         raise UnavailableError(f"model version {version} has not reached this site yet")
 
     @endpoint("GET", "/v1/models/approved", OPERATOR + EXPERT)

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from fedlabel.core.federation import Federation
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import REGRESSION_KEY, REGRESSION_MESSAGE
+from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY, REGRESSION_MESSAGE
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.labeling import LabelingQueue
@@ -79,7 +79,15 @@ class SiteServices:
         has_link = any(self.uplink.get_link_states().values())
         return has_link and self.uplink.is_alliance_store_available()
 
+    async def has_departed(self) -> bool:
+        """Return whether this site is suspended or removed, and past its last label cutoff."""
+        is_active = self.participant.name in self.get_federation().select_active().site_names
+        return not is_active and await self.store.get(DEPARTURE_KEY) is not None
+
     async def get_outlook(self) -> Outlook:
+        if await self.has_departed():
+            condition = "while this site is suspended or has left the alliance."
+            return Outlook(f"No new frames come {condition}", f"No new model comes {condition}")
         names = list(self.uplink.get_stalled_sites())
         if not self.is_connected():
             names = ["this site, which is cut off from the alliance"]
