@@ -104,6 +104,19 @@ def test_unlabeled_frames_of_a_common_missed_class_do_not_outweigh_its_labels():
     assert np.mean(predictions[labels == 0] == 3) < 0.005
 
 
+@pytest.mark.parametrize("normal_count", [0, 30])
+def test_class_that_the_features_do_not_separate_causes_no_false_alarms(normal_count):
+    labels = np.repeat([3, 0], [30, normal_count])
+    features = np.random.default_rng(0).standard_normal((6000, FEATURE_COUNT), np.float32)
+    labeled, pool_sample, normal = np.vsplit(features, [len(labels), 3000])
+    model = fit_site_model(create_shared_model(), labeled, labels, pool_sample)
+    threshold = decisions.estimate_threshold(predict_probabilities(model, labeled), labels)
+    assert (
+        np.mean(decisions.predict_classes(predict_probabilities(model, normal), threshold) == 3)
+        < 0.01
+    )
+
+
 @pytest.mark.parametrize(("label_count", "pool_count"), [(0, 0), (1, 0), (1, 100), (300, 0)])
 @pytest.mark.parametrize("scale", [0, 1e-20, 1e30])
 def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_count, scale):

@@ -31,6 +31,11 @@ _MIN_PRIOR_LOGIT = -8.0
 """Labels can outweigh the shared model even where it rules out their class."""
 _LABEL_ERROR_RATE = 0.1
 _MAX_ITERATION_COUNT = 100
+_PASS_COUNT = 2
+"""The first pass takes the unlabeled frames of a missed class for normal."""
+_MAX_CLUSTER_SHARE = 0.1
+"""Of the pool, near the labels of a class. It is about 0.5 if the features do not separate it."""
+_MIN_CLUSTER_LABEL_COUNT = 5
 
 
 def _fit_embedding(sample: np.ndarray) -> Embedding:
@@ -54,6 +59,21 @@ def _select_landmark_rows(labels: np.ndarray) -> np.ndarray:
     for label, count in enumerate(np.bincount(labels)):
         ranks[labels == label] = generator.permutation(count)
     return np.argsort(ranks, kind="stable")[:_LANDMARK_COUNT]
+
+
+def _list_clustered_classes(
+    similarities: np.ndarray, landmark_rows: np.ndarray, labels: np.ndarray
+) -> list[int]:
+    """Return the defect classes whose landmarks are nearer to each other than to the pool."""
+    classes, landmark_labels = [], labels[landmark_rows]
+    for label in np.flatnonzero(np.bincount(landmark_labels)[1:] >= _MIN_CLUSTER_LABEL_COUNT) + 1:
+        columns = similarities[:, landmark_labels == label]
+        # A landmark's highest similarity is that to itself.
+        nearest = np.sort(columns[landmark_rows[landmark_labels == label]], axis=1)[:, -2]
+        is_near = columns[len(labels) :].max(axis=1) >= np.median(nearest)
+        if is_near.sum() < _MAX_CLUSTER_SHARE * len(is_near):
+            classes.append(int(label))
+    return classes
 
 
 def _list_allowed_classes(probabilities: np.ndarray, labels: np.ndarray) -> np.ndarray:
@@ -122,11 +142,18 @@ def fit_site_model(
     log_prior = np.log(probabilities + np.float32(1e-30))
     offsets = log_prior[:, 1:] - log_prior[:, :1]
     row_weights = np.ones((len(rows), 1), np.float32)
-    # The first pass takes the unlabeled frames of a missed class for normal. So that they cannot
-    # outweigh its labels, `pool_sample` has at most the total weight of `labels` in that pass.
-    for pool_weight in (len(labels) / max(len(pool_sample), len(labels)), 1):
-        row_weights[len(labels) :] = pool_weight
+    is_clustered = np.zeros(probabilities.shape, np.bool_)
+    if classes := _list_clustered_classes(similarities, landmark_rows, labels):
+        # The unlabeled frames of such a class could outweigh its labels. A preliminary pass, in
+        # which `pool_sample` has at most the total weight of `labels`, finds them.
+        reduced_weights = row_weights.copy()
+        reduced_weights[len(labels) :] = min(len(labels) / len(pool_sample), 1)
         is_allowed = _list_allowed_classes(probabilities, labels)
+        weights = _fit_weights(columns, offsets, is_allowed, reduced_weights)
+        is_allowed = _list_allowed_classes(compute_softmax(offsets + columns @ weights), labels)
+        is_clustered[:, classes] = is_allowed[:, classes]
+    for _ in range(_PASS_COUNT):
+        is_allowed = _list_allowed_classes(probabilities, labels) | is_clustered
         weights = _fit_weights(columns, offsets, is_allowed, row_weights)
         probabilities = compute_softmax(offsets + columns @ weights)
     linear_weights, kernel_weights, (biases,) = np.vsplit(
