@@ -19,3 +19,11 @@ pending one cannot be opened without that site, and not every site has verified 
 `tests/training/test_unusable_sums.py`.
 The expected failure `test_retry_of_an_aborted_fit_repeats_no_opened_sum`, in the same file, shows the open
 part. In that case the retry used 6% more of the statistics budget than an uninterrupted fit, and AP was 1.00.
+
+**Attempts at the open part.** The pending sum is charged, and its masks cannot be removed without the missing site.
+The sum before it cannot be kept either: a site that learns of a step together with its abort does not verify it, because
+a rebuilt log lacks the replies. Keeping it would let a coordinator install any model by aborting.
+
+That leaves skipping both steps. In process, with 6,000 units of 32 correlated features, the worst class had an AP of 0.989
+without an abort, 0.983 after repeating the last covariance and the norm, and 0.977 after skipping them. Skipping recovers
+no budget, since a fit divides what it has left among its remaining sums. So the retry stays.

@@ -36,3 +36,18 @@ fell by 0.15. `fashion` and the fall after an upgrade from 0.2.0 were not measur
 `test_class_with_too_few_units_for_a_confirmed_component_is_not_forgotten`,
 `test_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak`, and the expected failure
 `test_precision_of_classes_with_twelve_units_stays_near_its_peak`.
+
+**Attempts at the open part.** In that test, wrong labels outnumber a class's own by about two to one, and each class
+gets a second confirmed component or a confident candidate. These are means of four seeds; the test's limit is 0.05.
+
+| Variant | Largest fall | Final AP |
+|---|--:|--:|
+| Unchanged | 0.20 | 0.72 |
+| No wrong labels | 0.12 | 0.80 |
+| ε = 30 | 0.15 | 0.84 |
+| `candidate_decay` of 0.1 | 0.10 | 0.84 |
+| A moving average of the probabilities of about five versions | 0.07 | 0.82 |
+
+So neither correct labels nor much less noise removes the fall. The last two variants still fail the test's seed, with 0.10
+and 0.16. Together they stayed within 0.04, but the published model would then be an ensemble that follows new labels
+several versions late, and the decay applies to every pool. Neither was adopted.
