@@ -29,14 +29,14 @@ median scale differs 2.5-fold. A feature that moved by over 10,000 scales keeps 
 cannot resolve both populations. Recall stays at 0.98 or more in all four. An equal mixture still gave 0 with a
 gain of 100, so the new population counts as at most 2.5 times as wide.
 
-**Still open.** The scales of an imprecise fit are too noisy to reveal another gain, so only an offset merges it.
-After a fit on 1,000 units, a fifth of the spread took AP from 1.00 to 0.12, and it was back at 0.97 seven versions
-later. The expected failure `test_refit_with_another_gain_keeps_the_model_of_a_small_first_pool` shows it. A merge
-also does not serve the frames with another gain: after 280 more labels, their recall was 0.
+**Imprecise fits.** Their scales are too noisy to reveal another gain. After a fit on 1,000 units, a fifth of the
+spread took AP from 1.00 to 0.12 for seven versions. Their norm is precise, however. They are now also merged if the new
+frames have a median norm below 0.5 or above 2 in them. The test is
+`test_refit_with_another_gain_keeps_the_model_of_a_small_first_pool`.
 
 A tester also saw 100% false alarms at the new site for about 15 versions. In process, an offset along the defects
 gave that for 19 versions, from the one before the upload on, and at most 1% once the merged fit was installed. An
-offset in another direction gave at most 4%. So the refit ends those alarms and does not cause them.
+offset in another direction gave at most 4%. That merge had erased the class; see the next section.
 
 **Tests.** In `tests/training/test_refits.py`:
 `test_refit_on_an_upload_with_an_offset_serves_the_earlier_and_the_new_frames`,
@@ -55,12 +55,34 @@ to 0.13, as in release 0.3.0. A precise fit is now also merged if its synthetic 
 the new coordinates. The tester measured 1.0 for one population, and 123 here.
 `test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames` shows it.
 
-## Open: a smaller gain at every site
+If the stuck feature was the one that shows a defect, and read 0, recall at the other sites still fell to 0.50. So it
+did with an offset of six deviations along a defect. Whitening a mixture contracts the line between its populations.
+A merge that contracts a confirmed component's direction 2.5-fold is now dropped, and recall stays at 0.99. The same test
+shows it. **Cost:** the site with such an offset keeps its false alarms until labels move the boundary. They fell from
+99% to 17% within 2,400 picks, while recall at the other sites fell to 0.60: no linear model serves both.
+
+## A smaller gain at every site
 
 The same tester found a cost of merging other gains. After all sites changed to a gain of 0.01, recall on the new frames
-stayed at 0 despite 1,000 labels, where 0.3.0 reached 0.99. The new frames are nearly one point of the merged embedding.
-The opened sums cannot tell this from one site with wrong units, which ruined the model for all others, so the merge stays.
-`test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain` is the expected failure.
+stayed at 0 despite 1,000 labels, where 0.3.0 reached 0.99. The new frames were nearly one point of the merged embedding.
 
-Final AP in sittings, as mean and standard error, in 0.3.0 and after these changes: `manifold` 0.458 ± 0.003 and
+1. If a feature's means are six deviations apart, the merged compression is centered on the narrow population. The wide one
+   lies where the slope of `asinh` is smaller by the gain. Recall is then 0.99 or more on both, without new labels, for gains
+   of 0.0001, 0.01 and 100. Later merges keep that compression.
+2. A refit after a sufficient fit skipped the range search, and could not resolve such frames. It now starts that search
+   if its variances are at their lower limit.
+3. A periodic fit reads all units that the pools still hold. If a merge would collapse them, it replaces the previous fit.
+
+**Cost.** The repeated search takes up to 11 more sums from the same budget. If only a site with other units has uploaded
+for a whole unit lifetime, the third rule follows it: with centered features, AP on the earlier frames fell from 0.99 to 0.82.
+
+**Tests.** `test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain`,
+`test_periodic_refits_after_a_change_of_units_and_its_reversal_serve_both_units` and
+`test_periodic_refit_follows_a_smaller_gain_of_centered_features`.
+
+**Still open.** No compression of single features gives two populations with one center the same spread, and the sums
+cannot tell all sites from one while the earlier units are in the pools. Such frames therefore wait for a periodic fit, as
+do those of a fit that read both units. The first of these tests has an expected failure for it.
+
+Final AP in sittings, as mean and standard error, in 0.3.0 and after the second fix: `manifold` 0.458 ± 0.003 and
 0.464 ± 0.006 (8 seeds), `heating` 0.818 ± 0.011 and 0.798 ± 0.014 (16 seeds).

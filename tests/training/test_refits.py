@@ -81,14 +81,10 @@ def test_refit_on_an_upload_with_an_offset_keeps_the_model_of_a_small_first_pool
     assert_refit_keeps_model_of_small_pool(run)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-40: an imprecise fit is not merged with one that has another gain",
-)
-def test_refit_with_another_gain_keeps_the_model_of_a_small_first_pool():
+@pytest.mark.parametrize(("gain", "origin"), [(0.2, 298), (0.01, 0)])
+def test_refit_with_another_gain_keeps_the_model_of_a_small_first_pool(gain, origin):
     run = create_run(8000, 32)
-    run.features[1000:8000] = 298 + 0.2 * (run.features[1000:8000] - 298)
+    run.features[1000:8000] = origin + gain * (run.features[1000:8000] - origin)
     assert_refit_keeps_model_of_small_pool(run)
 
 
@@ -135,21 +131,49 @@ def test_refit_after_a_merge_of_distant_populations_keeps_the_model_for_the_firs
         assert_refit_keeps_model(run, pool_size, slice(3500))
 
 
-def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames():
+@pytest.mark.parametrize(("index", "value"), [(-1, 298), (0, 0)])
+def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames(index, value):
     run = create_trained_run()
-    run.features[FIRST_POOL_SIZE:, -1] = 298
+    run.features[FIRST_POOL_SIZE:, index] = value
     assert_refit_keeps_model(run, POOL_SIZE)
 
 
-@pytest.mark.xfail(
+SHARED_CENTER_FAILURE = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="WRONG-40: a much narrower population is one point of a merged embedding",
+    reason="WRONG-40: a narrower population with the same center waits for the periodic refit",
 )
-def test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain():
+
+
+@pytest.mark.parametrize("origin", [0, pytest.param(298, marks=SHARED_CENTER_FAILURE)])
+def test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain(origin):
     run = create_trained_run()
-    run.features[FIRST_POOL_SIZE:] *= 0.01
+    run.features[FIRST_POOL_SIZE:] = origin + 0.01 * (run.features[FIRST_POOL_SIZE:] - origin)
     run.run_rounds(28, 10, pool_size=POOL_SIZE)
     run.save_labels(np.arange(POOL_SIZE - 1000, POOL_SIZE))
     run.run_rounds(4, 10, pool_size=POOL_SIZE)
+    assert_rows_are_classified(run)
     assert_rows_are_classified(run, slice(FIRST_POOL_SIZE, POOL_SIZE))
+
+
+def run_periodic_refits(gains, mean):
+    """Each of `gains` applies to 9,000 rows, which suffice for a fit and replace the pool."""
+    run = create_run(9000 * (1 + len(gains)), 8, mean=mean)
+    run.federation = replace(run.federation, privacy=PrivacySettings(unit_lifetime_days=3.6))
+    run.run_rounds(6, 200, pool_size=9000)
+    for index, gain in enumerate(gains, 1):
+        run.features[9000 * index : 9000 * (index + 1)] *= gain
+        run.run_rounds(5, 10, pool_size=9000 * index, days=0.8)
+        run.run_rounds(30, 10, pool_size=9000 * (index + 1))
+    return run
+
+
+def test_periodic_refits_after_a_change_of_units_and_its_reversal_serve_both_units():
+    run = run_periodic_refits([0.01, 1], mean=298)
+    assert_rows_are_classified(run, slice(9000, 18_000))
+    assert_rows_are_classified(run, slice(18_000, 27_000))
+
+
+def test_periodic_refit_follows_a_smaller_gain_of_centered_features():
+    run = run_periodic_refits([0.01], mean=0)
+    assert_rows_are_classified(run, slice(9000, 18_000))

@@ -107,8 +107,8 @@ class DefaultLearner:
         elif isinstance(query, CountQuery | SampleQuery):
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
             if fit.is_running and new_fit.is_pending:
-                previous = read_section(state, Embedding)
-                new_fit = encoder_fitting.merge_previous_fit(new_fit, previous)
+                previous = read_section(state, Embedding), read_section(state, Components)
+                new_fit = encoder_fitting.merge_previous_fit(new_fit, *previous)
             current = state | write_sections(new_fit)
             if fit.is_first and new_fit.is_pending:
                 current |= self._restart_training(current)

@@ -16,6 +16,7 @@ from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.mechanisms.sums import CountQuery, SampleQuery
 from fedlabel.learning.interface import LearnerSettings, RoundContext
 from fedlabel.learning.model.codebook import Codebook, create_codebook
+from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
 from fedlabel.learning.training import clustering, merging, scaling, subspace, whitening
 
@@ -45,6 +46,8 @@ _MAX_COVERAGE_SHARE = 0.05
 _MIN_SHORTFALL_STDS = 4
 _MIN_RESERVE_SHARE = 0.15
 """Of the statistics budget. A fit leaves it to histograms, whatever aborted steps have cost."""
+_MAX_VARIANCE_GAIN = 4
+"""Near the limit of one refinement. Units that need more are about one point of a reused range."""
 _PLACEHOLDER_SCALE = 4
 _MAX_SAMPLE_VALUES = 256 * MAX_SAMPLE_COUNT
 _MAX_RANGE_VALUES = 64 * 50_000
@@ -116,6 +119,10 @@ class EncoderFit(msgspec.Struct, frozen=True):
     """Whether the previous fit read enough units to reveal a small offset from this one."""
     is_merged: bool = False
     """Whether the final `draft` also describes the population of the previous fit."""
+    is_periodic: bool = False
+    """Whether all units of the previous fit had expired when this one started."""
+    is_range_reused: bool = False
+    """Whether this fit has skipped the range search."""
 
     @property
     def is_suspended(self) -> bool:
@@ -145,11 +152,17 @@ def is_standardized(fitted: Embedding) -> bool:
     return bool(center < scale and 1 / 4 < scale / _PLACEHOLDER_SCALE < 4)
 
 
-def merge_previous_fit(fit: EncoderFit, previous: Embedding) -> EncoderFit:
+def merge_previous_fit(fit: EncoderFit, previous: Embedding, components: Components) -> EncoderFit:
     """Extend the final draft of a later fit to the population of `previous`, if that differs."""
     if not merging.is_merge_needed(previous, fit.draft, fit.is_previous_precise):
         return replace(fit, is_merged=False)
     draft = merging.merge_embeddings(previous, fit.draft)
+    if merging.is_direction_lost(previous, draft, components.weights[:, components.is_confirmed]):
+        draft = previous
+    is_collapsed = merging.compute_spread_ratio(draft, fit.draft) < 1 / merging.MIN_SPREAD_RATIO
+    if is_collapsed and fit.is_periodic:
+        # The fit has read the pools of all sites, so no unit could be learned in `draft`.
+        return replace(fit, is_merged=False)
     # The fitted cells cover only the new units, so all earlier frames would be novel.
     codebook = create_codebook(draft.direction_count)
     return replace(fit, draft=draft, codebook=codebook, is_merged=True)
@@ -222,9 +235,13 @@ def _is_precise(fit: EncoderFit, settings: LearnerSettings) -> bool:
     return fit.unit_count * amplitude >= _RANGE_SIGNAL * settings.noise_std
 
 
+def _is_expired(fit: EncoderFit, settings: LearnerSettings, age_days: float) -> bool:
+    return age_days - fit.age_days >= settings.unit_lifetime_days
+
+
 def _get_required_count(fit: EncoderFit, settings: LearnerSettings, age_days: float) -> float:
     """Return the number of new units that starts a fit. Drift needs one for each generation."""
-    if age_days - fit.age_days >= settings.unit_lifetime_days:
+    if _is_expired(fit, settings, age_days):
         return min(fit.unit_count, MAX_SAMPLE_COUNT) / 2
     return math.inf if _is_sufficient(fit) else GROWTH_FACTOR * fit.unit_count
 
@@ -320,6 +337,8 @@ def _apply_unit_count(
         unit_count=unit_count,
         start_round_index=context.admission_round_index,
         is_previous_precise=_is_precise(fit, settings),
+        is_periodic=_is_expired(fit, settings, context.age_days),
+        is_range_reused=_is_sufficient(fit),
     )
 
 
@@ -332,15 +351,13 @@ def _has_coverage(fit: EncoderFit, settings: LearnerSettings, rho: float, total:
 
 
 def _apply_range_sum(fit: EncoderFit, total: np.ndarray) -> EncoderFit:
-    counts = total.reshape(len(fit.ranges), -1)
-    min_mass_share = scaling.MIN_MASS_SHARE
+    counts, edges = total.reshape(len(fit.ranges), -1), _get_range_edges(fit)
     if fit.step_index == 0:
-        # Any significant bin is a better guess than the initial range.
-        counts, min_mass_share = scaling.pool_sparse_counts(counts), 0.0
-    edges = _get_range_edges(fit)
-    ranges, is_resolved = scaling.narrow_ranges(fit.ranges, edges, counts, min_mass_share)
+        ranges = scaling.find_initial_ranges(fit.ranges, edges, counts)
+        return replace(fit, ranges=ranges, step_index=1)
+    ranges, is_resolved = scaling.narrow_ranges(fit.ranges, edges, counts, scaling.MIN_MASS_SHARE)
     fit = replace(fit, ranges=ranges, step_index=fit.step_index + 1)
-    if fit.step_index < MAX_RANGE_QUERIES and not (fit.step_index > 1 and is_resolved.all()):
+    if fit.step_index < MAX_RANGE_QUERIES and not is_resolved.all():
         return fit
     size = fit.draft.feature_count
     if size > MAX_RANGE_FEATURES:
@@ -348,6 +365,12 @@ def _apply_range_sum(fit: EncoderFit, total: np.ndarray) -> EncoderFit:
     step_index = 0 if size > subspace.MIN_REDUCED_COUNT else _FIRST_WHITENING_INDEX
     draft = scaling.create_embedding(ranges, is_resolved)
     return replace(fit, draft=draft, is_range_final=True, step_index=step_index)
+
+
+def _compute_median_gain(old: Embedding, new: Embedding) -> float:
+    """Return the median factor by which `new` has scaled the outputs of `old`."""
+    old_norms, new_norms = np.linalg.norm([old.projection, new.projection], axis=1)
+    return float(np.median(new_norms / old_norms))
 
 
 def apply_sum(
@@ -381,6 +404,8 @@ def apply_sum(
             draft = whitening.rescale_embedding(draft, total, math.sqrt(draft.direction_count))
         case Step.VARIANCE:
             draft = whitening.standardize_embedding(draft, total)
+            if fit.is_range_reused and _compute_median_gain(fit.draft, draft) > _MAX_VARIANCE_GAIN:
+                return replace(fit, is_range_final=False, is_range_reused=False, step_index=0)
         case Step.COVARIANCE:
             draft = whitening.whiten_embedding(draft, total)
         case Step.FINAL_COVARIANCE:

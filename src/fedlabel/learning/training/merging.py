@@ -9,7 +9,12 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.learning.model.embedding import Embedding, compress_features, whiten_compressed
+from fedlabel.learning.model.embedding import (
+    Embedding,
+    compress_features,
+    normalize_rows,
+    whiten_compressed,
+)
 
 MIN_CENTER_DISTANCE = 0.5
 """In whitened coordinates, where a typical frame has a norm of 1."""
@@ -23,6 +28,14 @@ MAX_SCALE_RATIO = 32
 """If a scale of an imprecise fit is this much larger, its range was unresolved."""
 MAX_SHIFT_RATIO = 1e4
 """Of a center's shift to its scale. Beyond it, float32 cannot resolve both populations."""
+MAX_NORM_RATIO = 2
+"""Even an imprecise fit gives the frames of its own population a norm within this factor of 1."""
+MIN_SEPARATION_STDS = 6
+"""A population this far from the center of a compression lies on one logarithmic branch of it."""
+MAX_BALANCED_RATIO = 1e7
+"""Of two spreads. `invert_compression` would clip the wider population beyond it."""
+MAX_LINEAR_STD = 0.75
+"""Of a compressed feature. Only a mixture with a population on a logarithmic branch exceeds it."""
 
 
 def invert_whitening(embedding: Embedding, whitened: np.ndarray) -> np.ndarray:
@@ -81,26 +94,83 @@ def is_merge_needed(old: Embedding, new: Embedding, is_old_precise: bool) -> boo
         # Whitening amplifies a direction in which only the earlier frames vary.
         rows = _whiten_frames(new, _draw_frames(old, np.random.RandomState(0)))
         return has_offset or has_gain or bool(np.sum(rows**2) > MAX_SQUARED_NORM * len(rows))
-    return bool(
-        has_offset
-        and ratios.max() < MAX_SCALE_RATIO
-        and _compute_center_distance(old, new) > MIN_IMPRECISE_DISTANCE
-    )
+    rows = _whiten_frames(old, _draw_frames(new, np.random.RandomState(0)))
+    norm = np.median(np.linalg.norm(rows, axis=1))
+    if norm < 1 / MAX_NORM_RATIO:
+        return bool(ratios.max() < MAX_SCALE_RATIO * np.median(ratios))
+    has_offset &= _compute_center_distance(old, new) > MIN_IMPRECISE_DISTANCE
+    is_resolved = (ratios < MAX_SCALE_RATIO) | _find_separated_features(old, new)
+    return bool((has_offset or norm > MAX_NORM_RATIO) and is_resolved.all())
+
+
+def _find_separated_features(old: Embedding, new: Embedding) -> np.ndarray:
+    old_frames, new_frames = (_draw_frames(item, np.random.RandomState(0)) for item in (old, new))
+    shifts = np.abs(old_frames.mean(axis=0) - new_frames.mean(axis=0))
+    stds = np.maximum(old_frames.std(axis=0), new_frames.std(axis=0))
+    return np.asarray(shifts > MIN_SEPARATION_STDS * stds)
+
+
+def _compute_sensitivities(embedding: Embedding, frame: np.ndarray) -> np.ndarray:
+    """Return the norm of the derivative of the whitened `frame` by each raw feature."""
+    norms = np.linalg.norm(embedding.projection.astype(np.float64), axis=1)
+    return np.asarray(norms / np.hypot(frame - embedding.centers, embedding.scales))
+
+
+def compute_spread_ratio(reference: Embedding, other: Embedding) -> float:
+    """Return the spread of the population of `other` in `reference`, relative to its own."""
+    (center,) = compute_center_frame(other)
+    ratios = _compute_sensitivities(reference, center) / _compute_sensitivities(other, center)
+    return float(np.median(ratios))
+
+
+def is_direction_lost(old: Embedding, merged: Embedding, weights: np.ndarray) -> bool:
+    """Return whether `merged` contracts the direction of a column of `weights`, which is in `old`.
+
+    Whitening a mixture contracts the line between its populations.
+    """
+    size = old.direction_count
+    steps = normalize_rows(weights[:size].T.astype(np.float64)) / math.sqrt(size)
+    ends, starts = (_whiten_frames(merged, _create_frames(old, rows)) for rows in (steps, -steps))
+    lengths = np.linalg.norm(ends - starts, axis=1)
+    return bool(np.any(MIN_SPREAD_RATIO * lengths < 2 * np.linalg.norm(steps, axis=1)))
+
+
+def _find_nonlinear_features(embedding: Embedding) -> np.ndarray:
+    compressed = compress_features(embedding, _draw_frames(embedding, np.random.RandomState(0)))
+    return np.asarray(compressed.std(axis=0) > MAX_LINEAR_STD)
+
+
+def _merge_compressions(old: Embedding, new: Embedding) -> Embedding:
+    """Return `new` with centers and scales that suit both populations. It is not yet whitened."""
+    shifts, widths = _compute_center_shifts(old, new), np.maximum(old.scales, new.scales)
+    (old_center,), (new_center,) = compute_center_frame(old), compute_center_frame(new)
+    gains = _compute_sensitivities(old, old_center) / _compute_sensitivities(new, new_center)
+    ratios = np.maximum(gains, 1 / gains)
+    # Synthetic frames describe such a mixture only in the compression in which it was fitted.
+    is_nonlinear = _find_nonlinear_features(old)
+    # The narrower population takes the linear part of `asinh`, and the wider one the point of a
+    # logarithmic branch whose slope is smaller by `ratios`. Both then have the same spread.
+    is_balanced = (ratios > MIN_SPREAD_RATIO) & (ratios < MAX_BALANCED_RATIO) & ~is_nonlinear
+    is_balanced &= _find_separated_features(old, new) & (shifts / MAX_SHIFT_RATIO < widths)
+    # A distant feature keeps the compression of `old`, which maps new frames to about one value.
+    conditions = [is_balanced, is_nonlinear | (shifts / MAX_SHIFT_RATIO > old.scales)]
+    narrow_center = np.where(gains < 1, new_center, old_center)
+    centers = np.select(conditions, [narrow_center, old.centers], old.centers / 2 + new.centers / 2)
+    balanced_scales = np.abs(old_center - new_center) / ratios
+    scales = np.select(conditions, [balanced_scales, old.scales], widths + shifts)
+    scales = np.minimum(scales, np.finfo(np.float32).max).astype(np.float32)
+    merged = replace(new, centers=centers.astype(np.float32), scales=scales)
+    slopes = _compute_sensitivities(merged, new_center) / _compute_sensitivities(new, new_center)
+    row_gains = np.select(conditions, [1 / slopes, 1], scales / widths)
+    return replace(merged, projection=new.projection * row_gains[:, None])
 
 
 def merge_embeddings(old: Embedding, new: Embedding) -> Embedding:
     """Return an embedding that whitens an equal mixture of the populations of `old` and `new`."""
-    shifts, widths = _compute_center_shifts(old, new), np.maximum(old.scales, new.scales)
-    # Such a feature keeps the compression of `old`, which maps the new frames to about one value.
-    is_distant = shifts / MAX_SHIFT_RATIO > old.scales
-    centers = np.where(is_distant, old.centers, old.centers / 2 + new.centers / 2)
-    scales = np.minimum(widths + shifts, np.finfo(np.float32).max).astype(np.float32)
-    scales = np.where(is_distant, old.scales, scales)
-    projection = new.projection * np.where(is_distant, 1, scales / widths)[:, None]
-    merged = replace(new, centers=centers, scales=scales, projection=projection)
-    rng, parts = np.random.RandomState(0), []
+    merged, rng, parts = _merge_compressions(old, new), np.random.RandomState(0), []
     # A much wider new population would map all earlier frames to about one point.
-    new_spread = min(MIN_SPREAD_RATIO * float(np.median(_compute_scale_ratios(old, new))), 1)
+    ratio = compute_spread_ratio(merged, old) / compute_spread_ratio(merged, new)
+    new_spread = min(MIN_SPREAD_RATIO * ratio, 1)
     for embedding, spread in ((old, 1), (new, new_spread)):
         parts.append(_whiten_frames(merged, _draw_frames(embedding, rng, spread)))
     rows = np.vstack(parts)
@@ -108,6 +178,6 @@ def merge_embeddings(old: Embedding, new: Embedding) -> Embedding:
     transform = (axes / np.sqrt(np.maximum(variances, 1e-9) * new.direction_count)) @ axes.T
     return replace(
         merged,
-        projection=(projection @ transform).astype(np.float32),
+        projection=(merged.projection @ transform).astype(np.float32),
         offsets=((new.offsets - rows.mean(axis=0)) @ transform).astype(np.float32),
     )

@@ -86,6 +86,18 @@ def narrow_ranges(
     return np.where(is_located, narrowed, ranges), is_resolved
 
 
+def find_initial_ranges(ranges: np.ndarray, edges: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    """Return the ranges from the logarithmic histogram. Any significant bin improves on `ranges`.
+
+    Later histograms cannot widen a range. So if much of a feature's mass is spread over
+    insignificant bins, as it is around zero, its range includes both signs.
+    """
+    narrowed, _ = narrow_ranges(ranges, edges, pool_sparse_counts(counts), 0)
+    totals = np.sum(counts, axis=1, where=counts > SIGNIFICANCE, keepdims=True)
+    is_partial = (totals > 0) & (totals < MIN_MASS_SHARE * counts.sum(axis=1).mean())
+    return np.where(is_partial, np.abs(narrowed).max(axis=1, keepdims=True) * [-1, 1], narrowed)
+
+
 def create_embedding(ranges: np.ndarray, is_resolved: np.ndarray) -> Embedding:
     """Return an embedding whose compression is nearly linear within `ranges`.
 

@@ -1,0 +1,18 @@
+# WRONG-74: a first fit on a small pool gave a useless model (partly fixed)
+
+A developer who measured WRONG-40 found it in process. With centered features and 1,000 imported labels, the worst
+class had a mean AP of 0.08 after a fit on 700 units of 32 features, or on 1,500 units of 128.
+
+**Cause.** A centered feature spreads over several bins of the first, logarithmic histogram. If noise lifted just one above
+the significance limit, the range had one sign. Later histograms count all other values in their outer bin, so they
+narrowed it to a point.
+
+**Fix.** If the significant bins hold under 70% of the mass, the range includes both signs. Over eight seeds, that AP
+is now 1.00 and 0.99.
+
+**Cost.** Such a feature can need one more histogram.
+
+**Still open.** Near the noise level, chance decides which features get a narrow range, and the others then have too little
+weight until the next fit. With 1,000 units around 298, two of eight seeds had a class below 0.5.
+
+**Test.** `test_first_fit_on_a_small_pool_gives_a_usable_model`, with an expected failure for the open part.
