@@ -177,3 +177,19 @@ def test_periodic_refits_after_a_change_of_units_and_its_reversal_serve_both_uni
 def test_periodic_refit_follows_a_smaller_gain_of_centered_features():
     run = run_periodic_refits([0.01], mean=0)
     assert_rows_are_classified(run, slice(9000, 18_000))
+
+
+def test_refit_of_wide_features_keeps_the_learned_directions():
+    run, rng = create_run(11_000, 256, mean=0), np.random.default_rng(0)
+    shifts = rng.normal(0, 0.6, (3, 256)) * [[0], [1], [1]]
+    mixing = np.arange(1, 257)[:, None] ** -0.5 * np.linalg.qr(rng.normal(size=(256, 256)))[0]
+    run.features[:] = (rng.normal(size=run.features.shape) + shifts[run.labels]) @ mixing
+    run.save_labels(IMPORTED_ROWS)
+    run.run_rounds(3, pool_size=3000)
+    old_projection, old_precisions = (
+        run.get_classifier().embedding.projection,
+        measure_precisions(run, run.labels),
+    )
+    run.run_rounds(28, 10, pool_size=11_000)
+    assert not np.array_equal(run.get_classifier().embedding.projection, old_projection)
+    assert np.all(measure_precisions(run, run.labels) > old_precisions - 0.03)

@@ -106,8 +106,10 @@ class DefaultLearner:
             current = self._apply_label_sum(state, context, query, total)
         elif isinstance(query, CountQuery | SampleQuery):
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
+            previous = read_section(state, Embedding), read_section(state, Components)
+            if fit.step == encoder_fitting.Step.SUBSPACE != new_fit.step and not fit.is_first:
+                new_fit = encoder_fitting.retain_components(new_fit, *previous)
             if fit.is_running and new_fit.is_pending:
-                previous = read_section(state, Embedding), read_section(state, Components)
                 new_fit = encoder_fitting.merge_previous_fit(new_fit, *previous)
             current = state | write_sections(new_fit)
             if fit.is_first and new_fit.is_pending:

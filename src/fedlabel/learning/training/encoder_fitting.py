@@ -152,6 +152,12 @@ def is_standardized(fitted: Embedding) -> bool:
     return bool(center < scale and 1 / 4 < scale / _PLACEHOLDER_SCALE < 4)
 
 
+def retain_components(fit: EncoderFit, previous: Embedding, components: Components) -> EncoderFit:
+    """Rotate a new subspace so that the confirmed components can be transferred to it."""
+    weights = components.weights[:, components.is_confirmed]
+    return replace(fit, draft=subspace.retain_directions(fit.draft, fit.means, previous, weights))
+
+
 def merge_previous_fit(fit: EncoderFit, previous: Embedding, components: Components) -> EncoderFit:
     """Extend the final draft of a later fit to the population of `previous`, if that differs."""
     if not merging.is_merge_needed(previous, fit.draft, fit.is_previous_precise):

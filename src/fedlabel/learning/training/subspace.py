@@ -36,14 +36,32 @@ def create_initial_projection(feature_count: int) -> np.ndarray:
     return np.asarray(COMPRESSED_GAIN * _create_random_basis(feature_count, MAX_PROJECTED_COUNT))
 
 
+def _include_directions(basis: np.ndarray, columns: np.ndarray) -> np.ndarray:
+    """Rotate the orthonormal `basis` until its span contains `columns`."""
+    directions = normalize_rows(columns.T.astype(np.float64))
+    return _orthonormalize_columns(basis + 100 * directions.T @ (directions @ basis))
+
+
+def retain_directions(
+    draft: Embedding, means: np.ndarray, previous: Embedding, weights: np.ndarray
+) -> Embedding:
+    """Make the subspace of `draft` contain the columns of `weights`, which are in `previous`."""
+    columns = previous.projection.astype(np.float64) @ weights[: previous.direction_count]
+    columns *= (draft.scales.astype(np.float64) / previous.scales)[:, None]
+    return _set_projection(draft, means, _include_directions(draft.projection, columns))
+
+
+def _set_projection(embedding: Embedding, means: np.ndarray, projection: np.ndarray) -> Embedding:
+    offsets = (-means @ projection).astype(np.float32)
+    return replace(embedding, projection=projection, offsets=offsets)
+
+
 def reduce_embedding(embedding: Embedding, weights: np.ndarray) -> Embedding:
     """Narrow an embedding of release 0.1.0 to a subspace that contains the columns of `weights`."""
     size = embedding.direction_count
     if size <= MAX_PROJECTED_COUNT:
         return embedding
-    directions = normalize_rows(weights[:size].T.astype(np.float64))
-    basis = _create_random_basis(size, MAX_PROJECTED_COUNT)
-    basis = _orthonormalize_columns(basis + 100 * directions.T @ (directions @ basis))
+    basis = _include_directions(_create_random_basis(size, MAX_PROJECTED_COUNT), weights[:size])
     basis *= math.sqrt(size / MAX_PROJECTED_COUNT)
     return replace(
         embedding, projection=embedding.projection @ basis, offsets=embedding.offsets @ basis
@@ -59,5 +77,4 @@ def compute_iteration_vectors(embedding: Embedding, centered: np.ndarray) -> Out
 def apply_iteration_sum(embedding: Embedding, means: np.ndarray, total: np.ndarray) -> Embedding:
     basis = _orthonormalize_columns(total.reshape(-1, embedding.direction_count))
     projection = _create_random_basis(embedding.feature_count, SKETCH_WIDTH) @ basis
-    offsets = (-means @ projection).astype(np.float32)
-    return replace(embedding, projection=projection, offsets=offsets)
+    return _set_projection(embedding, means, projection)
