@@ -1,7 +1,7 @@
 # WRONG-70: the site model raised false alarms for a class that the features do not separate
 
 An independent tester of the learner saw 11% false alarms with 30 labels of such a class. In process, over three seeds
-and at the estimated threshold, they were 20% with 30 normal labels and 45% with none. Release 0.3.0 had none.
+and at a threshold of 0.2, they were 9% with 30 normal labels and 44% with none. Release 0.3.0 had none.
 
 **Cause.** The fix of [WRONG-50](wrong-50-site-model-misses-clear-defect.md) reduced the pool's weight in the first pass.
 That pass then fitted the labels' noise, and the second pass no longer took its alarms for normal.
@@ -10,7 +10,7 @@ That pass then fitted the labels' noise, and the second pass no longer took its 
 whose labels cluster: under 10% of the pool is as near to one of them as they typically are to each other. The false alarms
 are gone, and recall of a common missed class is unchanged, at 0.77 with 3 features and 0.44 with 8.
 
-**Failed attempt.** A threshold of at least 0.5 between the passes gave 67% false alarms at the final threshold.
+**Failed attempt.** A threshold of at least 0.5 between the passes left up to 4% false alarms, and lowered that 0.77 to 0.58.
 
 **Cost.** A site model takes three passes instead of two.
 

@@ -1,5 +1,7 @@
 """Alarm thresholds and the site model, on models whose probabilities are not calibrated."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import onnxruntime
 import pytest
@@ -12,8 +14,10 @@ from fedlabel.learning.model import decisions
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.metrics import compute_class_average_precision
+from fedlabel.learning.model.monitoring import fit_local_model
 from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.site_model import fit_site_model
+from fedlabel.services.site import local_fits
 
 FEATURE_COUNT = 8
 
@@ -110,11 +114,39 @@ def test_class_that_the_features_do_not_separate_causes_no_false_alarms(normal_c
     features = np.random.default_rng(0).standard_normal((6000, FEATURE_COUNT), np.float32)
     labeled, pool_sample, normal = np.vsplit(features, [len(labels), 3000])
     model = fit_site_model(create_shared_model(), labeled, labels, pool_sample)
-    threshold = decisions.estimate_threshold(predict_probabilities(model, labeled), labels)
+    threshold = decisions.FALLBACK_THRESHOLD
     assert (
         np.mean(decisions.predict_classes(predict_probabilities(model, normal), threshold) == 3)
         < 0.01
     )
+
+
+def test_one_frame_of_fill_values_does_not_affect_the_local_models():
+    features, labels = draw_frames(20_000, 0)
+    rows = np.concatenate([np.flatnonzero(labels == label)[:30] for label in (0, 3)])
+    features[rows[0]] = features[-1] = 9.96921e36
+    model = fit_site_model(create_shared_model(), features[rows], labels[rows], features[-3000:])
+    local_model = fit_local_model(features[rows], labels[rows])
+    features, labels = draw_frames(10_000, 1)
+    for scores in predict_probabilities(model, features), local_model.predict_scores(features):
+        assert compute_class_average_precision(labels, scores)[3] > 0.85
+
+
+@pytest.mark.parametrize("normal_count", [0, 3, 30])
+def test_import_of_a_missed_class_does_not_turn_normal_frames_into_alarms(normal_count):
+    shared, (features, labels) = create_shared_model(), draw_frames(20_000, 0)
+    rows = [*np.flatnonzero(labels == 3)[:40], *np.flatnonzero(labels == 0)[:normal_count]]
+    items = [
+        SimpleNamespace(
+            expert=None, label=labels[row], frame=SimpleNamespace(features=features[row])
+        )
+        for row in rows
+    ]
+    for model in shared, fit_site_model(shared, features[rows], labels[rows], features[-3000:]):
+        threshold = local_fits._estimate_threshold(model, items)
+        predictions = decisions.predict_classes(predict_probabilities(model, features), threshold)
+        assert np.mean(predictions[labels == 0] > 0) < 0.02
+    assert np.mean(predictions[labels == 3] == 3) > 0.8
 
 
 @pytest.mark.parametrize(("label_count", "pool_count"), [(0, 0), (1, 0), (1, 100), (300, 0)])

@@ -11,6 +11,8 @@ import scipy
 
 FALLBACK_THRESHOLD = 0.2
 """Applies without labels, and is the median of the prior in `estimate_threshold`."""
+MAX_DEFECT_SHARE = 0.25
+"""A larger share of defects is not taken for that of production."""
 _BREAK_EVEN_SHARE = 0.35
 """An alarm raises F1 if it is right with a probability above half of the best F1."""
 _TYPICAL_ERROR_RATE = 0.03

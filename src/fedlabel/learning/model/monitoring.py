@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedlabel.learning.model.fill_values import replace_fill_values
 from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
 
 _LANDMARK_COUNT = 256
@@ -42,9 +43,10 @@ class LocalModel(NamedTuple):
 def fit_local_model(features: np.ndarray, labels: np.ndarray) -> LocalModel:
     """Fit what a site could learn without the alliance. It is not private, and never leaves."""
     features = features.astype(np.float64)
-    scales = features.std(axis=0)
+    cleaned = replace_fill_values(features)
+    scales = cleaned.std(axis=0)
     landmarks = np.random.default_rng(0).permutation(features)[:_LANDMARK_COUNT]
-    model = LocalModel(features.mean(axis=0), np.where(scales > 0, scales, 1), landmarks)
+    model = LocalModel(cleaned.mean(axis=0), np.where(scales > 0, scales, 1), landmarks)
     columns = model.expand_features(features)
     gram = columns.T @ columns + _RIDGE * np.eye(columns.shape[1])
     targets = np.eye(labels.max() + 1)[labels]

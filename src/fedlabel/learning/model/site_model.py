@@ -14,8 +14,14 @@ from fedlabel.learning.model.classifier import (
     compute_softmax,
     predict_probabilities,
 )
-from fedlabel.learning.model.decisions import estimate_threshold, predict_classes
+from fedlabel.learning.model.decisions import (
+    FALLBACK_THRESHOLD,
+    MAX_DEFECT_SHARE,
+    estimate_threshold,
+    predict_classes,
+)
 from fedlabel.learning.model.embedding import Embedding, compress_features, embed_features
+from fedlabel.learning.model.fill_values import replace_fill_values
 
 POOL_SAMPLE_COUNT = 3000
 _LANDMARK_COUNT = 256
@@ -40,7 +46,8 @@ _MIN_CLUSTER_LABEL_COUNT = 5
 
 def _fit_embedding(sample: np.ndarray) -> Embedding:
     """Whiten `sample`. The shared embedding may have dropped the directions of a missed class."""
-    centers, deviations = sample.mean(axis=0, dtype=float), sample.std(axis=0, dtype=float)
+    sample = replace_fill_values(sample)
+    centers, deviations = sample.mean(axis=0), sample.std(axis=0)
     scales = np.where(deviations > 0, 2 * deviations, 1)
     scaling = Embedding(centers.astype(np.float32), scales.astype(np.float32), scales, scales)
     compressed = compress_features(scaling, sample)
@@ -79,7 +86,11 @@ def _list_clustered_classes(
 def _list_allowed_classes(probabilities: np.ndarray, labels: np.ndarray) -> np.ndarray:
     """Each row after the labeled ones is normal, or else has the defect of its alarm."""
     labeled, unlabeled = np.vsplit(probabilities, [len(labels)])
-    predictions = predict_classes(unlabeled, estimate_threshold(labeled, labels))
+    threshold = estimate_threshold(labeled, labels)
+    if np.count_nonzero(predict_classes(unlabeled, threshold)) > MAX_DEFECT_SHARE * len(unlabeled):
+        # Labels of a missed class have pulled the threshold down to the scores of normal frames.
+        threshold = max(threshold, FALLBACK_THRESHOLD)
+    predictions = predict_classes(unlabeled, threshold)
     is_allowed = np.append(labels, predictions)[:, None] == np.arange(probabilities.shape[1])
     is_allowed[len(labels) :, 0] = True
     return np.asarray(is_allowed)

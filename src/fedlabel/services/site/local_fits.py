@@ -10,7 +10,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
-from fedlabel.learning.model.decisions import estimate_threshold
+from fedlabel.learning.model.decisions import (
+    FALLBACK_THRESHOLD,
+    MAX_DEFECT_SHARE,
+    estimate_threshold,
+)
 from fedlabel.learning.model.site_model import POOL_SAMPLE_COUNT, fit_site_model
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import Assignment, list_recent_labels
@@ -33,13 +37,23 @@ def _stack_labels(items: Sequence[Assignment], feature_count: int) -> tuple[np.n
     return features.reshape(-1, feature_count), np.array([item.label for item in items], np.int64)
 
 
+def _fit_threshold(classifier: Classifier, items: Sequence[Assignment]) -> float:
+    features, labels = _stack_labels(items, classifier.feature_count)
+    return estimate_threshold(predict_probabilities(classifier, features), labels)
+
+
 def _estimate_threshold(classifier: Classifier, items: Sequence[Assignment]) -> float:
     # An import may have been selected by its labels, which overstates the share of defects.
     picked = [item for item in items if item.expert is not None]
     defect_count = sum(bool(item.label) for item in picked)
-    has_enough = min(defect_count, len(picked) - defect_count) >= _MIN_PICKED_COUNT
-    features, labels = _stack_labels(picked if has_enough else items, classifier.feature_count)
-    return estimate_threshold(predict_probabilities(classifier, features), labels)
+    if min(defect_count, len(picked) - defect_count) >= _MIN_PICKED_COUNT:
+        return _fit_threshold(classifier, picked)
+    threshold = _fit_threshold(classifier, items)
+    is_imported_defect = [bool(item.label) for item in items if item.expert is None]
+    if sum(is_imported_defect) > MAX_DEFECT_SHARE * len(is_imported_defect):
+        # Its missed defects would outnumber the normal labels even at the scores of normal frames.
+        return max(threshold, min(_fit_threshold(classifier, picked), FALLBACK_THRESHOLD))
+    return threshold
 
 
 async def estimate_version_threshold(store: Store, version: int) -> float:
