@@ -60,6 +60,7 @@ did with an offset of six deviations along a defect. Whitening a mixture contrac
 A merge that contracts a confirmed component's direction 2.5-fold is now dropped, and recall stays at 0.99. The same test
 shows it. **Cost:** the site with such an offset keeps its false alarms until labels move the boundary. They fell from
 99% to 17% within 2,400 picks, while recall at the other sites fell to 0.60: no linear model serves both.
+If the next periodic fit finds the same conflict, it replaces the previous one, as all pools then have the offset.
 
 ## A smaller gain at every site
 

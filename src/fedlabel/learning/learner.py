@@ -54,7 +54,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 4
+    version = 5
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
@@ -107,7 +107,8 @@ class DefaultLearner:
         elif isinstance(query, CountQuery | SampleQuery):
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
             previous = read_section(state, Embedding), read_section(state, Components)
-            if fit.step == encoder_fitting.Step.SUBSPACE != new_fit.step and not fit.is_first:
+            is_refit = fit.is_running and not fit.is_first
+            if is_refit and fit.step == encoder_fitting.Step.SUBSPACE != new_fit.step:
                 new_fit = encoder_fitting.retain_components(new_fit, *previous)
             if fit.is_running and new_fit.is_pending:
                 new_fit = encoder_fitting.merge_previous_fit(new_fit, *previous)

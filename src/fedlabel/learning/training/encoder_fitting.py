@@ -163,11 +163,14 @@ def merge_previous_fit(fit: EncoderFit, previous: Embedding, components: Compone
     if not merging.is_merge_needed(previous, fit.draft, fit.is_previous_precise):
         return replace(fit, is_merged=False)
     draft = merging.merge_embeddings(previous, fit.draft)
-    if merging.is_direction_lost(previous, draft, components.weights[:, components.is_confirmed]):
+    weights = components.weights[:, components.is_confirmed]
+    has_conflict = fit.is_previous_precise and merging.is_direction_lost(previous, draft, weights)
+    if has_conflict:
         draft = previous
     is_collapsed = merging.compute_spread_ratio(draft, fit.draft) < 1 / merging.MIN_SPREAD_RATIO
-    if is_collapsed and fit.is_periodic:
-        # The fit has read the pools of all sites, so no unit could be learned in `draft`.
+    # A periodic fit has read the pools of all sites. It replaces an embedding that cannot serve
+    # them: at once if they collapse, and for a conflict only if the last fit also differed.
+    if fit.is_periodic and (is_collapsed or (has_conflict and fit.is_merged)):
         return replace(fit, is_merged=False)
     # The fitted cells cover only the new units, so all earlier frames would be novel.
     codebook = create_codebook(draft.direction_count)
