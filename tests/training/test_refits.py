@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.learning.model.metrics import compute_class_average_precision
+from fedlabel.learning.sections import read_section
+from fedlabel.learning.training.encoder_fitting import EncoderFit
 from tests.support.defect_data import draw_defects, measure_precisions
 from tests.support.learner_run import LearnerRun
 from tests.training.test_unusable_sums import (
@@ -131,10 +133,19 @@ def test_refit_after_a_merge_of_distant_populations_keeps_the_model_for_the_firs
         assert_refit_keeps_model(run, pool_size, slice(3500))
 
 
-@pytest.mark.parametrize(("index", "value"), [(-1, 298), (0, 0)])
-def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames(index, value):
+def test_refit_on_an_upload_with_a_dead_informative_feature_keeps_its_class():
     run = create_trained_run()
-    run.features[FIRST_POOL_SIZE:, index] = value
+    run.features[FIRST_POOL_SIZE:, 0] = 0
+    for _ in range(28):
+        run.run_round(10, POOL_SIZE)
+        assert_rows_are_classified(run)
+    fit = read_section(run.state, EncoderFit)
+    assert fit.is_merged and not fit.is_pending
+
+
+def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_frames():
+    run = create_trained_run()
+    run.features[FIRST_POOL_SIZE:, -1] = 298
     assert_refit_keeps_model(run, POOL_SIZE)
 
 
