@@ -44,6 +44,8 @@ LABEL_RATE_RANGE = (12, 30)
 MIN_REMAINING_UNIT_COUNT = 60
 """Five times the noise of a calibration. A pool with fewer units counts as used up."""
 _RAMP_START_SHARE = 0.3
+_MIN_POOL_SHARE = 0.5
+"""A histogram that counts less of the expected pool may have missed a site's shards."""
 
 
 class Selection(msgspec.Struct, frozen=True):
@@ -65,6 +67,9 @@ class Selection(msgspec.Struct, frozen=True):
     strategy_id: int = 0
     has_units: bool = False
     """Whether a calibration has told the pool from an empty one."""
+    expected_unit_count: float = 0.0
+    """The size of the pool before the histogram that chose the tails."""
+    histogram_round_index: int = -1
 
 
 class Selector:
@@ -131,13 +136,20 @@ class Selector:
         limits, tail_rho = context.pick_limits, self._settings.tail_rho
         if not limits.max_count or _is_calibrated(selection, context):
             return None
-        if selection.histogram_admission_index != context.admission_round_index:
+        is_due = selection.histogram_admission_index != context.admission_round_index
+        is_repeatable = selection.histogram_round_index != context.round_index
+        if is_due or (is_repeatable and self._exceeds_tails(state, selection.expected_unit_count)):
             strata = read_section(state, Strata)
             return tails.plan_histogram(strata, sample, self._settings, context)
         is_limited = limits.compute_exclusive_limit(limits.max_count) < limits.max_count
         if is_limited and selection.cluster_admission_index != context.admission_round_index:
             return TailQuery("cluster", pool_summary.CLUSTER_SHARE * tail_rho, 0, sample.tails)
         return TailQuery("calibration", calibration.RESERVE_SHARE * tail_rho, 0, sample.tails)
+
+    def _exceeds_tails(self, state: LearnerState, unit_count: float) -> bool:
+        """Return whether the tails would fetch far too many units from a pool of `unit_count`."""
+        counted = read_section(state, PoolSummary).unit_count
+        return _MIN_POOL_SHARE * unit_count > max(counted, self._parameters.max_fetched_count)
 
     def compute_vectors(
         self, state: LearnerState, query: TailQuery, batch: UnitBatch
@@ -160,6 +172,12 @@ class Selector:
         class_limit = context.pick_limits.compute_exclusive_limit(count)
         if isinstance(query, HistogramQuery):
             histogram = tails.read_histogram(query, self._settings, total)
+            selection = replace(selection, histogram_round_index=context.round_index)
+            if selection.histogram_admission_index != admission_index:
+                expected = max(pool.unit_count, _MIN_POOL_SHARE * selection.expected_unit_count)
+                selection = replace(selection, expected_unit_count=expected)
+            elif not self._exceeds_tails(state, histogram.certain_counts[:, 0].sum()):
+                return write_sections(selection)  # A repetition has more noise than the original.
             strata = read_section(state, Strata)
             unit_count = max(self._parameters.max_fetched_count, 10 * count)
             return write_sections(
