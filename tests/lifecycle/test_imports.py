@@ -3,12 +3,14 @@
 import contextlib
 import math
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site import imports
@@ -20,6 +22,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     mark_labels_published,
     read_assignments,
+    update_assignments,
 )
 from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
 from fedlabel.services.site.corrections import Correction, classify_training, correct_label
@@ -196,8 +199,53 @@ async def test_interrupted_import_labels_all_of_its_picks_or_changes_none(commit
     assert [item.state for item in (await queue.list_assignments())[0]] == expected
     assert (await find_cancelled_batches(store, picks)).tolist() == [-1] * 3
     assert await classify_training(store, picks, LabelAccounts()) == ["full"] * 3
-    await queue.import_labels(rows)
+    assert await queue.import_labels(rows) == (0 if is_committed else 3)
     assert (await queue.get_counts()).unpublished_count == 4
+
+
+async def stage_legacy_import(store, frames):
+    """Write what release d8993fb leaves if an import of label 1 fails before its commit."""
+
+    def stage_record(_, old):
+        is_open = old.state in ("queued", "claimed")
+        return replace(old, state="labeled", label=1, import_id=7) if is_open else None
+
+    lock_type = msgspec.defstruct("LegacyOpenImport", ["import_id", "counts"])
+    lock = lock_type(7, await LabelingQueue(store).get_counts())
+    units = [frame.unit for frame in frames]
+    writes = {
+        "labeling/open_import/lock": codec.encode(lock),
+        "labeling/open_import/units": codec.encode(np.array(units, np.uint64)),
+    }
+    await store.commit({}, writes)
+    await update_assignments(store, list(map(format_assignment_id, units)), stage_record)
+
+
+async def test_rolled_back_legacy_import_leaves_its_picks_cancelled_and_can_be_repeated():
+    store = MemoryStore()
+    queue, frames = LabelingQueue(store), list(map(create_frame, range(3)))
+    picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
+    await create_assignments(store, picks)
+    await queue.claim("expert")
+    await stage_legacy_import(store, frames)
+    await queue.importer.wait_until_idle()
+    assert [item.state for item in (await queue.list_assignments())[0]] == ["cancelled"] * 3
+    assert (await find_cancelled_batches(store, picks)).tolist() == [0] * 3
+    assert await classify_training(store, picks, LabelAccounts()) == ["none"] * 3
+    assert await queue.claim("expert") is None
+    assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
+    assert (await queue.get_counts()).unpublished_count == 3
+
+
+async def test_failed_legacy_import_counts_as_a_cancellation_although_every_pick_was_answered():
+    store, frame = MemoryStore(), create_frame(0)
+    queue = LabelingQueue(store)
+    pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
+    await create_assignments(store, [pick])
+    await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
+    await stage_legacy_import(store, [frame])
+    await queue.importer.wait_until_idle()
+    assert (await find_cancelled_batches(store, [pick])).tolist() == [0]
 
 
 async def test_import_does_not_overwrite_a_concurrent_import_of_a_pick():
