@@ -108,6 +108,28 @@ def _read_footer_size(file: BinaryIO) -> int:
     return max(_MIN_FOOTER_BYTES, int.from_bytes(file.read(4), "little") + _PARQUET_TRAILER_BYTES)
 
 
+def _create_abortable_body(body: Body, aborted: threading.Event) -> Body:
+    """Return a copy of `body` that raises instead of sending a chunk read after `aborted` is set.
+
+    The error closes the connection, so that the server sees an incomplete body.
+    """
+
+    def iterate_chunks(chunks: Iterator[bytes]) -> Iterator[bytes]:
+        while True:
+            chunk = None if aborted.is_set() else next(chunks, None)
+            if aborted.is_set():
+                raise UnavailableError("the request was abandoned")
+            if chunk is None:
+                return
+            yield chunk
+
+    def open_content() -> bytes | Iterable[bytes]:
+        content = body.open_content()
+        return content if isinstance(content, bytes) else iterate_chunks(iter(content))
+
+    return body._replace(open_content=open_content)
+
+
 def _create_tls_context(ca_file: str | Path | None) -> ssl.SSLContext:
     try:
         return ssl.create_default_context(cafile=ca_file)
@@ -264,6 +286,9 @@ class ReplicaTransport:
     def _send_monitored(self, url: str, request: _Request, timeout_seconds: float) -> bytes:
         """Abandon a long request if its replica fails a health check that another one passes."""
         response: futures.Future[bytes] = futures.Future()
+        aborted = threading.Event()
+        if request.body:
+            request = request._replace(body=_create_abortable_body(request.body, aborted))
 
         def send_request() -> None:
             try:
@@ -273,10 +298,13 @@ class ReplicaTransport:
 
         # An executor's thread would delay the exit of the process until its timeout.
         threading.Thread(target=send_request, daemon=True).start()
-        while not futures.wait([response], _PROBE_INTERVAL_SECONDS).done:
-            is_alive = self._is_healthy(url) or response.done()
-            if not is_alive and any(self._is_healthy(other) for other in {*self._urls} - {url}):
-                raise UnavailableError("it stopped answering health checks")
+        try:
+            while not futures.wait([response], _PROBE_INTERVAL_SECONDS).done:
+                is_alive = self._is_healthy(url) or response.done()
+                if not is_alive and any(self._is_healthy(other) for other in {*self._urls} - {url}):
+                    raise UnavailableError("it stopped answering health checks")
+        finally:
+            aborted.set()  # The caller may overwrite the file while the thread is still running.
         return response.result()
 
     def _is_healthy(self, url: str) -> bool:
