@@ -83,6 +83,23 @@ def _watch_paths(
         time.sleep(interval_seconds)
 
 
+def _create_uploader(
+    client: Client,
+    paths: Sequence[Path],
+    images: ImageOptions | None,
+    retry_interval_seconds: float | None,
+) -> Uploader:
+    """Images need the site's settings. With `retry_interval_seconds`, wait through an outage."""
+    while True:
+        try:
+            return ImageUploader(client, paths, images) if images else TableUploader(client)
+        except UnavailableError as error:
+            if retry_interval_seconds is None:
+                raise
+            print_progress(f"Retrying in {retry_interval_seconds:g} s: {error}")
+        time.sleep(retry_interval_seconds)
+
+
 def _print_admission_time(client: Client) -> None:
     if admission_time := client.get_queue()["schedule"]["next_admission_at"]:
         print_progress(f"New frames of all sites enter the pool together, at {admission_time}.")
@@ -115,7 +132,7 @@ def ingest(
     """Upload Parquet and CSV files, or images, or directory trees. A repeat adds nothing."""
     if state_file is not None and not watch:
         raise click.UsageError("--state-file requires --watch")
-    uploader = ImageUploader(client, paths, images) if images else TableUploader(client)
+    uploader = _create_uploader(client, paths, images, interval_seconds if watch else None)
     if watch:
         print_skipped_files(paths, uploader.suffixes)
         print_progress(f"Watching {', '.join(map(str, paths))}")
