@@ -610,13 +610,7 @@ def test_a_claim_is_not_repeated_for_an_expert_who_stopped_during_an_outage(page
 
 
 def test_corrections_during_an_outage_are_saved_in_order(page, cluster):
-    queue_frames(cluster, "site_0", ["corrected-twice"])
-    finish_queue(cluster, "site_0")
-    site = cluster.description.get_site("site_0")
-    open_page(page, f"{site.urls[0]}/review", site.operator_token)
-    page.fill("#search-text", "corrected-twice")
-    page.keyboard.press("Enter")
-    page.locator("#search-result").get_by_role("button", name="Open").click()
+    open_new_answer_for_review(page, cluster, "corrected-twice")
 
     def delay_first_correction(route):
         route.abort() if "weld_defect" in route.request.post_data else route.continue_()
@@ -630,6 +624,49 @@ def test_corrections_during_an_outage_are_saved_in_order(page, cluster):
     history = page.locator("#history td:first-child")
     expect(history).to_have_count(3)
     assert history.all_text_contents()[1:] == ["weld_defect", "cold_cell"]
+
+
+def open_new_answer_for_review(page, cluster, frame_id):
+    queue_frames(cluster, "site_0", [frame_id])
+    finish_queue(cluster, "site_0")
+    site = cluster.description.get_site("site_0")
+    open_page(page, f"{site.urls[0]}/review", site.operator_token)
+    page.fill("#search-text", frame_id)
+    page.keyboard.press("Enter")
+    page.locator("#search-result").get_by_role("button", name="Open").click()
+    expect(page.locator("#frame-id")).to_have_text(frame_id)
+
+
+def test_leaving_the_review_page_waits_for_a_pending_correction(page, cluster):
+    is_unload_allowed = "dispatchEvent(new Event('beforeunload', { cancelable: true }))"
+    open_new_answer_for_review(page, cluster, "pending-correction")
+    page.route("**/corrections", lambda route: route.abort())
+    page.get_by_label("Class", exact=True).select_option("cold_cell")
+    assert page.evaluate(is_unload_allowed)
+    page.get_by_role("button", name="Save the correction").click()
+    assert not page.evaluate(is_unload_allowed)
+    page.get_by_role("button", name="Sign out").click()
+    for _ in range(4):
+        page.wait_for_event("requestfailed", lambda request: request.url.endswith("/corrections"))
+    page.route("**/corrections", lambda route: route.continue_())
+    expect(page.locator("#token")).to_be_visible()
+    assert read_labels(cluster, "pending-correction") == {"pending-correction": "cold_cell"}
+
+
+@pytest.mark.parametrize("status", [404, 409])
+def test_review_page_keeps_refreshing_after_a_refused_read(page, cluster, status):
+    """An answer that a restore has lost gets 404."""
+    open_new_answer_for_review(page, cluster, f"refused-read-{status}")
+    response = {"status": status, "json": {"detail": "simulated refusal"}}
+    page.route("**/v1/assignments/*", lambda route: route.fulfill(**response))
+    if status == 404:
+        expect(page.locator("#frame-id")).to_be_hidden()
+        expect(page.locator("#search-result")).to_have_text("None.")
+    else:
+        expect(page.locator("main")).to_contain_text("Cannot refresh the page: simulated refusal")
+    with page.expect_response("**/v1/reviews?*"):
+        page.route("**/v1/assignments/*", lambda route: route.continue_())
+    expect(page.locator("main")).not_to_contain_text("Cannot refresh")
 
 
 def test_a_second_press_does_not_discard_a_frame_whose_image_is_loading(page, cluster):

@@ -15,6 +15,8 @@ const lists = [
   createPagedPanel("Other defects to review", "/v1/reviews", renderAnswers),
   createPagedPanel("All labels", "/v1/labels", renderAnswers),
 ];
+const refreshNotice = createNotice("bad");
+const unsavedCorrections = new Set();
 let pictureController = new AbortController();
 let detailRequest = null;
 let shownId = null;
@@ -23,9 +25,16 @@ let pendingSave = Promise.resolve();
 
 const describeState = ({ label, state }) => label ?? STATE_NAMES[state] ?? state;
 
-const isErased = ({ state }) => state === "erased";
-
-const getAssignment = (assignmentId) => callApi("GET", `/v1/assignments/${assignmentId}`);
+/** Resolve with null if the assignment was erased, or lost in a restore. */
+async function getAssignment(assignmentId) {
+  try {
+    const detail = await callApi("GET", `/v1/assignments/${assignmentId}`);
+    return detail.state === "erased" ? null : detail;
+  } catch (error) {
+    if (error.status === 404) return null;
+    throw error;
+  }
+}
 
 function renderAnswers(items) {
   const rows = items.map((item) => [
@@ -70,11 +79,11 @@ async function refreshPage() {
     Promise.all(assignmentIds.map(getAssignment)),
     ...lists.map((list) => list.refresh()),
   ]);
-  if (detail && assignmentId === shownId) {
-    if (isErased(detail)) clearDetail();
-    else showHistory(detail);
+  if (assignmentId && assignmentId === shownId) {
+    if (detail) showHistory(detail);
+    else clearDetail();
   }
-  const answers = items.filter((item) => !isErased(item));
+  const answers = items.filter(Boolean);
   if (assignmentIds === foundIds) updateChildren(foundAnswers, [renderAnswers(answers)]);
   showClassOptions();
 }
@@ -83,8 +92,9 @@ async function saveCorrection(assignmentId) {
   const body = { label: getElement("class").value };
   const sendCorrection = () => callApi("POST", `/v1/labels/${assignmentId}/corrections`, { body });
   // Each is retried until it is answered, so an earlier one could otherwise arrive last.
-  pendingSave = pendingSave.then(sendCorrection, sendCorrection);
-  const result = await pendingSave;
+  const request = (pendingSave = pendingSave.then(sendCorrection, sendCorrection));
+  unsavedCorrections.add(request);
+  const result = await request.finally(() => unsavedCorrections.delete(request));
   await refreshPage();
   const text = `Saved ${result.frame_id} as “${result.label}”. ${result.message}`;
   return createNotice(result.training === "full" ? "good" : "warning", text);
@@ -94,7 +104,7 @@ async function showDetail(assignmentId) {
   const request = (detailRequest = getAssignment(assignmentId));
   const detail = await request;
   if (request !== detailRequest) return;
-  if (isErased(detail)) return clearDetail();
+  if (!detail) return clearDetail();
   pictureController.abort();
   pictureController = new AbortController();
   shownId = assignmentId;
@@ -128,7 +138,16 @@ async function findAnswers(text) {
   return foundAnswers;
 }
 
-await startSession(["operator"], "Operator token");
+/** Resolve with false if a pending correction is refused, and the operator stays. */
+async function confirmSignOut() {
+  const error = (await Promise.allSettled(unsavedCorrections)).find(({ reason }) => reason)?.reason;
+  return !error || confirm(`A correction was not saved: ${error.message}. Sign out anyway?`);
+}
+
+await startSession(["operator"], "Operator token", confirmSignOut);
+window.onbeforeunload = (event) => {
+  if (unsavedCorrections.size) event.preventDefault();
+};
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
   const request = findAnswers(getElement("search-text").value);
@@ -136,6 +155,12 @@ getElement("search").onsubmit = (event) => {
 };
 getElement("search").parentElement.after(...lists.map((list) => list.element));
 for (;;) {
-  await refreshPage();
+  try {
+    await refreshPage();
+    refreshNotice.remove();
+  } catch (error) {
+    refreshNotice.textContent = `Cannot refresh the page: ${error.message}.`;
+    document.querySelector("main").prepend(refreshNotice);
+  }
   await sleep(REFRESH_INTERVAL_MS);
 }
