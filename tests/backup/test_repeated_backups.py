@@ -1,8 +1,10 @@
 """No repeated backup leaves less to restore. The workers are real, and the store is in memory."""
 
 import contextlib
+import errno
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -18,8 +20,10 @@ from fedlabel.operations.backup.accounts import read_account_table
 from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
 from fedlabel.operations.deployment.organization import create_masking_key
 from fedlabel.services.site.assignments import REGRESSION_KEY, Assignment, create_assignments
+from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.ledger_replication import LedgerReplicator
 from fedlabel.services.site.state import SiteState
+from fedlabel.services.worker import erased_units
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links, open_worker_pool
@@ -257,3 +261,22 @@ async def test_second_restore_of_a_backup_keeps_uploads_suspended(site, tmp_path
     site.store = SnapshotStore()
     result = await restore.restore_site(site.config, tmp_path, are_workers_intact=True)
     assert result.are_uploads_suspended != is_resumed
+
+
+async def test_erasure_continues_while_the_disk_of_its_server_is_full(site, monkeypatch):
+    await site.upload_frames(0)
+    unit = hash_unit("", create_batch(0).group_ids[0].as_py())
+    write_file = mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+    monkeypatch.setattr(erased_units, "write_checked_file", write_file)
+    try:
+        async with open_eraser(site) as pool_eraser:
+            eraser = Eraser(site.config, site.store, pool_eraser)
+            await eraser.start_erasure(unit, "operator", 0.0)
+            await eraser._advance_erasures(mock.AsyncMock())
+            assert (await site.read_manifest()).count_frames() < 200
+            monkeypatch.undo()
+            await eraser._advance_erasures(mock.AsyncMock())
+            assert unit in erased_units.read_erased_frames(site.config).units
+    finally:
+        for path in list(site.cluster.directory.rglob("erased-*.bin")):
+            path.unlink()

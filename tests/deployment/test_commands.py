@@ -5,12 +5,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fedlabel.core.federation import Shift, TimingSettings
 from fedlabel.errors import InvalidInputError
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.storage.node.config import Role
-from fedlabel.storage.node.federation_file import read_federation
+from fedlabel.storage.node.federation_file import read_federation, write_federation
 from tests.support.commands import invoke_command
 
 FEDERATION_FILE = Path("federation.toml")
@@ -144,3 +145,16 @@ def test_units_carry_the_settings_of_init_but_no_token(monkeypatch):
     assert 'Environment="FEDLABEL_STORE_QUOTA_BYTES=17000000000"\n' in unit
     assert f'Environment="FEDLABEL_ETCD={Path.cwd()}/100%% $tools/etcd"\n' in unit
     assert "fedlabel_secret" not in unit
+
+
+def test_install_for_several_hosts_refuses_swapped_classes_without_local_data():
+    hosts = " ".join(f"--host d{index}.example" for index in range(3))
+    invoke_command(f"site init --directory d --name d {hosts} --experts 3")
+    invoke_command("federation add-site federation.toml d/d.member.toml")
+    invoke_command("federation install federation.toml --directory d")
+    federation = read_federation(FEDERATION_FILE)
+    write_federation(FEDERATION_FILE, replace(federation, classes=federation.classes[::-1]))
+    with pytest.raises(InvalidInputError, match="classes can only be appended or renamed"):
+        invoke_command("federation install federation.toml --directory d")
+    Path("d/federation.toml").unlink()
+    invoke_command("federation install federation.toml --directory d")

@@ -206,3 +206,14 @@ def test_truncated_file_is_refused(tmp_path_factory, extractor, name, share):
     path.write_bytes(path.read_bytes()[: int(share * path.stat().st_size)])
     with pytest.raises(InvalidInputError, match="corrupt"):
         extractor.compute_features(path)
+
+
+@pytest.mark.parametrize("dtype", [np.uint8, np.uint16])
+def test_png_with_a_zero_filled_tail_is_refused(tmp_path, dtype):
+    path = tmp_path / "a.png"
+    Image.fromarray(np.random.default_rng(0).normal(100, 10, (64, 80)).astype(dtype)).save(path)
+    content = path.read_bytes()
+    for byte_count in range(100, len(content) - 20, 100):
+        path.write_bytes(content[:byte_count].ljust(len(content), b"\0"))
+        with pytest.raises(InvalidInputError, match="corrupt"):
+            read_pixels(path)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -64,7 +65,8 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
 async def test_export_waits_until_the_features_are_copied():
     site = create_alliance(frame_count=0).sites["a"]
     site.store.__init__(list_items(IDLE_STOP["sites"]["a"]))
-    site.get_federation = lambda: create_alliance(frame_count=0).federation
+    classes = create_alliance(frame_count=0).federation.classes
+    site.list_label_classes = mock.AsyncMock(return_value=classes)
     with pytest.raises(UnavailableError, match="migrates"):
         await CorrectionApi(site).list_labeled_frames()
     await migrate_site_store(site.store)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 from pathlib import Path
 from types import SimpleNamespace
@@ -17,6 +18,8 @@ from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment import membership
 from fedlabel.operations.deployment.organization import Organization
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
+from fedlabel.services.site.api.labels import LabelApi
+from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_held_out
@@ -313,3 +316,19 @@ def test_install_reorders_classes_only_on_request(tmp_path, monkeypatch):
     installed = read_federation(organization.federation_file)
     assert installed.classes == ("normal", "leak", "crack")
     assert asyncio.run(list_class_names(store, installed)) == expected
+
+
+async def test_listings_refuse_a_federation_file_with_swapped_classes():
+    alliance = create_alliance()
+    site, previous = alliance.sites["a"], append_classes(alliance.federation, "crack", "leak")
+    await import_pending_labels(site.store, previous)
+    services = SiteServices(
+        **{field.name: mock.Mock() for field in dataclasses.fields(SiteServices)}
+        | {"store": site.store, "participant": site.participant, "queue": LabelingQueue(site.store)}
+    )
+    for list_items in LabelApi(services).list_labels, CorrectionApi(services).list_labeled_frames:
+        services.get_federation.return_value = previous
+        assert (await list_items()).items[-1].label == "crack"
+        services.get_federation.return_value = append_classes(alliance.federation, "leak", "crack")
+        with pytest.raises(ConflictError, match="differ from those of its federation file"):
+            await list_items()

@@ -68,3 +68,12 @@ def test_spot_of_two_pixels_sets_the_range_in_any_unit(scale, offset, spot, expe
     for image in samples, samples.T:
         limits = compute_display_range(np.uint16(scale * image + offset))
         assert limits == tuple(scale * value + offset for value in expected)
+
+
+@pytest.mark.parametrize(("dead_value", "spot_value"), [(0, 31_000), (65_535, 29_000)])
+def test_reduction_keeps_a_spot_beside_a_dead_pixel(tmp_path, dead_value, spot_value):
+    samples = np.random.default_rng(0).normal(30_000, 10, (64, 80)).astype(np.uint16)
+    samples[20, 20:22] = dead_value, spot_value
+    Image.fromarray(samples).save(tmp_path / "a.png")
+    _, content = create_preview(tmp_path / "a.png", 40)
+    assert np.frombuffer(content, "<u2").reshape(32, 40)[10, 10] == spot_value

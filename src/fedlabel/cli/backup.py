@@ -46,10 +46,13 @@ def backup(
         create_backup(config, output_directory, skips_lost_shards=skip_lost_shards)
     )
     frame_count, key_count = snapshot.manifest.count_frames(), len(snapshot.items)
-    print_result(
-        {"site": snapshot.site, "frame_count": frame_count, "key_count": key_count},
-        f"Saved {frame_count:,} frames and {key_count:,} store keys in {output_directory}.",
-    )
+    text = f"Saved {frame_count:,} frames and {key_count:,} store keys in {output_directory}."
+    if file_count := len(set(snapshot.list_file_names()) - set(snapshot.manifest.locate_files())):
+        text += (
+            f" It also holds {file_count:,} segment files of incomplete shards, or unknown to the "
+            "store. Their frames are not counted here, and a restore recovers them."
+        )
+    print_result({"site": snapshot.site, "frame_count": frame_count, "key_count": key_count}, text)
 
 
 @click.command()

@@ -99,14 +99,17 @@ def install_federation(
     if installed_file.exists():
         previous = read_federation(installed_file)
         changes = describe_changes(previous, federation)
-        has_started = any(config.data_directory.exists() for config in organization.read_configs())
+        has_data = any(config.data_directory.exists() for config in organization.read_configs())
+        # This machine cannot see the data directories on other hosts.
+        has_started = has_data or len(organization.list_hosts()) > 1
         compared = previous.copy_classes(federation) if reorders_classes else previous
         if has_started and not federation.can_replace(compared):
+            advice = "" if has_data else f". If no node has ever started, delete {installed_file}"
             raise InvalidInputError(
                 f"{', '.join(FIXED_SETTINGS)} and any feature_names or extractor are fixed once "
                 "the nodes have started, and classes can only be appended or renamed, "
                 f"but in {path}: {'; '.join(changes)}. With --reorder-classes, classes that no "
-                "round has used can change their order"
+                f"round has used can change their order{advice}"
             )
         if has_started and reorders_classes:
             if installed_file != organization.federation_file:

@@ -104,6 +104,16 @@ async def guard_label(
             raise ConflictError(_MISMATCH_MESSAGE.format(list(names)))
 
 
+async def check_class_indexes(store: Store, public: PublicState, federation: Federation) -> None:
+    """Raise if `federation` moves a class that labels use. It may lack a new class or name."""
+    record, _ = await _read_record(store)
+    names = _list_names(record, public)
+    for index, name in enumerate(names):
+        is_known = name in federation.classes or name in federation.former_class_names
+        if is_known and federation.get_class_index(name) != index:
+            raise ConflictError(_MISMATCH_MESSAGE.format(list(names)))
+
+
 async def prepare_classes(store: Store, federation: Federation, is_leaving: bool) -> None:
     """Refuse a round with `federation` unless it can train on every label that precedes it."""
     max_count = len(federation.classes) if is_leaving else None

@@ -45,19 +45,21 @@ def reduce_samples(samples: np.ndarray, factor: int) -> np.ndarray:
 
     padded = np.pad(samples, [(0, -size % factor) for size in samples.shape], "reflect")
     minima, maxima = reduce_blocks(np.fmin, padded), reduce_blocks(np.fmax, padded)
-    means = reduce_blocks(np.add, padded / np.float32(factor**2))
+    counts = reduce_blocks(np.add, np.isfinite(padded).astype(np.float32)).clip(1)
+    means = reduce_blocks(np.add, np.nan_to_num(padded / np.float32(factor**2)))
+    means *= factor**2 / counts
     return np.where(means - minima > maxima - means, minima, maxima)
 
 
 def _encode_samples(samples: np.ndarray, max_side: int) -> tuple[PreviewMetadata, bytes]:
     encoding = cast(Literal["uint8", "uint16", "float32"], samples.dtype.name)
     display_range = compute_display_range(samples)
-    sample_range = find_extremes(
-        np.append(mask_dead_samples(samples), np.float32(display_range[0]))
-    )
+    valid_samples = mask_dead_samples(samples)
+    sample_range = find_extremes(np.append(valid_samples, np.float32(display_range[0])))
     factor = math.ceil(max(samples.shape) / max_side)
     if factor > 1:
-        samples = reduce_samples(samples, factor)
+        reduced = reduce_samples(valid_samples, factor)
+        samples = np.where(np.isnan(reduced), samples[::factor, ::factor], reduced)
     height, width = samples.shape
     content = samples.astype(np.dtype(encoding).newbyteorder("<")).tobytes()
     metadata = PreviewMetadata(encoding, width, height, factor > 1, display_range, sample_range)

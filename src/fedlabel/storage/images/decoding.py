@@ -91,6 +91,9 @@ def _read_other_format(path: Path, header: bytes, accepts_palette: bool) -> tupl
         _check_size(
             path, *image.size, 1 if image.format == "MPO" else getattr(image, "n_frames", 1)
         )
+        if image.format == "PNG":
+            with Image.open(path) as copy:
+                copy.verify()  # The decoder ignores the checksums of the pixel data.
         orientation = image.getexif().get(ExifTags.Base.Orientation, 1)
         if isinstance(image, JpegImagePlugin.JpegImageFile):
             try:

@@ -79,7 +79,8 @@ class CorrectionApi(SiteApi):
     @endpoint("GET", "/v1/assignments/{assignment_id}", OPERATOR)
     async def get_assignment(self, assignment_id: AssignmentId) -> AssignmentDetail:
         """Return an assignment or an imported label, with its features and its history."""
-        return self._describe_detail(await self._services.queue.get_assignment(assignment_id))
+        assignment = await self._services.queue.get_assignment(assignment_id)
+        return self._describe_detail(assignment, await self._services.list_label_classes())
 
     @endpoint("GET", "/v1/labeled-frames", OPERATOR)
     async def list_labeled_frames(
@@ -88,7 +89,8 @@ class CorrectionApi(SiteApi):
         """List the saved and the imported labels, with their features and their history."""
         await self._services.participant.log.refresh()  # 503 until an upgrade has copied features.
         assignments, next_cursor = await self._services.queue.list_labels(cursor, limit)
-        return Page(list(map(self._describe_detail, assignments)), next_cursor)
+        classes = await self._services.list_label_classes()
+        return Page([self._describe_detail(item, classes) for item in assignments], next_cursor)
 
     @endpoint("POST", "/v1/labels/{assignment_id}/corrections", OPERATOR)
     async def correct_label(
@@ -114,11 +116,12 @@ class CorrectionApi(SiteApi):
             training, message = "partial", _LATE_MESSAGE
         if version := corrected.first_model_version:
             message = f"The label is unchanged. Model version {version} already includes it."
-        detail = asdict(self._describe_detail(corrected))
+        detail = asdict(self._describe_detail(corrected, federation.classes))
         return CorrectionResult(**detail, training=training, message=message)
 
-    def _describe_detail(self, assignment: Assignment) -> AssignmentDetail:
-        classes = self._services.get_federation().classes
+    def _describe_detail(
+        self, assignment: Assignment, classes: tuple[str, ...]
+    ) -> AssignmentDetail:
         history = [
             HistoryItem(
                 former.state,

@@ -59,6 +59,7 @@ class LabelApi:
         self._clock = services.clock
         self._guard_label = services.guard_label
         self._get_federation = services.get_federation
+        self._list_label_classes = services.list_label_classes
 
     @endpoint("PUT", "/v1/labels/{assignment_id}", EXPERT)
     async def save_label(
@@ -96,7 +97,7 @@ class LabelApi:
         self, cursor: Cursor = "", limit: PageSize = MAX_PAGE_SIZE
     ) -> Page[AssignmentItem]:
         """List the frames that rounds have picked at this site."""
-        return self._create_page(*await self._queue.list_assignments(cursor, limit))
+        return await self._create_page(*await self._queue.list_assignments(cursor, limit))
 
     @endpoint("GET", "/v1/labels", OPERATOR)
     async def list_labels(
@@ -111,20 +112,22 @@ class LabelApi:
         With `frame_id` or `group_id`, return the answer for that frame or group, in any state.
         """
         if frame_id or group_id:
-            return self._create_page(await find_answers(self._store, frame_id, group_id), None)
-        return self._create_page(*await self._queue.list_labels(cursor, limit))
+            return await self._create_page(
+                await find_answers(self._store, frame_id, group_id), None
+            )
+        return await self._create_page(*await self._queue.list_labels(cursor, limit))
 
     @endpoint("GET", "/v1/reviews", OPERATOR)
     async def list_reviews(
         self, cursor: Cursor = "", limit: PageSize = MAX_PAGE_SIZE
     ) -> Page[AssignmentItem]:
         """List the answers of "other defect". A correction removes one from the list."""
-        return self._create_page(*await self._queue.list_reviews(cursor, limit))
+        return await self._create_page(*await self._queue.list_reviews(cursor, limit))
 
-    def _create_page(
+    async def _create_page(
         self, assignments: list[Assignment], next_cursor: str | None
     ) -> Page[AssignmentItem]:
-        classes = self._get_federation().classes
+        classes = await self._list_label_classes()
         return Page([describe_assignment(item, classes) for item in assignments], next_cursor)
 
 

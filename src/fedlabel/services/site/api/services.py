@@ -12,7 +12,7 @@ from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.participant import Participant
-from fedlabel.services.site.pending_classes import guard_label
+from fedlabel.services.site.pending_classes import check_class_indexes, guard_label
 from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.rollback import GuardedStore
 from fedlabel.services.site.uplink import Uplink
@@ -61,10 +61,16 @@ class SiteServices:
         await self.participant.release_frames()
         await self.queue.release_frames()
 
+    async def list_label_classes(self) -> tuple[str, ...]:
+        """Return the names of stored class indexes. A copied file has passed no `install` here."""
+        federation = self.get_federation()
+        await check_class_indexes(self.store, self.participant.log.state.public, federation)
+        return federation.classes
+
     async def list_model_classes(self) -> tuple[str, ...]:
         """A site that has left may lack the federation file with its last version's classes."""
         logged = (await self.participant.log.refresh()).public.federation
-        classes = self.get_federation().classes
+        classes = await self.list_label_classes()
         return classes + (logged.classes[len(classes) :] if logged else ())
 
     async def guard_label(self, federation: Federation, label: int | None) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -32,6 +33,8 @@ _QUERY_TIMEOUT_SECONDS = 30.0
 
 T = TypeVar("T")
 
+logger = logging.getLogger(__name__)
+
 
 class PoolEraser:
     """Asks each worker about all files on its disk, because the manifest lists no garbage."""
@@ -50,19 +53,21 @@ class PoolEraser:
         self._compactor = Compactor(manifests, SegmentWriter(links, hints))
 
     async def exchange_units(self) -> tuple[np.ndarray, list[str]]:
-        """Send the erased units to the nodes. Return those that any knows, and workers' errors."""
+        """Send the erased units to the nodes. Return those that any knows, and nodes' errors."""
         units = await self._manifests.fence_erased_units()
-        units = await asyncio.to_thread(merge_erased_units, self._config, units)
+        stored_units = await asyncio.to_thread(merge_erased_units, self._config, units[:0])
+        units = np.union1d(stored_units, units)
+        _, local_errors = await self._write_local_copy(merge_erased_units, units)
         copies, errors = await self._call_workers(
             lambda worker: self._links.call(
                 worker, ERASED_UNITS_PATH, units, np.ndarray, _QUERY_TIMEOUT_SECONDS
             )
         )
-        return np.unique(np.concatenate([units, *copies])), errors
+        return np.unique(np.concatenate([units, *copies])), local_errors + errors
 
     async def replicate_index(self, index: FrameIndex) -> list[str]:
-        """Add the erased frames of `index` to the nodes' copies, and return the workers' errors."""
-        digest = await asyncio.to_thread(merge_erased_frames, self._config, index)
+        """Add the erased frames of `index` to the nodes' copies, and return the nodes' errors."""
+        digest, local_errors = await self._write_local_copy(merge_erased_frames, index)
 
         async def send_index(worker: str, part: FrameIndex) -> bytes:
             return await self._links.call(
@@ -74,7 +79,18 @@ class PoolEraser:
                 await send_index(worker, index)
 
         _, errors = await self._call_workers(update_worker)
-        return errors
+        return local_errors + errors
+
+    async def _write_local_copy(
+        self, merge: Callable[[NodeConfig, T], object], hashes: T
+    ) -> tuple[object, list[str]]:
+        """Return the result of `merge`, or its error. A full disk must not block an erasure."""
+        try:
+            return await asyncio.to_thread(merge, self._config, hashes), []
+        except OSError as error:
+            message = f"{self._config.name} cannot store the hashes of an erasure: {error}"
+            logger.warning("%s", message)
+            return None, [message]
 
     async def read_index(self) -> FrameIndex:
         """Return the erased frames that any reachable node knows."""
