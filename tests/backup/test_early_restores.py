@@ -148,3 +148,23 @@ async def test_site_that_is_restored_before_its_last_round_trains_a_correction(l
     await alliance.finish_queues(["b", "c", "d"])
     await run_round(alliance)
     assert await get_label_versions(site, [label]) == {2}
+
+
+@pytest.mark.parametrize(
+    "round_count",
+    [
+        1,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, reason="STALL-54: an empty log has no roster")
+        ),
+    ],
+)
+async def test_restored_site_rejoins_when_it_connects(round_count):
+    alliance = create_alliance()
+    for _ in range(round_count):
+        await alliance.run_next_round()
+    site = alliance.sites["a"]
+    await restore_backup(site, await create_backup(site), is_store_lost=False, accepts_uploads=True)
+    async with asyncio.timeout(60):
+        await alliance.driver.check_site("a")
+    assert not (await site.participant.log.refresh()).restore

@@ -280,3 +280,33 @@ async def test_erasure_continues_while_the_disk_of_its_server_is_full(site, monk
     finally:
         for path in list(site.cluster.directory.rglob("erased-*.bin")):
             path.unlink()
+
+
+@pytest.mark.parametrize(
+    "has_expired_counts",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="STALL-53: units count as fingerprints"),
+        ),
+    ],
+)
+async def test_imports_after_the_backup_do_not_suspend_uploads(site, tmp_path, has_expired_counts):
+    """The manifests of releases before 0.3.0 have no `expired_count`."""
+    await site.upload_frames(0)
+    await create.create_backup(site.config, tmp_path)
+    async with open_worker_pool(site.config, site.store, FEATURE_COUNT) as pool:
+        await pool.register_units(np.arange(1, 41, dtype=np.uint64))
+    if not has_expired_counts:
+        manifest = await site.read_manifest()
+        for index, shard in enumerate(manifest.shards):
+            entries = [replace(entry, expired_count=0) for entry in shard.segments]
+            manifest = manifest.replace_segments(index, shard.segments, entries)
+        await ManifestStore(site.store, dict).update(lambda _: manifest)
+    async with open_worker_links(site.config) as links:
+        state = SiteState(PublicState(next_index=1))
+        await LedgerReplicator(site.store, links).replicate_ledger(state, None)
+    site.store = SnapshotStore()
+    result = await restore.restore_site(site.config, tmp_path, are_workers_intact=True)
+    assert not result.are_uploads_suspended
