@@ -53,3 +53,11 @@ async def test_ledger_that_lacks_an_admission_does_not_exclude_it_early():
     for clock_offsets, first_sequence in (backup.ledger.clock_offsets, 2), ((), 1):
         ledger = replace(state.ledger, clock_offsets=clock_offsets)
         assert get_sequence_range(ledger, state.public) == (first_sequence, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-67: deletion follows the age")
+async def test_units_that_expired_during_a_pause_are_deleted():
+    alliance = create_alliance(frame_count=0)
+    for seed, day_count in enumerate([0, 45, 1, 1]):
+        state = await run_round_after(alliance, day_count, seed)
+    assert state.ledger.pins.sequences[0] > 0  # Workers delete the units up to this sequence.
