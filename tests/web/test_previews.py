@@ -77,3 +77,12 @@ def test_reduction_keeps_a_spot_beside_a_dead_pixel(tmp_path, dead_value, spot_v
     Image.fromarray(samples).save(tmp_path / "a.png")
     _, content = create_preview(tmp_path / "a.png", 40)
     assert np.frombuffer(content, "<u2").reshape(32, 40)[10, 10] == spot_value
+
+
+@pytest.mark.parametrize(
+    ("dead_rows", "weak_rows"), [(slice(None), 20), (slice(None), slice(None)), (20, 20)]
+)
+def test_dead_pixels_beside_weak_ones_do_not_set_the_range(dead_rows, weak_rows):
+    samples = np.full((50, 50), 29_800)
+    samples[30:40, 30:40], samples[dead_rows, 5], samples[weak_rows, 6] = 31_300, 0, 9000
+    assert compute_display_range(samples) == (29_800, 31_300)

@@ -44,17 +44,21 @@ def mask_dead_samples(samples: np.ndarray) -> np.ndarray:
     for row in (*samples[:_MAX_TELEMETRY_ROW_COUNT], *samples[-_MAX_TELEMETRY_ROW_COUNT:]):
         if is_outlier(row).mean() > 0.5:
             row[:] = np.nan
-    excess = samples - samples.clip(low, high)
-    is_spot = _has_similar_neighbor(excess, np.where(is_extreme, np.nan, excess))
-    samples[is_extreme & is_outlier(samples) & ~is_spot] = np.nan
+    is_dead = is_extreme & is_outlier(samples)
+    for extreme, limit in (minimum, low), (maximum, high):
+        if _is_spot_peak(samples, extreme, abs(extreme - limit) / 4):
+            is_dead &= samples != extreme
+    samples[is_dead] = np.nan
     return samples
 
 
-def _has_similar_neighbor(values: np.ndarray, neighbors: np.ndarray) -> np.ndarray:
-    """Return where an adjacent pixel of `neighbors` differs by under half of the value."""
-    padded = np.pad(neighbors, 1, constant_values=np.nan)
-    shifts = padded[:-2, 1:-1], padded[2:, 1:-1], padded[1:-1, :-2], padded[1:-1, 2:]
-    return np.asarray(np.any([abs(values - shift) < abs(values) / 2 for shift in shifts], axis=0))
+def _is_spot_peak(samples: np.ndarray, value: float, tolerance: float) -> bool:
+    """Return whether only one pixel has `value`, and an adjacent one is within `tolerance`."""
+    rows, columns = np.nonzero(samples == value)
+    if len(rows) != 1:
+        return False
+    similar_rows, similar_columns = np.nonzero(abs(samples - value) < tolerance)
+    return 1 in abs(similar_rows - rows) + abs(similar_columns - columns)
 
 
 def compute_display_range(samples: np.ndarray) -> tuple[float, float]:
