@@ -15,6 +15,8 @@ in the encoded frame.
    site server would see only each group's best frame under the fit, and delay label saves.
 3. For classifiers with product or outlier columns, scan once more for the neighbours of 32 results.
 
+Since [WRONG-27](wrong-27-unchecked-swaps.md), a pass over all frames follows, which the times below lack.
+
 Ranks use log odds, because many probabilities round to 1 in float32.
 
 ## Measurements

@@ -35,13 +35,27 @@ Found by a review of the journal and the manual. Three of its four parts are par
 - **Cause.** A linear scan selects the frames that the model sees. See [the defect list](defect-list.md).
 - **Fix.** The count of suspects was shown as exact also for a shortlist, or with missing shards. `has_more_suspects` is
   now set in both cases, so the command and the dashboard say "at least".
-- **Open.** The omission itself. An exact list of 40 million frames takes minutes of the workers' CPU time for each
-  request, which rounds need for their scans.
-- **Tests.** `test_suspect_count_of_a_shortlist_is_a_lower_bound`, and an expected failure in
-  `test_defect_search_finds_the_best_frame_of_the_best_groups`.
+- **Second fix.** After the shortlist, workers score every frame, in chunks of 8,192 rows, and keep only the best units.
+  Each worker uses one separate thread, which pauses during a scan's requests and stops when its own request ends.
+- **Cost.** `benchmarks.lifecycle.defect_latency` with 10 million frames and two workers takes 7 to 10 s and 11 to 15 s of
+  CPU time (32 cores, load average 130). The shortlist alone took 0.6 s. A request reads all features, and a fit of the
+  site model waits for it. During a ranking, a count, scan and histogram of 1 million frames took a median of 69 ms
+  instead of 45 ms (32 runs each, overloaded host).
+  With all nodes on one overloaded host, alternate rounds without and with continuous listings took 7.3/8.3, 4.2/4.1,
+  4.4/4.7 and 3.9/4.8 s on 32 cores, and 15/24, 15/16 and 15/28 s on 8 cores. No idle host was measured.
+- **Open.** The pass ends 40 s after the request arrives, because the dashboard waits for 60 s. Unfinished shards give
+  only their shortlist, and the count says "at least". By extrapolation, that begins at 20 million frames per worker.
+- **Tests.** `tests/worker/test_defect_search.py` and `test_suspect_count_of_a_large_pool_is_exact`. The expected failure
+  in `test_defect_search_finds_the_best_frame_of_the_best_groups` shows the shortlist's omission.
 
 ## Sites can order positional features differently
 
 This part is open. A list has no names to compare, and swapping two features with equal distributions changes no
 statistic of the pool. For unequal ones, a swap looks like a camera's offset, which sites must accept. See
 [feature order](feature-order.md). `test_sites_share_the_order_of_numbered_columns` is an expected failure.
+
+No fix is possible while positional files are accepted. Site A has the frames X and writes their columns in reverse. Site B
+has the frames reverse(X) and writes them correctly. Both upload the same bytes with the same configuration, so any reader
+treats them alike: if it reorders or refuses A's file, it corrupts or refuses B's. Only the operator knows the difference,
+and can state it with `feature_names` and named columns. Requiring names would break every documented program that sends a
+list column.

@@ -6,5 +6,8 @@
 - **Cause.** The id was hashed to a unit, and the frame was never looked up.
 - **Fix.** The pool and the assignments are searched for the id. A frame of a group gets 409, which names the group.
 - **Cost.** Each erasure by `frame_id` reads the pool's ids, and the assignments if the pool lacks it.
-- **Limit.** While both workers of a shard are down, an erasure still starts without a search of the pool.
-- **Test.** `test_erasure_of_a_grouped_frame_names_its_group`
+- **Second fix.** While both workers of a shard were down, the first fix skipped the pool and accepted the erasure. The
+  reachable shards are now searched. An id that neither they, an assignment nor an earlier erasure has gets 503, so its
+  erasure cannot start until the shard is back. Erasures by `group_id` are unchanged.
+- **Tests.** `test_erasure_of_a_grouped_frame_names_its_group`,
+  `test_erasure_by_frame_id_needs_the_shards_that_may_hold_it`

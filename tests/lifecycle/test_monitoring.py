@@ -132,7 +132,9 @@ def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
             2000,
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="WRONG-27: the shortlist omits suspects"
+                strict=True,
+                raises=AssertionError,
+                reason="WRONG-27: the shortlist, the fallback after a timeout, omits suspects",
             ),
         ),
     ],

@@ -118,7 +118,7 @@ def test_the_suspect_list_gives_its_total_its_labels_and_an_outage(page, cluster
     check_layout(page, "workers-down")
 
 
-def test_suspect_count_of_a_shortlist_is_a_lower_bound(cluster):
+def test_suspect_count_of_a_large_pool_is_exact(cluster):
     operator, row_count = cluster.create_site_client("site_2"), 1_000_000
     assert not operator.list_defects(threshold=1)["has_more_suspects"]
     features = np.random.default_rng(0).standard_normal((row_count, FEATURE_COUNT), np.float32)
@@ -126,4 +126,4 @@ def test_suspect_count_of_a_shortlist_is_a_lower_bound(cluster):
     frame_ids = pyarrow.array(np.arange(row_count)).cast(pyarrow.string())
     operator.upload_frames(FrameBatch(frame_ids, features).encode_parquet())
     result = operator.list_defects(threshold=1)
-    assert result["suspect_count"] < 1000 and result["has_more_suspects"]
+    assert result["suspect_count"] < 1000 and not result["has_more_suspects"]

@@ -1,6 +1,7 @@
 """The groups in the site's pool that a model suspects. The list never leaves the site."""
 
 import asyncio
+import time
 from typing import Annotated
 
 import msgspec
@@ -23,6 +24,8 @@ from fedlabel.storage.pool.interface import Frame
 
 MAX_DEFECT_COUNT = 10_000
 _MIN_SEARCHED_COUNT = 1000
+_SEARCH_TIMEOUT_SECONDS = 40.0
+"""Includes the wait for other requests. The dashboard waits for 60 s, and the client for 90 s."""
 
 
 class Defect(msgspec.Struct, frozen=True):
@@ -66,7 +69,7 @@ class DefectApi(SiteApi):
         site_model: bool = False,
     ) -> DefectList:
         """List the `top` groups that `version`, by default the latest, suspects most."""
-        services = self._services
+        services, deadline = self._services, time.monotonic() + _SEARCH_TIMEOUT_SECONDS
         version = version or await get_local_version(services)
         if site_model:
             classifier, default_threshold = await fit_current_site_model(services, version)
@@ -79,7 +82,7 @@ class DefectApi(SiteApi):
         limit = max(top, _MIN_SEARCHED_COUNT)
         async with services.model_lock:
             frames, coverage, is_exhaustive = await services.pool.find_defects(
-                encoder, classifier, limit
+                encoder, classifier, limit, deadline
             )
         if not coverage:
             raise UnavailableError("no worker of this site answers; start the workers")

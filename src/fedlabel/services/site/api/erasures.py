@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
+from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import format_assignment_id, read_assignments
 from fedlabel.services.site.corrections import find_by_frame_ids
@@ -62,13 +62,19 @@ class ErasureApi(SiteApi):
         )
 
     async def _check_ungrouped_frame(self, frame_id: str, unit: int) -> None:
-        """Raise `ConflictError` if the site holds `frame_id`, but not in `unit`."""
-        frames = []
-        with contextlib.suppress(UnavailableError):  # An erasure may start while a shard is down.
-            frames = await self._services.pool.find_frames([frame_id])
+        """Raise if the site holds `frame_id` outside `unit`, or if an unreachable shard may."""
+        frames, is_complete = await self._services.pool.find_reachable_frames([frame_id])
         if not frames:
             assignments = await find_by_frame_ids(self._services.store, {frame_id})
             frames = [assignment.frame for assignment in assignments]
+        if not frames and not is_complete:
+            with contextlib.suppress(NotFoundError):
+                await self._services.eraser.get_erasure(unit)
+                return  # The first request for `unit` passed this check.
+            raise UnavailableError(
+                f"nothing was erased, because frame_id {frame_id!r} may belong to a group in an "
+                "unreachable shard; start the site's workers and repeat the erasure"
+            )
         if frames and all(frame.unit != unit for frame in frames):
             group = f"group {frames[0].group_id!r}" if frames[0].group_id else "a group"
             raise ConflictError(

@@ -1,8 +1,10 @@
 """The `Pool` of a site server, backed by the site's workers."""
 
+import asyncio
 import contextlib
 import functools
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
@@ -35,6 +37,7 @@ from fedlabel.services.worker.transport import BulkSender, create_session
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_internal_client_context
 from fedlabel.storage.node.worker_list import watch_workers
+from fedlabel.storage.pool.defect_ranking import rank_frames
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
@@ -117,14 +120,25 @@ class WorkerPool:
         """Return the stored frames among `frame_ids`. Every shard must be reachable."""
         return await self._read_frames(FindQuery(list(frame_ids)))
 
+    async def find_reachable_frames(self, frame_ids: Sequence[str]) -> tuple[list[Frame], bool]:
+        """Return the frames among `frame_ids` in reachable shards, and whether all shards are."""
+        manifest = await self._manifests.read()
+        queries = dict.fromkeys(range(manifest.shard_count), FindQuery(list(frame_ids)))
+        read = ShardRead(manifest.shard_count, queries, list[Frame])
+        results = await self._reader.read_shards(manifest, read)
+        return [frame for frames in results for frame in frames], not read.list_unanswered()
+
     async def list_unit_frames(self, units: np.ndarray) -> list[Frame]:
         """Return the stored frames of `units`. Every shard must be reachable."""
         return await self._read_frames(UnitFramesQuery(units)) if len(units) else []
 
     async def find_defects(
-        self, encoder: Encoder, classifier: Classifier, limit: int
+        self, encoder: Encoder, classifier: Classifier, limit: int, deadline: float
     ) -> tuple[list[Frame], float, bool]:
-        """Return the found frames, the share of shards that answered, and whether it was exact."""
+        """Return the found frames, the share of shards that answered, and whether it was exact.
+
+        A shard whose frames are not all scored by the monotonic `deadline` gives only a shortlist.
+        """
         manifest = await self._manifests.read()
         view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
         shard_count, coverages = manifest.shard_count, [1.0]
@@ -145,7 +159,15 @@ class WorkerPool:
         frames = await search_defects(
             self, rank_units, view, manifest.count_frames(), encoder, classifier, limit
         )
-        return frames, min(coverages), is_exhaustive
+        timeout_seconds = deadline - time.monotonic()
+        if is_exhaustive or timeout_seconds <= 0:
+            return frames, min(coverages), is_exhaustive
+        queries = dict.fromkeys(range(shard_count), DefectQuery(view, classifier, None, limit))
+        read = ShardRead(shard_count, queries, list[Frame], timeout_seconds, is_long_running=True)
+        for shard_frames in await self._reader.read_shards(manifest, read):
+            frames += shard_frames
+        frames = await asyncio.to_thread(rank_frames, frames, classifier, limit)
+        return (frames, min(coverages), False) if read.list_unanswered() else (frames, 1.0, True)
 
     async def run_maintenance(
         self, verify_store: Callable[[], Awaitable[None]] | None = None

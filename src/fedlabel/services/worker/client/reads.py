@@ -45,6 +45,8 @@ class ShardRead(Generic[T]):
     """The worker that last answered for each shard. It is tried first, and updated in place."""
     get_scan_reference: Callable[[str, list[int]], ScanReference] | None = None
     results: dict[int, T] = field(default_factory=dict)
+    is_long_running: bool = False
+    """If set, a late reply does not make other reads avoid its worker."""
 
     def list_unanswered(self) -> list[int]:
         return [index for index in self.queries if index not in self.results]
@@ -127,7 +129,8 @@ class _Attempt(Generic[T]):
             if index not in latest:
                 candidates[index] = self._list_candidates(index, set())
             elif latest[index].start_time < overdue_time:
-                self._links.suspected.add(latest[index].worker)
+                if not self._read.is_long_running:
+                    self._links.suspected.add(latest[index].worker)
                 # Hedging to a busy worker would double the load when all workers are slow.
                 candidates[index] = self._list_candidates(index, busy_workers)
         available = {index: workers for index, workers in candidates.items() if workers}

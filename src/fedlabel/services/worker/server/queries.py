@@ -1,11 +1,13 @@
 """Runs a worker's read requests in threads, one task for each shard."""
 
 import asyncio
+import functools
 import logging
 import os
 import threading
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from fedlabel.errors import NotFoundError
@@ -35,7 +37,9 @@ class _CachedScan:
     corrupt_count: int = 0
 
 
-def _query_segments(segments: list[Segment], query: messages.SegmentQuery) -> object:
+def _query_segments(
+    segments: list[Segment], query: messages.SegmentQuery, on_chunk: Callable[[], None]
+) -> object:
     match query:
         case messages.ProbeQuery(probe):
             return probe_segments(segments, probe)
@@ -45,6 +49,8 @@ def _query_segments(segments: list[Segment], query: messages.SegmentQuery) -> ob
             return sample_features(segments, view, sample_rate, salt, feature_count)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
+        case messages.DefectQuery(view, classifier, None, limit):
+            return rank_shard_frames(segments, view, classifier, None, limit, on_chunk)
         case messages.DefectQuery(view, classifier, shortlist, limit):
             return rank_shard_frames(segments, view, classifier, shortlist, limit)
         case messages.UnitFramesQuery(units):
@@ -69,15 +75,20 @@ class QueryRunner:
         self._cache = cache
         self._executor = ThreadPoolExecutor(os.cpu_count(), "query")
         self._small_probe_executor = ThreadPoolExecutor(1, "probe")
+        self._ranking_executor = ThreadPoolExecutor(1, "rank")
+        self._request_finished = threading.Condition()
+        self._scan_request_count = 0
         self._scans: dict[int, defaultdict[int, _CachedScan]] = {}
 
     def close(self) -> None:
-        for executor in (self._executor, self._small_probe_executor):
+        for executor in (self._executor, self._small_probe_executor, self._ranking_executor):
             executor.shutdown(wait=False, cancel_futures=True)
 
     def _get_executor(self, task: messages.ShardTask) -> ThreadPoolExecutor:
         """Parallel small probes spend their time handing over the GIL, twice for each call."""
         query = task.query
+        if isinstance(query, messages.DefectQuery) and query.units is None:
+            return self._ranking_executor  # It must not occupy the threads of a round's scan.
         is_small = (
             isinstance(query, messages.ProbeQuery)
             and len(query.probe.fingerprints) <= _MAX_SMALL_PROBE_COUNT
@@ -89,12 +100,16 @@ class QueryRunner:
         scan_request = request.scan.request if request.scan else None
         scans = self._get_cached_scans(request.scan)
         loop, encoding_count = asyncio.get_running_loop(), self._cache.scan_encoding_count
+        is_finished = threading.Event()
+        on_chunk = functools.partial(self._wait_for_scans, is_finished)
+        run_task = functools.partial(self._run_task, on_chunk=on_chunk)
         futures = [
             loop.run_in_executor(
-                self._get_executor(task), self._run_task, task, scan_request, scans[task.index]
+                self._get_executor(task), run_task, task, scan_request, scans[task.index]
             )
             for task in request.tasks
         ]
+        self._scan_request_count += request.scan is not None
         try:
             await asyncio.wait(futures, timeout=request.timeout_seconds)
             is_scoring = all(isinstance(task.query, messages.ScoreQuery) for task in request.tasks)
@@ -104,6 +119,19 @@ class QueryRunner:
         finally:
             for future in futures:
                 future.cancel()
+            with self._request_finished:
+                is_finished.set()
+                self._scan_request_count -= request.scan is not None
+                self._request_finished.notify_all()
+
+    def _wait_for_scans(self, is_finished: threading.Event) -> None:
+        """Block while a scan is requested. Raise if the caller's request `is_finished`."""
+        with self._request_finished:
+            self._request_finished.wait_for(
+                lambda: is_finished.is_set() or not self._scan_request_count
+            )
+        if is_finished.is_set():
+            raise CancelledError
 
     def _get_cached_scans(
         self, reference: messages.ScanReference | None
@@ -116,11 +144,15 @@ class QueryRunner:
         return scans
 
     def _run_task(
-        self, task: messages.ShardTask, request: ScanRequest | None, cached: _CachedScan
+        self,
+        task: messages.ShardTask,
+        request: ScanRequest | None,
+        cached: _CachedScan,
+        on_chunk: Callable[[], None],
     ) -> object:
         try:
             if isinstance(task.query, messages.SegmentQuery):
-                return _query_segments(self._open_segments(task), task.query)
+                return _query_segments(self._open_segments(task), task.query, on_chunk)
             return _query_scan(self._get_scan(task, request, cached), task.query)
         except (NotFoundError, OSError) as error:
             _logger.info("cannot read shard %d: %s", task.index, error)

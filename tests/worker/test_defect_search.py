@@ -1,0 +1,67 @@
+"""The defect search scores every frame of a large pool, and yields to the scans of rounds."""
+
+import asyncio
+import threading
+import time
+from types import SimpleNamespace
+
+import numpy as np
+
+from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.model.encoder import create_encoder
+from fedlabel.services.worker import messages
+from fedlabel.services.worker.client import defect_search
+from fedlabel.services.worker.server import queries
+from fedlabel.storage.pool.interface import PoolView
+from fedlabel.storage.pool.memory import MemoryPool
+from tests.support.cluster import FEATURE_COUNT
+from tests.support.worker_site import create_batch, create_scan_request
+
+
+def create_quadratic_classifier():
+    zeros, identity = np.zeros(FEATURE_COUNT, np.float32), np.eye(FEATURE_COUNT, dtype=np.float32)
+    embedding = Embedding(zeros, zeros + 1, identity / 2, zeros, has_products=True)
+    weights = np.random.default_rng(0).standard_normal((embedding.output_count, 2), np.float32)
+    return Classifier(embedding, 2 * weights, np.full(2, -6, np.float32), np.array([1, 2]))
+
+
+async def test_search_finds_the_groups_that_the_shortlist_omits(site, monkeypatch):
+    monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 2000)
+    batch, classifier = create_batch(0, 200_000, 50_000), create_quadratic_classifier()
+    await site.upload_batch(batch)
+    order = predict_probabilities(classifier, batch.features)[:, 0].argsort()
+    groups = np.array(batch.group_ids.to_pylist())[order]
+    rows = order[np.sort(np.unique(groups, return_index=True)[1])][:20]
+    expected = batch.frame_ids.take(rows).to_pylist()
+    for timeout_seconds, is_exact in (60, True), (0, False):
+        frames, *flags = await site.pools[0].find_defects(
+            create_encoder(classifier.embedding), classifier, 20, time.monotonic() + timeout_seconds
+        )
+        assert ([frame.frame_id for frame in frames] == expected) == is_exact
+        assert (len(frames), flags) == (20, [1, is_exact])
+
+
+async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch):
+    pool, view, may_finish_scan = MemoryPool(FEATURE_COUNT), PoolView(1, 1), threading.Event()
+    pool.ingest(create_batch(0))
+    monkeypatch.setattr(queries, "scan_shard", lambda *_: may_finish_scan.wait(60))
+    storage = SimpleNamespace(open=lambda _: pool.segments[0], corrupt_count=0)
+    runner = queries.QueryRunner(storage, SimpleNamespace(scan_encoding_count=0))
+
+    def start_query(query, timeout_seconds, scan=None):
+        request = messages.ReadRequest([messages.ShardTask(0, ["a"], query)], timeout_seconds, scan)
+        return asyncio.create_task(runner.run_request(request))
+
+    reference = messages.ScanReference(1, create_scan_request(view))
+    scan = start_query(messages.ScoreQuery(), 60, reference)
+    query = messages.DefectQuery(view, create_quadratic_classifier(), None, 20)
+    try:
+        assert await start_query(query, 0.5) == [None]
+        await asyncio.wait_for(asyncio.wrap_future(runner._ranking_executor.submit(int)), 30)
+        ranking = start_query(query, 60)
+    finally:
+        may_finish_scan.set()
+    assert await scan == [True]
+    assert len((await ranking)[0]) == 20
+    runner.close()
