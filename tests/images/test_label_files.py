@@ -118,6 +118,30 @@ def test_test_file_of_images_keeps_its_group_ids(site, tmp_path):
     assert site.client.get_quality()["test_row_count"] == 2
 
 
+def test_test_file_with_group_ids_keeps_the_groups_of_its_directories(site, tmp_path):
+    site.write_images({f"hall/unit-{index}/1.tif": ("normal", 510 + index) for index in range(3)})
+    rows = [f"hall/unit-{index}/1.tif,unit-{index},normal" for index in range(3)]
+    (path := tmp_path / "test.csv").write_text("\n".join(["frame_id,group_id,label", *rows]))
+    arguments = "quality", "set-test-file", path, *site.image_options
+    run_command(*arguments)
+    site.client.start_erasure(group_id="hall/unit-0")
+    site.client.start_erasure(group_id="unit-1")
+    assert site.client.get_quality()["test_row_count"] == 1
+    assert run_json_command(*arguments)["test_row_count"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-31: a test file links no groups of the pool"
+)
+def test_erasure_by_a_test_files_group_id_includes_its_pool_frames(site, tmp_path):
+    site.write_images({"aliased/pack/1.tif": ("normal", 520)})
+    run_command("ingest", site.root / "aliased", *site.image_options)
+    path = tmp_path / "test.csv"
+    path.write_text("frame_id,group_id,label\naliased/pack/1.tif,alias,normal")
+    run_command("quality", "set-test-file", path, *site.image_options)
+    assert site.client.start_erasure(group_id="alias")["frame_count"] == 1
+
+
 def test_pack_that_was_imported_as_normal_can_be_corrected(site):
     images = {"later/pack/1.tif": ("normal", 300), "later/pack/2.tif": ("hot_spot", 301)}
     site.write_images(images)

@@ -129,7 +129,8 @@ class Eraser:
             files, errors = await self._pool.locate_frames([unit])
             frames = await self._list_frames([unit], files)
             is_held = frames or await self._list_linked_units([unit], frames)
-            test_units = (await read_held_out(self._store)).units
+            held_out = await read_held_out(self._store)
+            test_units = np.union1d(held_out.units, held_out.get_directory_units())
             if not is_held and unit not in test_units and len(errors) < REPLICA_COUNT:
                 raise NotFoundError("this site holds no frame and no label with that id")
             await self._open_erasures([unit], frames, operator, now)

@@ -25,14 +25,21 @@ class HeldOutSet(msgspec.Struct, frozen=True):
     units: np.ndarray = np.zeros(0, np.uint64)
     features: np.ndarray = np.zeros((0, 0), np.float32)
     labels: np.ndarray = np.zeros(0, np.int64)
+    directory_units: np.ndarray = np.zeros(0, np.uint64)
+    """The unit of each image's directory, or else the row's unit. Empty in earlier releases."""
+
+    def get_directory_units(self) -> np.ndarray:
+        return self.directory_units if len(self.directory_units) else self.units
 
     def select_rows(self, mask: np.ndarray) -> "HeldOutSet":
-        return HeldOutSet(*(column[mask] for column in msgspec.structs.astuple(self)))
+        columns = self.units, self.features, self.labels, self.get_directory_units()
+        return HeldOutSet(*(column[mask] for column in columns))
 
     def mask_units(self, units: np.ndarray, index: FrameIndex) -> np.ndarray:
         """Return which rows belong to `units`, by their group, or by an id or vector in `index`."""
         fingerprints = index.fingerprints[np.isin(index.units, units)]
         mask = np.isin(self.units, np.concatenate([units, fingerprints]))
+        mask |= np.isin(self.get_directory_units(), units)
         return np.asarray(mask | np.isin(hash_vectors(self.features), fingerprints))
 
 
@@ -91,7 +98,7 @@ async def convert_held_out_labels(store: Store, indexes: Sequence[int], written_
         old.labels < len(indexes), np.take(indexes, old.labels, mode="clip"), old.labels
     )
     if not np.array_equal(labels, old.labels):
-        new = HeldOutSet(old.units, old.features, labels)
+        new = msgspec.structs.replace(old, labels=labels)
         await _replace_file(store, item, new, math.nextafter(written_at, math.inf))
 
 
@@ -123,8 +130,10 @@ async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
     if not all(is_kept):
         # After expiry, only these rows link their vectors to `units`.
         vectors = hash_vectors(held_out.features)
-        is_new = np.isin(held_out.units, units) & ~np.isin(vectors, index.fingerprints)
-        new_index = merge_indexes([FrameIndex(vectors[is_new], held_out.units[is_new])])
+        has_unit = np.isin(held_out.units, units)
+        row_units = np.where(has_unit, held_out.units, held_out.get_directory_units())
+        is_new = np.isin(row_units, units) & ~np.isin(vectors, index.fingerprints)
+        new_index = merge_indexes([FrameIndex(vectors[is_new], row_units[is_new])])
         await add_index_part(store, new_index)
         kept_rows = held_out.select_rows(is_kept)
         blob = await _replace_value(store, item, kept_rows, decode_write_time(item))

@@ -1,5 +1,6 @@
 """The site's quality report and its test file."""
 
+import posixpath
 from typing import Annotated
 
 import numpy as np
@@ -13,10 +14,20 @@ from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
 from fedlabel.services.worker.erased_units import list_erased_units
-from fedlabel.storage.pool.hashing import mix_bits
+from fedlabel.storage.pool.hashing import hash_units, mix_bits
+from fedlabel.storage.pool.text import TextColumn
 from fedlabel.storage.tables.frames import FrameBatch
 
 MAX_TEST_VALUE_COUNT = 8_000_000
+
+
+def _hash_directories(batch: FrameBatch, units: np.ndarray) -> np.ndarray:
+    """Ingestion groups images by directory, whatever `group_id` the test file gives them."""
+    if batch.image_uris is None:
+        return units
+    rows = zip(batch.frame_ids.to_pylist(), batch.image_uris.to_pylist(), strict=True)
+    directories = [posixpath.dirname(uri) if uri == frame_id else "" for frame_id, uri in rows]
+    return hash_units(units, TextColumn.from_strings(directories))
 
 
 class QualityApi(SiteApi):
@@ -35,7 +46,8 @@ class QualityApi(SiteApi):
             max_row_count = MAX_TEST_VALUE_COUNT // batch.features.shape[1]
             raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
         units = await self._resolve_units(batch)
-        held_out = HeldOutSet(units, batch.features.astype(np.float32), np.array(labels, np.int64))
+        features, directories = batch.features.astype(np.float32), _hash_directories(batch, units)
+        held_out = HeldOutSet(units, features, np.array(labels, np.int64), directories)
         if len(await list_erased_units(self._services.store)):
             hashes, pool = hash_batch(batch), self._services.pool
             is_erased = await mask_erased_uploads(pool, hashes.vectors)
