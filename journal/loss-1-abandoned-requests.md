@@ -32,6 +32,13 @@ than 1 s at its first read is compared with the last revision that this server h
 no synchronized clocks. It costs one system call for each request, and one needless 503 if a delayed request follows an
 earlier write through the other server.
 
+**Large imports at a paused server.** A tester of that fix found that an import of 760 KB still undid a later
+correction, 6 times of 6. `TCP_INFO` has the time of the last segment, and a body that exceeds the receive buffer
+continues at the server's first read. A timer now detects the pause. A file that is read just after it counts from the
+pause's start, or from the connection's last response if that is later. It costs ten timer events a second, and one
+needless 503 if a conflicting write preceded the import during the pause, or by up to 0.6 s before it. The test is
+`test_a_resumed_server_refuses_an_overtaken_import_whose_body_is_still_arriving`.
+
 **Still open.** A plain request that the network or a proxy delays, and delivers without its closure, has the same bytes
 and arrival time as a new request on an idle connection. The only bound on its age is the connection's last response.
 Using that would give 503, without any fault, to every client that keeps a connection and shares a scope. A client that

@@ -236,6 +236,27 @@ def test_a_resumed_server_refuses_overtaken_plain_requests_on_open_connections(c
             assert read_result(assignment_id) == (200, "cold_cell")
 
 
+def test_a_resumed_server_refuses_an_overtaken_import_whose_body_is_still_arriving(cluster):
+    """The late part stands for the end of a body that exceeds the receive buffer."""
+    assignment_id, (method, path, body, headers) = create_plain_writes(cluster).popitem()
+    site = cluster.description.get_site(SITE)
+    server_name = cluster.find_nodes(Role.SITE_SERVER, SITE)[0]
+    url = f"{site.urls[1]}/v1/labels/{assignment_id}"
+    later_body = json.dumps({"label": "hot_spot", "replace": True}).encode()
+    with contextlib.closing(open_connection(cluster)) as connection:
+        cluster.send_signal(server_name, signal.SIGSTOP)
+        try:
+            connection.request(method, path, body[:-1], headers | {"Content-Length": len(body)})
+            time.sleep(CLIENT_TIMEOUT_SECONDS)
+            response = send_request(cluster, "PUT", url, site.expert_tokens[0], later_body)
+            assert response.status == 200
+            connection.send(body[-1:].encode())
+        finally:
+            cluster.send_signal(server_name, signal.SIGCONT)
+        assert connection.getresponse().status == 503
+    assert cluster.create_site_client(SITE).get_assignment(assignment_id)["label"] == "hot_spot"
+
+
 def test_a_resumed_server_applies_a_plain_request_that_none_has_overtaken(cluster):
     request = next(iter(create_plain_writes(cluster).values()))
     method, path, body, headers = request

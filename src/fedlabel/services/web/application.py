@@ -16,6 +16,7 @@ from fedlabel.services.web.endpoints import collect_endpoints
 from fedlabel.services.web.fencing import RevisionHistory
 from fedlabel.services.web.metrics import REQUEST_SECONDS
 from fedlabel.services.web.openapi import create_openapi_document
+from fedlabel.services.web.pauses import PauseDetector
 from fedlabel.services.web.problems import JSON_TYPE, REQUEST_ID_HEADER, REVISION_HEADER
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.http_server import serve_https
@@ -108,8 +109,12 @@ def create_application(
     application = web.Application(middlewares=[_create_middleware(origins)])
     endpoints = collect_endpoints(*apis, common_api)
     spool, history = UploadSpool(config.data_directory / "uploads"), RevisionHistory()
+    pauses = PauseDetector()
+    application.cleanup_ctx.append(pauses.run_timer)
     for endpoint in endpoints:
-        handler = create_handler(endpoint, common_api.accounts, common_api.store, spool, history)
+        handler = create_handler(
+            endpoint, common_api.accounts, common_api.store, spool, history, pauses
+        )
         application.router.add_route(endpoint.route.method, endpoint.route.path, handler)
     document = msgspec.json.encode(create_openapi_document(title, endpoints))
     _add_constant(application, "/openapi.json", document, JSON_TYPE)

@@ -1,6 +1,7 @@
 """The path of one request: authentication, validation, the handler and the response."""
 
 import contextlib
+import math
 import select
 import socket
 import struct
@@ -23,6 +24,7 @@ from fedlabel.services.web.endpoints import (
     WritePolicy,
 )
 from fedlabel.services.web.fencing import RevisionHistory, WriteRequest, fence_request
+from fedlabel.services.web.pauses import PauseDetector
 from fedlabel.services.web.problems import (
     JSON_TYPE,
     PROBLEM_TYPE,
@@ -39,8 +41,8 @@ _ERROR_HEADERS = {
     429: {"Retry-After": "1"},
     503: {"Retry-After": "1"},
 }
-_LAST_DATA_RECEIVED = struct.Struct("52xI")
-"""`tcpi_last_data_recv` of Linux's `struct tcp_info`, in milliseconds."""
+_LAST_DATA_AGES = struct.Struct("44xI4xI")
+"""`tcpi_last_data_sent` and `tcpi_last_data_recv` of Linux's `struct tcp_info`, in milliseconds."""
 _MAX_KERNEL_TICK_SECONDS = 0.01
 
 
@@ -98,14 +100,21 @@ def _get_open_socket(request: web.Request) -> socket.socket | None:
     return connection
 
 
-def _read_arrival_time(request: web.Request) -> float:
-    """Return when the kernel last received data for `request`, even for a paused server."""
+def _read_arrival_time(request: web.Request, pause_start: float) -> float:
+    """Return when the kernel received `request`, even for a paused server.
+
+    A body that exceeds the receive buffer continues after a pause, and so hides its age. It may be
+    as old as `pause_start`, but no older than the connection's last response.
+    """
     now = time.monotonic()
     if not (connection := _get_open_socket(request)):
         return now
-    tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
-    age_seconds = int(_LAST_DATA_RECEIVED.unpack(tcp_info)[0]) / 1000
-    return now - max(0.0, age_seconds - _MAX_KERNEL_TICK_SECONDS)
+    tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_AGES.size)
+    send_time, receive_time = (
+        now - max(0.0, int(age) / 1000 - _MAX_KERNEL_TICK_SECONDS)
+        for age in _LAST_DATA_AGES.unpack(tcp_info)
+    )
+    return min(receive_time, max(send_time, pause_start))
 
 
 def _is_connected(request: web.Request) -> bool:
@@ -137,12 +146,14 @@ def create_handler(
     store: Store,
     spool: UploadSpool,
     history: RevisionHistory,
+    pauses: PauseDetector,
 ) -> Handler:
     """Return the aiohttp handler of `endpoint`. No body is read before authorization."""
     route = endpoint.route
 
     async def handle_request(request: web.Request) -> web.Response:
-        arrival_time = _read_arrival_time(request)
+        pause_start = pauses.get_pause_start() if endpoint.max_upload_bytes else math.inf
+        arrival_time = _read_arrival_time(request, pause_start)
         account = await _authorize_request(request, route, accounts) if route.roles else None
         arguments = _parse_url_parameters(request, endpoint)
         if endpoint.has_account:
