@@ -11,3 +11,12 @@
   erasure cannot start until the shard is back. Erasures by `group_id` are unchanged.
 - **Tests.** `test_erasure_of_a_grouped_frame_names_its_group`,
   `test_erasure_by_frame_id_needs_the_shards_that_may_hold_it`
+
+## The other frames of an imported group
+
+- **Found by** an independent tester of the fix.
+- **Symptom.** Erasing a group's second frame by its id ended as `done`, and a later import stored that frame.
+- **Cause.** An import stores one frame of a group. The others are only in the frame index, which was not searched.
+- **Fix.** The frame index is searched too, so such a frame gets 409.
+- **Cost.** One read of the frame index if neither the pool nor an assignment has the id.
+- **Test.** `test_erasure_of_an_imported_groups_second_frame_names_its_group`

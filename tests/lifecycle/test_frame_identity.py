@@ -417,6 +417,15 @@ def test_erasure_of_a_grouped_frame_names_its_group(client, tmp_path, is_upload)
         client.start_erasure(frame_id=frame_id)
 
 
+def test_erasure_of_an_imported_groups_second_frame_names_its_group(client, tmp_path):
+    path, features = tmp_path / "rows.csv", create_features(7391, 2)
+    columns = {"frame_id": ["indexed-member-0", "indexed-member-1"], "label": ["normal"] * 2}
+    client.import_labels(write_table(path, features, group_id=["indexed-owner"] * 2, **columns))
+    client.set_test_file(write_table(path, features, **columns))
+    with pytest.raises(ConflictError, match="belongs to group 'indexed-owner'"):
+        client.start_erasure(frame_id="indexed-member-1")
+
+
 def test_row_numbers_of_a_test_file_are_no_frame_ids(client, tmp_path):
     path = tmp_path / "rows.csv"
     client.upload_frames(write_table(path, create_features(7206, 1), frame_id=[2]))

@@ -8,12 +8,14 @@ import msgspec
 
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteApi
-from fedlabel.services.site.assignments import format_assignment_id, read_assignments
+from fedlabel.services.site.assignments import Assignment, format_assignment_id, read_assignments
 from fedlabel.services.site.corrections import find_by_frame_ids
 from fedlabel.services.site.erasure import Erasure, ErasureStage
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
+from fedlabel.services.worker.frame_registry import read_frame_index
+from fedlabel.storage.pool.frame_index import hash_frame_ids
 from fedlabel.storage.pool.hashing import hash_unit
 
 ErasureId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
@@ -66,6 +68,7 @@ class ErasureApi(SiteApi):
         frames, is_complete = await self._services.pool.find_reachable_frames([frame_id])
         if not frames:
             assignments = await find_by_frame_ids(self._services.store, {frame_id})
+            assignments = assignments or await self._find_indexed_assignments(frame_id)
             frames = [assignment.frame for assignment in assignments]
         if not frames and not is_complete:
             with contextlib.suppress(NotFoundError):
@@ -81,6 +84,13 @@ class ErasureApi(SiteApi):
                 f"nothing was erased, because frame_id {frame_id!r} belongs to {group}; "
                 "erase the whole group by its group_id"
             )
+
+    async def _find_indexed_assignments(self, frame_id: str) -> list[Assignment]:
+        """An import stores one frame of a group, and only indexes the others."""
+        store = self._services.store
+        _, units = (await read_frame_index(store)).find_units(hash_frame_ids([frame_id]))
+        assignments = await read_assignments(store, list(map(format_assignment_id, units.tolist())))
+        return [assignment for assignment in assignments if assignment.state != "erased"]
 
     async def _describe_erasure(self, erasure: Erasure) -> ErasureItem:
         erasure_id = format_assignment_id(erasure.unit)
