@@ -15,3 +15,8 @@ are gone, and recall of a common missed class is unchanged, at 0.77 with 3 featu
 **Cost.** A site model takes three passes instead of two.
 
 **Test.** `test_class_that_the_features_do_not_separate_causes_no_false_alarms`.
+
+**Regression.** Another independent tester found that a distant class with skewed features, or with four labels, does not
+cluster: recall fell from 0.71 to 0.06. The preliminary pass now also counts if each label lies beyond the pool in the
+direction of the other labels, at a significance of 0.001. None of 1,800 inseparable classes passed that test.
+`test_site_model_learns_a_distant_class_whose_labels_do_not_cluster` had a lowest recall of 0.02 before, and has 0.46.

@@ -7,6 +7,7 @@ import onnxruntime
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 from scipy.special import expit
 from sklearn.metrics import f1_score, precision_recall_curve
 
@@ -158,3 +159,31 @@ def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_coun
         create_shared_model(), scaled[:label_count], labels[:label_count], scaled[:pool_count]
     )
     assert np.isfinite(predict_probabilities(model, features)).all()
+
+
+@pytest.mark.parametrize(
+    ("transform", "label_count", "defect_count", "min_recall"),
+    [(np.exp, 12, 150, 0.35), (np.positive, 4, 30, 0.2), (np.positive, 40, 540, 0.55)],
+)
+def test_site_model_learns_a_distant_class_whose_labels_do_not_cluster(
+    transform, label_count, defect_count, min_recall
+):
+    generator, recalls = np.random.default_rng(0), []
+    shared = create_shared_model()
+    shared = replace(shared, weights=0 * shared.weights, biases=np.full_like(shared.biases, -8))
+
+    def draw_rows(normal_count, defect_count):
+        labels = np.repeat([0, 3], [normal_count, defect_count])
+        features = generator.standard_normal((len(labels), FEATURE_COUNT), np.float32)
+        features[labels == 3, -1] += 6
+        return transform(features), labels
+
+    for _ in range(4):
+        features, labels = draw_rows(40, label_count)
+        model = fit_site_model(
+            shared, features, labels, draw_rows(3000 - defect_count, defect_count)[0]
+        )
+        threshold = decisions.estimate_threshold(predict_probabilities(model, features), labels)
+        probabilities = predict_probabilities(model, draw_rows(0, 500)[0])
+        recalls.append(np.mean(decisions.predict_classes(probabilities, threshold) == 3))
+    assert min(recalls) > min_recall

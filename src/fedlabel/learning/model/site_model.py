@@ -42,6 +42,7 @@ _PASS_COUNT = 2
 _MAX_CLUSTER_SHARE = 0.1
 """Of the pool, near the labels of a class. It is about 0.5 if the features do not separate it."""
 _MIN_CLUSTER_LABEL_COUNT = 5
+_MAX_SHIFT_P_VALUE = 0.001
 
 
 def _fit_embedding(sample: np.ndarray) -> Embedding:
@@ -79,6 +80,23 @@ def _list_clustered_classes(
         nearest = np.sort(columns[landmark_rows[landmark_labels == label]], axis=1)[:, -2]
         is_near = columns[len(labels) :].max(axis=1) >= np.median(nearest)
         if is_near.sum() < _MAX_CLUSTER_SHARE * len(is_near):
+            classes.append(int(label))
+    return classes
+
+
+def _list_shifted_classes(
+    embedded: np.ndarray, landmark_rows: np.ndarray, labels: np.ndarray
+) -> list[int]:
+    """Return the defect classes whose landmarks lie beyond the pool in the others' direction."""
+    classes, pool = list[int](), embedded[len(labels) :]
+    for label in np.unique(labels[labels > 0]) if len(pool) else ():
+        rows = embedded[landmark_rows[labels[landmark_rows] == label]]
+        shifts = rows - pool.mean(axis=0)
+        directions = shifts.sum(axis=0) - shifts
+        counts = np.sum(pool @ directions.T >= np.sum(rows * directions, axis=1), axis=0)
+        # Fisher's method. Each pair of landmarks enters two ranks, so half as many are independent.
+        statistic = -np.log((counts + 1) / (len(pool) + 1)).sum()
+        if scipy.special.chdtrc(len(rows), statistic) < _MAX_SHIFT_P_VALUE:
             classes.append(int(label))
     return classes
 
@@ -153,8 +171,10 @@ def fit_site_model(
     log_prior = np.log(probabilities + np.float32(1e-30))
     offsets = log_prior[:, 1:] - log_prior[:, :1]
     row_weights = np.ones((len(rows), 1), np.float32)
-    is_clustered = np.zeros(probabilities.shape, np.bool_)
-    if classes := _list_clustered_classes(similarities, landmark_rows, labels):
+    is_separated = np.zeros(probabilities.shape, np.bool_)
+    classes = _list_clustered_classes(similarities, landmark_rows, labels)
+    classes += _list_shifted_classes(linear, landmark_rows, labels)
+    if classes:
         # The unlabeled frames of such a class could outweigh its labels. A preliminary pass, in
         # which `pool_sample` has at most the total weight of `labels`, finds them.
         reduced_weights = row_weights.copy()
@@ -162,9 +182,9 @@ def fit_site_model(
         is_allowed = _list_allowed_classes(probabilities, labels)
         weights = _fit_weights(columns, offsets, is_allowed, reduced_weights)
         is_allowed = _list_allowed_classes(compute_softmax(offsets + columns @ weights), labels)
-        is_clustered[:, classes] = is_allowed[:, classes]
+        is_separated[:, classes] = is_allowed[:, classes]
     for _ in range(_PASS_COUNT):
-        is_allowed = _list_allowed_classes(probabilities, labels) | is_clustered
+        is_allowed = _list_allowed_classes(probabilities, labels) | is_separated
         weights = _fit_weights(columns, offsets, is_allowed, row_weights)
         probabilities = compute_softmax(offsets + columns @ weights)
     linear_weights, kernel_weights, (biases,) = np.vsplit(
