@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from benchmarks.barrier_model import run_week
 from fedlabel.core import codec
-from fedlabel.core.batches import Batch, Release
+from fedlabel.core.batches import Batch, Budget, Release
 from fedlabel.core.federation import Federation, Member, Shift
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.core.messages import FIRST_VERSIONS
 from fedlabel.core.state import PublicState
+from fedlabel.learning.batching import compute_pick_limits
 from fedlabel.services.site.api.warnings import list_protocol_warnings
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
 from fedlabel.services.site.attendance import format_attendance_key
@@ -138,6 +139,56 @@ async def test_shift_across_midnight_counts_each_expert_once(shifts, present_cou
     """STALL-10: half of the experts sit down before 00:00 UTC, and the others afterwards."""
     visits = {-3: range(4), 2: range(4, 8), 21: range(4), 26: range(4, present_count)}
     assert await run_batch({"shifts": shifts}, 20, 44, visits) == (present_count == 8)
+
+
+@pytest.mark.parametrize(
+    "setting", ["default-calendar-night-20", "default-calendar-night-paced-20"]
+)
+def test_new_daily_budget_in_mid_shift_makes_no_full_team_late(setting):
+    """STALL-51: batches open with the undeclared shift at 20:00, four hours before a new budget."""
+    has_differed, test_count, late_count, *_ = run_week(setting, 68, 0)
+    assert (has_differed, late_count, test_count) == (False, 0, 7)
+
+
+@pytest.mark.parametrize(
+    ("fields", "pick_count", "day_count", "is_addition_expected"),
+    [
+        ({}, 240, 1, False),
+        ({}, 30, 1, True),
+        ({}, 240, 2, True),
+        ({"shifts": (Shift(8, 8, 8),)}, 240, 1, True),
+    ],
+)
+def test_small_addition_needs_a_whole_day_of_undeclared_shifts(
+    fields, pick_count, day_count, is_addition_expected
+):
+    """STALL-51: an hour after a release of `pick_count` picks, the budget has room for more."""
+    opened_at = MIDNIGHT + 8 * HOUR
+    public = create_public_state(fields, opened_at, opened_at + day_count * DAY, (pick_count, 0))
+    federation = replace(public.federation, daily_label_budget=450)
+    budget = Budget(0, MIDNIGHT // DAY, pick_count, pick_count)
+    limits = compute_pick_limits(federation, public.batch, budget, opened_at + HOUR, True)
+    assert bool(limits.max_count) == is_addition_expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="STALL-51: only arrivals after a release count"
+)
+async def test_full_team_passes_after_a_second_release_in_mid_shift():
+    """A round on request adds picks at 09:00. All 8 experts claim from 08:00 to 16:00."""
+    opened_at, store = MIDNIGHT + 8 * HOUR, MemoryStore()
+    public = create_public_state({}, opened_at, opened_at + DAY, (150, 20))
+    await store.commit({}, await create_release_writes(store, public, "a", opened_at))
+    await work_shift(store, opened_at, 40)
+    release = Release(opened_at + HOUR, Forecast(30, 0, 150, 0))
+    batch = replace(public.batch, releases=(*public.batch.releases, release))
+    public = replace(public, batch=batch)
+    await store.commit({}, await create_release_writes(store, public, "a", release.time))
+    queue = LabelingQueue(store)
+    for seconds, index in itertools.product(range(0, 7 * HOUR, 100), range(8)):
+        await queue.claim(str(index), release.time + seconds)
+    test = BarrierQuery(batch.deadline, is_timed=True)
+    assert test.is_finished(await read_progress(store, public, "a", test), 18)
 
 
 async def test_attendance_stored_by_an_earlier_release_counts():

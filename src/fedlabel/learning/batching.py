@@ -15,7 +15,12 @@ from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation, Member
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.learning import pacing
-from fedlabel.learning.calendars import compute_working_days, get_daily_capacity, get_time_zone
+from fedlabel.learning.calendars import (
+    UNDECLARED_SHIFT_SECONDS,
+    compute_working_days,
+    get_daily_capacity,
+    get_time_zone,
+)
 from fedlabel.learning.capacity import (
     compute_capacities,
     compute_max_count,
@@ -327,6 +332,8 @@ def compute_pick_limits(
     min_count = min(MIN_BATCH_COUNT, available_count)
     if count < max(min_count, _MIN_ADDITION_SHARE * min(batch_count, budget.upper_bound)):
         return PickLimits()
+    if is_scheduled and count <= batch_count and _may_miss_arrivals(federation, batch, round_time):
+        return PickLimits()
     day_capacities = compute_capacities(federation, np.ones_like(capacities))
     day_count = compute_max_count(federation, day_capacities).item()
     day_share = count / max(count, min(day_count, federation.daily_label_budget))
@@ -352,6 +359,20 @@ def _accepts_picks(federation: Federation, batch: Batch, time: int, is_scheduled
             return False
     end_time = time + federation.timing.round_seconds // 2 + 1
     return not is_scheduled or _is_anyone_working(federation, time, end_time)
+
+
+def _may_miss_arrivals(federation: Federation, batch: Batch, time: int) -> bool:
+    """Return whether all of a site's experts may arrive between `batch.opened_at` and `time`.
+
+    Without declared shifts, the attendance check counts only arrivals after a release. A further
+    release at `time` would then make a full team late, unless another working day follows it.
+    """
+    end_times = np.array([batch.next_test_time])
+    return time - batch.opened_at < UNDECLARED_SHIFT_SECONDS and any(
+        compute_working_days(site, time, end_times).item() < 1 - _EPSILON
+        for site in federation.staffed_members
+        if not (site.shifts or site.hourly_label_capacity)
+    )
 
 
 def _compute_spare_capacities(federation: Federation, batch: Batch, round_time: int) -> np.ndarray:
