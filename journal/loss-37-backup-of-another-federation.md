@@ -17,3 +17,6 @@ keys, and cannot be checked.
 
 **Tests.** `test_backup_of_another_federation_is_refused` and `test_empty_store_accepts_only_a_backup_with_a_known_key`
 failed without the fixes.
+
+**Regression.** An independent tester found that `backup` now failed beside an invalid federation file. It then records
+no keys (`test_backup_needs_no_valid_federation_file`).

@@ -6,3 +6,5 @@
 - **Fix.** Dead samples are masked first, and the mean omits them. A block with no other sample keeps its first.
 - **Cost.** One more pass over a reduced image, in float32. Features are unchanged.
 - **Test.** `test_reduction_keeps_a_spot_beside_a_dead_pixel`
+- **Regression.** An independent tester found that a single very hot pixel counted as dead, and vanished. Only cold
+  samples are masked now (`test_reduction_keeps_a_very_hot_pixel`), so a block with a stuck hot pixel shows that pixel.

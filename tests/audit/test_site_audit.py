@@ -1,13 +1,16 @@
 import json
 
+import pytest
 from click.testing import CliRunner
 
 from fedlabel.cli.main import root_command
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.ledger import Contribution
+from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import pool_sums
 from fedlabel.services.site.outbound_log import OutboundRecord
 from fedlabel.services.site.state import SiteState
+from fedlabel.tools.audit import replay
 from fedlabel.tools.audit.replay import LogAuditor
 from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.simulation import seeded_noise
@@ -78,3 +81,20 @@ def test_command_audits_a_running_site(running_cluster):
     document = json.loads(result.stdout)
     assert (result.exit_code, document["violations"]) == (0, [])
     assert document["sent_message_count"] >= document["stored_message_count"] > 0
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_label_sums_are_recomputed_only_by_their_own_learner(monkeypatch, is_upgraded):
+    alliance = create_alliance()
+    for _ in range(2):
+        await alliance.run_next_round()
+        await alliance.finish_queues()
+    sum_labels, learner = replay.sum_labels, get_learner(alliance.federation)
+
+    def compute_other_sum(*arguments):
+        vector, paid = sum_labels(*arguments)
+        return -vector, paid
+
+    monkeypatch.setattr(replay, "sum_labels", compute_other_sum)
+    monkeypatch.setattr(type(learner), "version", learner.version + is_upgraded)
+    assert bool(await find_violations(alliance.sites["a"])) != is_upgraded

@@ -310,3 +310,10 @@ async def test_imports_after_the_backup_do_not_suspend_uploads(site, tmp_path, h
     site.store = SnapshotStore()
     result = await restore.restore_site(site.config, tmp_path, are_workers_intact=True)
     assert not result.are_uploads_suspended
+
+
+async def test_backup_needs_no_valid_federation_file(site, tmp_path):
+    await site.upload_frames(0)
+    config = replace(site.config, federation_file=tmp_path / "truncated.toml")
+    config.federation_file.write_text("classes = [")
+    assert (await create.create_backup(config, tmp_path / "backup")).list_file_names()

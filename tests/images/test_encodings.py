@@ -217,3 +217,14 @@ def test_png_with_a_zero_filled_tail_is_refused(tmp_path, dtype):
         path.write_bytes(content[:byte_count].ljust(len(content), b"\0"))
         with pytest.raises(InvalidInputError, match="corrupt"):
             read_pixels(path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="WRONG-89: TIFF has no checksum"
+)
+def test_uncompressed_tiff_with_a_zero_filled_tail_is_refused(tmp_path):
+    path = tmp_path / "a.tiff"
+    Image.fromarray(np.full((64, 80), 30_000, np.uint16)).save(path)
+    path.write_bytes(path.read_bytes()[:-3200] + bytes(3200))
+    with pytest.raises(InvalidInputError):
+        read_pixels(path)

@@ -332,3 +332,6 @@ async def test_listings_refuse_a_federation_file_with_swapped_classes():
         services.get_federation.return_value = append_classes(alliance.federation, "leak", "crack")
         with pytest.raises(ConflictError, match="differ from those of its federation file"):
             await list_items()
+        services.get_federation.return_value = alliance.federation
+        with pytest.raises(ConflictError, match="federation file"):
+            await list_items()

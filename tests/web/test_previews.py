@@ -70,7 +70,7 @@ def test_spot_of_two_pixels_sets_the_range_in_any_unit(scale, offset, spot, expe
         assert limits == tuple(scale * value + offset for value in expected)
 
 
-@pytest.mark.parametrize(("dead_value", "spot_value"), [(0, 31_000), (65_535, 29_000)])
+@pytest.mark.parametrize(("dead_value", "spot_value"), [(0, 31_000), (0, 29_000)])
 def test_reduction_keeps_a_spot_beside_a_dead_pixel(tmp_path, dead_value, spot_value):
     samples = np.random.default_rng(0).normal(30_000, 10, (64, 80)).astype(np.uint16)
     samples[20, 20:22] = dead_value, spot_value
@@ -86,3 +86,12 @@ def test_dead_pixels_beside_weak_ones_do_not_set_the_range(dead_rows, weak_rows)
     samples = np.full((50, 50), 29_800)
     samples[30:40, 30:40], samples[dead_rows, 5], samples[weak_rows, 6] = 31_300, 0, 9000
     assert compute_display_range(samples) == (29_800, 31_300)
+
+
+@pytest.mark.parametrize(("level", "spot_value"), [(3000, 4500), (30_315, 38_315), (3000, 65_535)])
+def test_reduction_keeps_a_very_hot_pixel(tmp_path, level, spot_value):
+    samples = np.random.default_rng(0).normal(level, 10, (64, 80)).astype(np.uint16)
+    samples[20, 20] = spot_value
+    Image.fromarray(samples).save(tmp_path / "a.png")
+    _, content = create_preview(tmp_path / "a.png", 40)
+    assert np.frombuffer(content, "<u2").reshape(32, 40)[10, 10] == spot_value

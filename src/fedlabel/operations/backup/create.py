@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
-from fedlabel.errors import NotFoundError, UnavailableError
+from fedlabel.errors import InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.operations.backup.archive import (
     SNAPSHOT_FILE_NAME,
     BackupStorage,
@@ -84,8 +84,9 @@ async def _copy_site(
         if lost_indexes or is_rolled_back:
             copied_names.update(await _copy_unlisted_files(manifest, links, storage))
     unlisted_names = tuple(sorted(copied_names.difference(manifest.locate_files())))
-    members = watch_federation(config)().members if config.federation_file.exists() else ()
-    keys = tuple(member.masking_key for member in members)
+    keys: tuple[str, ...] = ()
+    with contextlib.suppress(InvalidInputError, OSError):  # Servers keep their last valid file.
+        keys = tuple(member.masking_key for member in watch_federation(config)().members)
     return Snapshot(config.site, created_at, items, manifest, hash_counts, unlisted_names, keys)
 
 

@@ -22,6 +22,7 @@ from fedlabel.core.state import PublicState
 from fedlabel.core.validation import validate_entry, verify_replies
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import verify_plan
+from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.label_sums import LabelReader
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
 from fedlabel.services.site.preparation import RoundPreparer
@@ -103,6 +104,7 @@ class RecordBuilder:
         if is_void:
             return record
         federation, identity = public.get_federation(), self._identity
+        record = replace(record, learner_version=get_learner(federation).version)
         key = identity.get_key(federation)
         message, noise = await self._run_blocking(
             lambda: seal_vector(

@@ -58,7 +58,8 @@ def _encode_samples(samples: np.ndarray, max_side: int) -> tuple[PreviewMetadata
     sample_range = find_extremes(np.append(valid_samples, np.float32(display_range[0])))
     factor = math.ceil(max(samples.shape) / max_side)
     if factor > 1:
-        reduced = reduce_samples(valid_samples, factor)
+        is_hot = np.isfinite(samples) & (samples > display_range[1])  # It may only seem dead.
+        reduced = reduce_samples(np.where(is_hot, np.float32(samples), valid_samples), factor)
         samples = np.where(np.isnan(reduced), samples[::factor, ::factor], reduced)
     height, width = samples.shape
     content = samples.astype(np.dtype(encoding).newbyteorder("<")).tobytes()

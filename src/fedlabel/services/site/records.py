@@ -27,6 +27,8 @@ class EntryRecord(msgspec.Struct, frozen=True, tag="entry"):
     message: np.ndarray | None = None
     noise: np.ndarray = np.zeros(0, np.int32)
     """The site's secret noise share, kept so that an audit can recompute the message."""
+    learner_version: int | None = None
+    """That of the learner which computed `message`. Release 0.3.0 did not record it."""
 
     def list_paid_queries(self) -> list[tuple[Query, Contribution]]:
         action = self.proposal.entry.action

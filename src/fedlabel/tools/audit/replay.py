@@ -18,6 +18,7 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
 )
 from fedlabel.core.noise import compute_share_std
+from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.label_sums import Features, read_features, sum_labels
 from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
@@ -81,7 +82,10 @@ class LogAuditor:
             vector = remove_masks(key, record.message, digest, federation)
             vectors = split_vector(query, vector - record.noise)
             parts = zip(iterate_queries(state, record), vectors, strict=True)
-            if not all(self._matches_charges(*part, vector) for part, vector in parts):
+            if not all(
+                self._matches_charges(*part, vector, record.learner_version)
+                for part, vector in parts
+            ):
                 self._violations.append(
                     f"the message for entry {entry.index} does not match its charges"
                 )
@@ -110,7 +114,12 @@ class LogAuditor:
             self._violations.append(f"the one-sided noise for entry {index} is negative")
 
     def _matches_charges(
-        self, state: SiteState, query: Query, paid: Contribution, vector: np.ndarray
+        self,
+        state: SiteState,
+        query: Query,
+        paid: Contribution,
+        vector: np.ndarray,
+        learner_version: int | None,
     ) -> bool:
         """Return whether the units that paid for a step account for its `vector`."""
         if isinstance(query, ReservationQuery):
@@ -124,8 +133,9 @@ class LogAuditor:
             return True
         units = set(paid.units.tolist())
         features = {key: row for key, row in self._features.items() if key[0] in units and len(row)}
-        if isinstance(query, TailQuery) or len(features) < len(units):
-            # Without the features, only the triangle inequality can be checked.
+        has_learner = learner_version == get_learner(state.public.get_federation()).version
+        if isinstance(query, TailQuery) or len(features) < len(units) or not has_learner:
+            # Without the features and the learner, only the triangle inequality can be checked.
             return bool(np.linalg.norm(vector) <= (1 + 1e-9) * np.sqrt(paid.charges).sum())
         labels = state.ledger.labels
         labels = labels.add_labels(paid.new_labels) if paid.new_labels else labels

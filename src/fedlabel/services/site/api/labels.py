@@ -5,7 +5,7 @@ from typing import Annotated
 
 import msgspec
 
-from fedlabel.errors import InvalidInputError
+from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import Assignment, AssignmentState
 from fedlabel.services.site.corrections import find_answers
@@ -132,6 +132,11 @@ class LabelApi:
 
 
 def describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> AssignmentItem:
+    if (assignment.label or 0) >= len(classes):
+        raise ConflictError(
+            f"this server's federation file lacks class {assignment.label}, which a stored label "
+            "has; install the current file on all of the site's hosts"
+        )
     return AssignmentItem(
         assignment_id=assignment.assignment_id,
         frame_id=assignment.frame.frame_id,
