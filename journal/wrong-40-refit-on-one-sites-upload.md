@@ -60,7 +60,6 @@ did with an offset of six deviations along a defect. Whitening a mixture contrac
 A merge that contracts a confirmed component's direction 2.5-fold is now dropped, and recall stays at 0.99. The same test
 shows it. **Cost:** the site with such an offset keeps its false alarms until labels move the boundary. They fell from
 99% to 17% within 2,400 picks, while recall at the other sites fell to 0.60: no linear model serves both.
-If the next periodic fit finds the same conflict, it replaces the previous one, as all pools then have the offset.
 
 ## A smaller gain at every site
 
@@ -72,18 +71,50 @@ stayed at 0 despite 1,000 labels, where 0.3.0 reached 0.99. The new frames were 
    of 0.0001, 0.01 and 100. Later merges keep that compression.
 2. A refit after a sufficient fit skipped the range search, and could not resolve such frames. It now starts that search
    if its variances are at their lower limit.
-3. A periodic fit reads all units that the pools still hold. If a merge would collapse them, it replaces the previous fit.
 
-**Cost.** The repeated search takes up to 11 more sums from the same budget. If only a site with other units has uploaded
-for a whole unit lifetime, the third rule follows it: with centered features, AP on the earlier frames fell from 0.99 to 0.82.
+**Cost.** The repeated search takes up to 11 more sums from the same budget.
 
-**Tests.** `test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain`,
-`test_periodic_refits_after_a_change_of_units_and_its_reversal_serve_both_units` and
-`test_periodic_refit_follows_a_smaller_gain_of_centered_features`.
+**Tests.** `test_labels_teach_the_model_after_all_frames_have_changed_to_a_smaller_gain` and
+`test_periodic_refits_after_a_change_of_units_and_its_reversal_serve_both_units`.
 
 **Still open.** No compression of single features gives two populations with one center the same spread, and the sums
-cannot tell all sites from one while the earlier units are in the pools. Such frames therefore wait for a periodic fit, as
-do those of a fit that read both units. The first of these tests has an expected failure for it.
+cannot tell all sites from one. Such frames are therefore not learned. The first of these tests has an expected failure
+for it, and `test_periodic_refit_follows_a_smaller_gain_of_centered_features` is another. A fit that read both units
+does not serve the narrower frames either.
 
 Final AP in sittings, as mean and standard error, in 0.3.0 and after the second fix: `manifold` 0.458 ± 0.003 and
 0.464 ± 0.006 (8 seeds), `heating` 0.818 ± 0.011 and 0.798 ± 0.014 (16 seeds).
+
+## Regression: a periodic fit followed the largest site (reverted)
+
+To serve those frames, a periodic fit discarded the merge if its units would collapse in it, or if it found a conflict
+with a confirmed direction after a merged fit. An independent tester of the learner let one site upload 8,000 frames with
+a tenth of the spread, and two others 500 unchanged frames each. Recall on unchanged frames fell from 1.00 to 0.00.
+
+**Cause.** The rule assumed that a fit that reads all pools describes all sites. Its clipped moments describe the majority.
+
+**Fix.** Both exemptions are removed, so a periodic fit is merged like any other. In the tester's case, recall ends at 1.00.
+
+**Cost.** If all sites change to a much smaller gain around the same center, their frames stay unlearned. If all get an
+offset along a known defect, the previous embedding stays for as long as that offset does.
+
+**Tests.** Without the fix, recall was 0 in both
+`test_periodic_refit_with_a_smaller_gain_at_the_largest_site_keeps_the_model_for_the_others` and
+`test_periodic_refits_on_uploads_with_a_dead_informative_feature_keep_its_class`.
+
+## Open: a feature that is stuck at one of several uploading sites
+
+The same tester let three sites upload for a refit, one of them with an informative feature 25 deviations low and constant.
+That class's AP on healthy frames fell from 1.00 to 0.04, and correct labels did not restore it.
+
+**Cause.** The refit reads both populations, so its own whitening contracts the bimodal feature. `is_merge_needed` tests
+the center, the median scale and amplification, but not one contracted direction.
+
+**Attempt.** Apply `is_direction_lost` to unmerged refits too, and keep the previous embedding. In process, AP was 1.00
+instead of 0.05. The direction contracted 4.1-fold, against at most 1.1-fold in seven refits of an unchanged population.
+But the rule also rejects drift that a refit should follow. When that feature's spread grew fourfold at all sites, the
+contraction was 2.8-fold and 3.3-fold (two seeds), and false alarms rose from 8-10% to 17-18%. Later fits would be
+compared with the same embedding and rejected too. The change was dropped. A limit between 3.3 and 4.1 would only suit
+these cases; a test for bimodality was not tried.
+
+**Test.** `test_refit_with_an_informative_feature_stuck_at_one_of_three_sites_keeps_its_class` is the expected failure.

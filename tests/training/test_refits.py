@@ -149,10 +149,23 @@ def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_fra
     assert_refit_keeps_model(run, POOL_SIZE)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-40: a refit contracts a feature that is stuck in a part of its units",
+)
+def test_refit_with_an_informative_feature_stuck_at_one_of_three_sites_keeps_its_class():
+    run = create_trained_run()
+    run.features[FIRST_POOL_SIZE::3, 0] = 248
+    for _ in range(28):
+        run.run_round(10, POOL_SIZE)
+        assert_rows_are_classified(run)
+
+
 SHARED_CENTER_FAILURE = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="WRONG-40: a narrower population with the same center waits for the periodic refit",
+    reason="WRONG-40: a narrower population with the same center is not learned",
 )
 
 
@@ -185,9 +198,30 @@ def test_periodic_refits_after_a_change_of_units_and_its_reversal_serve_both_uni
     assert_rows_are_classified(run, slice(18_000, 27_000))
 
 
+@SHARED_CENTER_FAILURE
 def test_periodic_refit_follows_a_smaller_gain_of_centered_features():
     run = run_periodic_refits([0.01], mean=0)
     assert_rows_are_classified(run, slice(9000, 18_000))
+
+
+def test_periodic_refit_with_a_smaller_gain_at_the_largest_site_keeps_the_model_for_the_others():
+    run = create_run(15_000, 32)
+    run.federation = replace(run.federation, privacy=PrivacySettings(unit_lifetime_days=3.6))
+    run.features[7000:] = 298 + 0.1 * (run.features[7000:] - 298)
+    run.run_rounds(6, 200, pool_size=FIRST_POOL_SIZE)
+    run.run_rounds(5, 10, pool_size=FIRST_POOL_SIZE, days=0.8)
+    assert_refit_keeps_model(run, 15_000, slice(7000))
+
+
+def test_periodic_refits_on_uploads_with_a_dead_informative_feature_keep_its_class():
+    run = create_run(27_000, 8)
+    run.federation = replace(run.federation, privacy=PrivacySettings(unit_lifetime_days=3.6))
+    run.features[9000:, 0] = 0
+    run.run_rounds(6, 200, pool_size=9000)
+    for pool_size in (9000, 18_000):
+        run.run_rounds(5, 10, pool_size=pool_size, days=0.8)
+        run.run_rounds(30, 10, pool_size=pool_size + 9000)
+        assert_rows_are_classified(run)
 
 
 def test_refit_of_wide_features_keeps_the_learned_directions():

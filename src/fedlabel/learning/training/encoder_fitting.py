@@ -119,8 +119,6 @@ class EncoderFit(msgspec.Struct, frozen=True):
     """Whether the previous fit read enough units to reveal a small offset from this one."""
     is_merged: bool = False
     """Whether the final `draft` also describes the population of the previous fit."""
-    is_periodic: bool = False
-    """Whether all units of the previous fit had expired when this one started."""
     is_range_reused: bool = False
     """Whether this fit has skipped the range search."""
 
@@ -164,14 +162,8 @@ def merge_previous_fit(fit: EncoderFit, previous: Embedding, components: Compone
         return replace(fit, is_merged=False)
     draft = merging.merge_embeddings(previous, fit.draft)
     weights = components.weights[:, components.is_confirmed]
-    has_conflict = fit.is_previous_precise and merging.is_direction_lost(previous, draft, weights)
-    if has_conflict:
+    if fit.is_previous_precise and merging.is_direction_lost(previous, draft, weights):
         draft = previous
-    is_collapsed = merging.compute_spread_ratio(draft, fit.draft) < 1 / merging.MIN_SPREAD_RATIO
-    # A periodic fit has read the pools of all sites. It replaces an embedding that cannot serve
-    # them: at once if they collapse, and for a conflict only if the last fit also differed.
-    if fit.is_periodic and (is_collapsed or (has_conflict and fit.is_merged)):
-        return replace(fit, is_merged=False)
     # The fitted cells cover only the new units, so all earlier frames would be novel.
     codebook = create_codebook(draft.direction_count)
     return replace(fit, draft=draft, codebook=codebook, is_merged=True)
@@ -346,7 +338,6 @@ def _apply_unit_count(
         unit_count=unit_count,
         start_round_index=context.admission_round_index,
         is_previous_precise=_is_precise(fit, settings),
-        is_periodic=_is_expired(fit, settings, context.age_days),
         is_range_reused=_is_sufficient(fit),
     )
 
