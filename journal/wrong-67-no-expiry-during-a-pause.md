@@ -16,10 +16,21 @@ The round under wrong clocks then found empty pools, and its reservation counted
 budget: 503 of 900 in `test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead`, which left no room for picks.
 A round that finds the pools empty after such a jump now reserves nothing.
 
+**A regression of that fix.** That rule covered only the first round after the jump. An independent tester ran 12 rounds
+45 days ahead, and the true day then got 22 frames instead of 417. The rule now covers every round of the day after the
+gap, which the planner reads from `Budget.day_bounds`. The cost is that pools with fewer than about 60 units in all get
+no picks on that day. Later days are not covered, because after a real pause that would keep withholding such units.
+The test is `test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool`.
+
 **Cost and limits.**
 
 - Deletion still follows the age. Excluded frames stay on disk, and in `defects list`, until rounds have run for the
   rest of their lifetime.
+- Open: if the clocks stay ahead past a UTC midnight, the last wrong day's noise counts against the day of the
+  correction. The two-day case of the test above is expected to fail.
+- Open: the lifetime starts at the admission, so uploads that no round admitted before a pause do not age during it.
+  The same tester saw 196 of 400 claimed frames that were 45 days old. The ledger has no upload times, and no fix was
+  built. `test_units_that_were_uploaded_during_a_pause_expire` is expected to fail.
 - Rounds that are days apart now use up the lifetime by the calendar.
 - If the first rounds run under clocks that are a lifetime behind, the correction excludes their units.
 - A ledger of an earlier release has no offsets, so a pause that began before the upgrade may still count as one day.

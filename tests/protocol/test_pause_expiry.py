@@ -61,3 +61,37 @@ async def test_units_that_expired_during_a_pause_are_deleted():
     for seed, day_count in enumerate([0, 45, 1, 1]):
         state = await run_round_after(alliance, day_count, seed)
     assert state.ledger.pins.sequences[0] > 0  # Workers delete the units up to this sequence.
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-67: the lifetime starts at the admission"
+)
+async def test_units_that_were_uploaded_during_a_pause_expire():
+    alliance = create_alliance(frame_count=0)
+    await run_round_after(alliance, 0, upload_seed=0)
+    for site in alliance.sites.values():
+        upload_frames(site, 1000, seed=1)
+    alliance.time += 45 * SECONDS_PER_DAY
+    await alliance.run_next_round()
+    assert {item.round_index for item in await list_assignments(alliance)} == {0}
+
+
+SECOND_DAY_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-67: only the day of the jump is covered"
+)
+
+
+@pytest.mark.parametrize("day_count", [1, pytest.param(2, marks=SECOND_DAY_XFAIL)])
+async def test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool(day_count):
+    alliance = create_alliance()
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    true_time = alliance.time + SECONDS_PER_DAY
+    for day in range(45, 45 + day_count):
+        alliance.time = true_time + day * SECONDS_PER_DAY
+        for _ in range(4):
+            await alliance.run_next_round()
+    alliance.time = true_time
+    summary = await alliance.run_next_round()
+    assert alliance.sites["a"].participant.log.state.public.budget.carried_bound == 0
+    assert summary.releases_picks

@@ -13,7 +13,7 @@ from tests.support.charges import list_audit_violations
 from tests.support.protocol import MIDNIGHT, create_alliance, list_assignments, read_site_records
 
 
-async def run_round_across_midnight(earlier_round_count):
+async def run_round_across_midnight(earlier_round_count, resume_time=MIDNIGHT + 3600):
     alliance = create_alliance()
     alliance.time = MIDNIGHT - 1800 * (earlier_round_count + 1)
     for _ in range(earlier_round_count):
@@ -21,7 +21,7 @@ async def run_round_across_midnight(earlier_round_count):
         await alliance.finish_queues()
     alliance.cut_off("b", ReservationQuery)
     blocked_round = await alliance.start_blocked_round()
-    alliance.time, alliance.intercept = MIDNIGHT + 3600, None
+    alliance.time, alliance.intercept = resume_time, None
     return alliance, await blocked_round
 
 
@@ -55,3 +55,10 @@ async def test_repeated_reservation_is_paid_for_and_needs_another_day():
     assert np.array_equal(second.ledger.reserved.units, picks.units)
     with pytest.raises(RefusalError, match="only a commit follows"):
         validate_entry(first.public, replace(records[-2].proposal.entry, time=MIDNIGHT - 1))
+
+
+@pytest.mark.parametrize("hour_count", [2, 3 * 24, 45 * 24, -45 * 24])
+async def test_stale_reservation_is_not_repeated(hour_count):
+    alliance, summary = await run_round_across_midnight(0, MIDNIGHT + hour_count * 3600)
+    assert not summary.releases_picks
+    assert await list_assignments(alliance) == []

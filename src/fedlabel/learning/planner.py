@@ -34,6 +34,8 @@ from fedlabel.learning.settings import get_learner
 
 _TOLERANCE = 1e-4
 """Relative to the largest magnitude in an array. It absorbs differences between BLAS builds."""
+_MAX_REPETITION_DELAY_SECONDS = 2 * 3600
+"""From the round's opening. A repetition reuses the round's deadline and its unexpired cohorts."""
 
 
 def plan_abort(state: PublicState) -> Entry:
@@ -158,7 +160,11 @@ def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
 def _is_pool_emptied_by_clock_jump(state: PublicState) -> bool:
     """A reservation would count only noise, which wrong clocks would charge to the true day."""
     lifetime_days = max(1, state.get_federation().privacy.unit_lifetime_days)
-    has_jumped = state.clock_jump_seconds > lifetime_days * SECONDS_PER_DAY
+    budget = state.budget
+    # Day 0 is the initial value of `Budget.day`, not the day of a round.
+    previous_day = max((day for day, _ in budget.day_bounds if 0 < day < budget.day), default=None)
+    gap_days = budget.day - previous_day if previous_day else 0
+    has_jumped = max(gap_days, state.clock_jump_seconds / SECONDS_PER_DAY) > lifetime_days
     return has_jumped and is_pool_used_up(state.learner)
 
 
@@ -172,6 +178,8 @@ def _plan_after_final_query(previous: PublicState, entry: Entry) -> Step | Commi
         entry.time // SECONDS_PER_DAY == previous.budget.day,
     )
     if is_same_day or previous.is_scheduled or not isinstance(query, ReservationQuery):
+        return Commit()
+    if abs(entry.time - previous.get_round().time) > _MAX_REPETITION_DELAY_SECONDS:
         return Commit()
     state, forecast = apply_results(previous, entry), query.forecast
     if pacing.compute_available_count(state.budget, state.get_federation()) < 1:
