@@ -49,3 +49,6 @@ gives up within 1 s is not covered either.
 **Test.** `tests/web/test_write_order.py`: delayed copies, retries after a lost reply, and a resumed server.
 `tests/lifecycle/test_import_fencing.py` has the import that holds its lock.
 `test_a_plain_request_that_the_network_delays_does_not_undo_a_later_write` is an expected failure.
+
+An independent tester then found that the server's own `100 Continue` counted as the connection's last response, which
+made such an import look new. A request with `Expect` is now dated by the pause alone.

@@ -20,3 +20,5 @@ are gone, and recall of a common missed class is unchanged, at 0.77 with 3 featu
 cluster: recall fell from 0.71 to 0.06. The preliminary pass now also counts if each label lies beyond the pool in the
 direction of the other labels, at a significance of 0.001. None of 1,800 inseparable classes passed that test.
 `test_site_model_learns_a_distant_class_whose_labels_do_not_cluster` had a lowest recall of 0.02 before, and has 0.46.
+
+**Open.** With five labels, the tester's script still gave a recall of 0.002 at one of two sites. The test's last case shows that with three.

@@ -9,3 +9,4 @@
 - **Cost.** Such images get other features. Adjacent pixels with exactly the extreme value still count as dead unless
   they fill 3×3, because a cluster of dead pixels has the same values.
 - **Test.** `test_spot_of_two_pixels_sets_the_range_in_any_unit`.
+- **Second regression.** Another tester found the same for a single dead pixel. A minimum below half of the scene's level stays dead.

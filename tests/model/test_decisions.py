@@ -163,7 +163,18 @@ def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_coun
 
 @pytest.mark.parametrize(
     ("transform", "label_count", "defect_count", "min_recall"),
-    [(np.exp, 12, 150, 0.35), (np.positive, 4, 30, 0.2), (np.positive, 40, 540, 0.55)],
+    [
+        (np.exp, 12, 150, 0.35),
+        (np.positive, 4, 30, 0.2),
+        (np.positive, 40, 540, 0.55),
+        pytest.param(
+            np.positive,
+            3,
+            30,
+            0.1,
+            marks=pytest.mark.xfail(strict=True, reason="WRONG-70: too few labels"),
+        ),
+    ],
 )
 def test_site_model_learns_a_distant_class_whose_labels_do_not_cluster(
     transform, label_count, defect_count, min_recall

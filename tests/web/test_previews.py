@@ -60,7 +60,7 @@ def test_an_image_with_too_many_pixels_is_refused(tmp_path):
 @pytest.mark.parametrize(("scale", "offset"), [(1, 0), (100, 0), (100, 27_315)])
 @pytest.mark.parametrize(
     ("spot", "expected"),
-    [((120, 118), (22, 118)), ((45, 44), (22, 44)), ((2, 1), (2, 30)), ((380, 31), (22, 30))],
+    [((120, 118), (22, 118)), ((45, 44), (22, 44)), ((13, 12), (13, 30)), ((380, 31), (22, 30))],
 )
 def test_spot_of_two_pixels_sets_the_range_in_any_unit(scale, offset, spot, expected):
     samples = np.full((50, 50), 22)
@@ -82,9 +82,10 @@ def test_reduction_keeps_a_spot_beside_a_dead_pixel(tmp_path, dead_value, spot_v
 @pytest.mark.parametrize(
     ("dead_rows", "weak_rows"), [(slice(None), 20), (slice(None), slice(None)), (20, 20)]
 )
-def test_dead_pixels_beside_weak_ones_do_not_set_the_range(dead_rows, weak_rows):
+@pytest.mark.parametrize("level", [1200, 9000])
+def test_dead_pixels_beside_weak_ones_do_not_set_the_range(dead_rows, weak_rows, level):
     samples = np.full((50, 50), 29_800)
-    samples[30:40, 30:40], samples[dead_rows, 5], samples[weak_rows, 6] = 31_300, 0, 9000
+    samples[30:40, 30:40], samples[dead_rows, 5], samples[weak_rows, 6] = 31_300, 0, level
     assert compute_display_range(samples) == (29_800, 31_300)
 
 

@@ -236,7 +236,10 @@ def test_a_resumed_server_refuses_overtaken_plain_requests_on_open_connections(c
             assert read_result(assignment_id) == (200, "cold_cell")
 
 
-def test_a_resumed_server_refuses_an_overtaken_import_whose_body_is_still_arriving(cluster):
+@pytest.mark.parametrize("extra_headers", [{}, {"Expect": "100-continue"}])
+def test_a_resumed_server_refuses_an_overtaken_import_whose_body_is_still_arriving(
+    cluster, extra_headers
+):
     """The late part stands for the end of a body that exceeds the receive buffer."""
     assignment_id, (method, path, body, headers) = create_plain_writes(cluster).popitem()
     site = cluster.description.get_site(SITE)
@@ -246,7 +249,9 @@ def test_a_resumed_server_refuses_an_overtaken_import_whose_body_is_still_arrivi
     with contextlib.closing(open_connection(cluster)) as connection:
         cluster.send_signal(server_name, signal.SIGSTOP)
         try:
-            connection.request(method, path, body[:-1], headers | {"Content-Length": len(body)})
+            connection.request(
+                method, path, body[:-1], headers | extra_headers | {"Content-Length": len(body)}
+            )
             time.sleep(CLIENT_TIMEOUT_SECONDS)
             response = send_request(cluster, "PUT", url, site.expert_tokens[0], later_body)
             assert response.status == 200

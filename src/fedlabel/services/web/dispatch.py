@@ -114,6 +114,8 @@ def _read_arrival_time(request: web.Request, pause_start: float) -> float:
         now - max(0.0, int(age) / 1000 - _MAX_KERNEL_TICK_SECONDS)
         for age in _LAST_DATA_AGES.unpack(tcp_info)
     )
+    if "Expect" in request.headers:  # The last data sent is its own 100 Continue.
+        send_time = pause_start
     return min(receive_time, max(send_time, pause_start))
 
 

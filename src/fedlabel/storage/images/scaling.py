@@ -46,7 +46,8 @@ def mask_dead_samples(samples: np.ndarray) -> np.ndarray:
             row[:] = np.nan
     is_dead = is_extreme & is_outlier(samples)
     for extreme, limit in (minimum, low), (maximum, high):
-        if _is_spot_peak(samples, extreme, abs(extreme - limit) / 4):
+        is_plausible = extreme >= limit / 2  # No scene is near 0 K.
+        if is_plausible and _is_spot_peak(samples, extreme, abs(extreme - limit) / 4):
             is_dead &= samples != extreme
     samples[is_dead] = np.nan
     return samples
