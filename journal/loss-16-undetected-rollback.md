@@ -19,11 +19,12 @@ the picks pay for the void count from their tail budgets. The tests are in `test
 With the repetition forced into `faults simulate`, 52 schedules of `restores` and `combined` had 82 repetitions and no
 violation.
 
-**A regression of that fix: fixed.** An independent tester kept a round waiting from Friday to Monday. Its picks joined
+**A regression of that fix: partly fixed.** An independent tester kept a round waiting from Friday to Monday. Its picks joined
 a batch whose deadline had passed, and no model was published for three days. After a wait of 45 days, 26 expired frames
 went to experts. The repetition reused the round's deadline and cohorts after any delay. It now happens only within two
 hours of the round's opening. The cost is that a longer wait returns the picks to the pool, and the operator must
 request another round. The test is `test_stale_reservation_is_not_repeated`.
+Rerun on real processes, the weekend case publishes daily. The 45-day case still queued 41 expired frames, and is open.
 
 **Midnight in a scheduled round: the picks return to the pool.** The new day's first round is due at once, and it plans
 for the working time that is left. A repetition would instead spend the new day's budget on a plan for the old one.

@@ -21,6 +21,7 @@ A round that finds the pools empty after such a jump now reserves nothing.
 gap, which the planner reads from `Budget.day_bounds`. The cost is that pools with fewer than about 60 units in all get
 no picks on that day. Later days are not covered, because after a real pause that would keep withholding such units.
 The test is `test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool`.
+The fix is incomplete: the tester's case, rerun once on real processes, still gave only 50 frames.
 
 **Cost and limits.**
 
