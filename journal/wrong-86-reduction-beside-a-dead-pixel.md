@@ -8,3 +8,5 @@
 - **Test.** `test_reduction_keeps_a_spot_beside_a_dead_pixel`
 - **Regression.** An independent tester found that a single very hot pixel counted as dead, and vanished. Only cold
   samples are masked now (`test_reduction_keeps_a_very_hot_pixel`), so a block with a stuck hot pixel shows that pixel.
+- **The same tester** found that a hot spot which fills half of a block could vanish. Such a tie now goes to the maximum
+  (`test_reduction_keeps_a_hot_spot_that_fills_half_of_two_blocks`), so a cold spot of that shape shows only unreduced.

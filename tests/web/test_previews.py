@@ -96,3 +96,9 @@ def test_reduction_keeps_a_very_hot_pixel(tmp_path, level, spot_value):
     Image.fromarray(samples).save(tmp_path / "a.png")
     _, content = create_preview(tmp_path / "a.png", 40)
     assert np.frombuffer(content, "<u2").reshape(32, 40)[10, 10] == spot_value
+
+
+def test_reduction_keeps_a_hot_spot_that_fills_half_of_two_blocks():
+    samples = np.tile(np.float32([[30], [32]]), (1, 4))
+    samples[:, 1:3] = 255
+    assert reduce_samples(samples, 2).tolist() == [[255, 255]]

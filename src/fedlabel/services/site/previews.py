@@ -48,7 +48,8 @@ def reduce_samples(samples: np.ndarray, factor: int) -> np.ndarray:
     counts = reduce_blocks(np.add, np.isfinite(padded).astype(np.float32)).clip(1)
     means = reduce_blocks(np.add, np.nan_to_num(padded / np.float32(factor**2)))
     means *= factor**2 / counts
-    return np.where(means - minima > maxima - means, minima, maxima)
+    # The two distances are about equal if a hot spot fills half of a block.
+    return np.where((means - minima) / 1.5 > maxima - means, minima, maxima)
 
 
 def _encode_samples(samples: np.ndarray, max_side: int) -> tuple[PreviewMetadata, bytes]:
