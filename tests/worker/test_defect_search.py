@@ -65,3 +65,18 @@ async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch
     assert await scan == [True]
     assert len((await ranking)[0]) == 20
     runner.close()
+
+
+async def test_search_without_any_answer_reports_no_coverage(site, monkeypatch):
+    async def read_no_shard(*_):
+        return []
+
+    monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 1)
+    pool, classifier = site.pools[0], create_quadratic_classifier()
+    await site.upload_batch(create_batch(0))
+    with monkeypatch.context() as outage:
+        outage.setattr(pool._reader, "read_shards", read_no_shard)
+        result = await pool.find_defects(
+            create_encoder(classifier.embedding), classifier, 20, time.monotonic() + 60
+        )
+    assert result == ([], 0, False)

@@ -141,7 +141,7 @@ class WorkerPool:
         """
         manifest = await self._manifests.read()
         view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
-        shard_count, coverages = manifest.shard_count, [1.0]
+        shard_count, coverages = manifest.shard_count, list[float]()
         is_exhaustive = False
 
         async def rank_units(units: np.ndarray | None) -> list[Frame]:
@@ -159,15 +159,15 @@ class WorkerPool:
         frames = await search_defects(
             self, rank_units, view, manifest.count_frames(), encoder, classifier, limit
         )
-        timeout_seconds = deadline - time.monotonic()
+        timeout_seconds, coverage = deadline - time.monotonic(), min(coverages, default=0.0)
         if is_exhaustive or timeout_seconds <= 0:
-            return frames, min(coverages), is_exhaustive
+            return frames, coverage, is_exhaustive
         queries = dict.fromkeys(range(shard_count), DefectQuery(view, classifier, None, limit))
         read = ShardRead(shard_count, queries, list[Frame], timeout_seconds, is_long_running=True)
         for shard_frames in await self._reader.read_shards(manifest, read):
             frames += shard_frames
         frames = await asyncio.to_thread(rank_frames, frames, classifier, limit)
-        return (frames, min(coverages), False) if read.list_unanswered() else (frames, 1.0, True)
+        return (frames, coverage, False) if read.list_unanswered() else (frames, 1.0, True)
 
     async def run_maintenance(
         self, verify_store: Callable[[], Awaitable[None]] | None = None
