@@ -101,12 +101,16 @@ class RoundRegistry:
         return StoredRound(codec.decode(item.value, CurrentRound), item.revision) if item else None
 
     async def start_round(
-        self, tick: int | None = None, on_start: Callable[[StoredRound], None] = lambda _: None
+        self,
+        tick: int | None = None,
+        on_start: Callable[[StoredRound], None] = lambda _: None,
+        ignores_pause: bool = True,
     ) -> RoundSummary:
         """Start a round, unless one is running or `tick` has had one. `None` is a manual round.
 
         A running scheduled round admits no new upload, so a manual one is requested to follow it.
-        `on_start` is called only if this call has started the round.
+        `on_start` is called only if this call has started the round. Unless `ignores_pause`, a
+        pause that precedes the commit raises `ConflictError`.
         """
         while True:
             stored = await self.get_current()
@@ -123,11 +127,15 @@ class RoundRegistry:
             summary = RoundSummary(round_index, "running", is_scheduled=tick is not None)
             current = CurrentRound(summary, ticks)
             expected = {CURRENT_KEY: stored.revision if stored else ABSENT}
+            if not ignores_pause:
+                expected[_PAUSED_KEY] = ABSENT
             deletions = {_REQUESTED_KEY: None} if tick is None else {}
             writes = {**current.create_writes(summary), **deletions}
             if revision := await self._store.commit(expected, writes):
                 on_start(StoredRound(current, revision))
                 return summary
+            if not ignores_pause and await self.is_paused():
+                raise ConflictError(f"round {round_index} was not started: rounds are paused")
 
     async def update_summary(self, stored: StoredRound, summary: RoundSummary) -> bool:
         writes = stored.current.create_writes(summary)

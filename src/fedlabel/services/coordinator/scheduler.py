@@ -1,8 +1,10 @@
 """Starts one round in each period of `round_seconds`, counted from the Unix epoch."""
 
+import contextlib
 from collections.abc import Callable
 
 from fedlabel.core.federation import Federation
+from fedlabel.errors import ConflictError
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary, StoredRound
 from fedlabel.storage.node.clock import Clock
 
@@ -38,7 +40,9 @@ class Scheduler:
         if self.is_paused or self._get_federation().timing.manual_rounds:
             return
         if self._get_tick() != self._start_up_tick or await self._rounds.get_current():
-            await self.start_round(is_scheduled=True)
+            with contextlib.suppress(ConflictError):  # The pause followed the read of `is_paused`.
+                tick = self._get_tick()
+                await self._rounds.start_round(tick, self._wake_driver, ignores_pause=False)
 
     def _get_tick(self) -> int:
         return int(self.clock() // self._get_federation().timing.round_seconds)
