@@ -112,7 +112,17 @@ async def test_backup_of_another_federation_is_refused(is_store_lost):
             await restore.select_newer_copy(Manifest("0123", ()), {})
 
 
-async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup():
+RESUMING_FILE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="WRONG-68: no file records the suspension"
+)
+
+
+@pytest.mark.parametrize(
+    "has_resuming_file", [False, pytest.param(True, marks=RESUMING_FILE_XFAIL)]
+)
+async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup(
+    has_resuming_file,
+):
     alliance, observer, site, (label, *_) = await start_alliance(
         members=tuple(map(create_member, "abcd"))
     )
@@ -121,6 +131,8 @@ async def test_suspended_site_refuses_corrections_after_restoring_an_earlier_bac
     for _ in range(3):
         await alliance.finish_queues(["b", "c", "d"])
         await run_round(alliance)
+    if has_resuming_file:
+        alliance.federation = replace(alliance.federation, suspended_sites=())
     await restore_backup(site, backup, replica=observer.replicas["a"])
     await alliance.driver.check_site("a")
     correction = Correction(label.assignment_id, 1 - label.label, "operator", 0)

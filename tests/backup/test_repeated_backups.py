@@ -19,7 +19,12 @@ from fedlabel.operations.backup import create, restore, resume
 from fedlabel.operations.backup.accounts import read_account_table
 from fedlabel.operations.backup.archive import SNAPSHOT_FILE_NAME
 from fedlabel.operations.deployment.organization import create_masking_key
-from fedlabel.services.site.assignments import REGRESSION_KEY, Assignment, create_assignments
+from fedlabel.services.site.assignments import (
+    DEPARTURE_KEY,
+    REGRESSION_KEY,
+    Assignment,
+    create_assignments,
+)
 from fedlabel.services.site.erasure import Eraser
 from fedlabel.services.site.ledger_replication import LedgerReplicator
 from fedlabel.services.site.state import SiteState
@@ -241,6 +246,35 @@ async def test_empty_store_accepts_only_a_backup_with_a_known_key(
         assert site.list_segment_paths() == old_paths
     result = await restore.restore_site(config, backup, skips_key_check=not is_same_federation)
     assert result.frame_count == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="LOSS-37: the backup has no masking keys"
+)
+async def test_backup_of_another_federation_without_keys_is_refused(site, tmp_path):
+    """Without a federation file and a round, a backup has no keys, like one of release 0.3.0."""
+    await site.upload_frames(0)
+    old_config = replace(site.config, federation_file=tmp_path / "absent.toml")
+    await create.create_backup(old_config, backup := tmp_path / "backup")
+    config = replace_masking_keys(site.config, tmp_path, keeps_old_key=False)
+    site.store = SnapshotStore()
+    with pytest.raises(InvalidInputError, match="another federation"):
+        await restore.restore_site(config, backup)
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+async def test_restore_marks_only_a_suspended_site_as_departed(site, tmp_path, is_suspended):
+    await create.create_backup(site.config, backup := tmp_path / "backup")
+    federation = read_federation(site.config.federation_file)
+    other, *_ = create_test_cluster(tmp_path).federation.members
+    members = (*federation.members, replace(other, name="other"))
+    config = replace(site.config, federation_file=tmp_path / "new.toml")
+    names = (config.site if is_suspended else "other",)
+    federation = replace(federation, members=members, suspended_sites=names)
+    write_federation(config.federation_file, federation)
+    site.store = SnapshotStore()
+    await restore.restore_site(config, backup)
+    assert bool(await site.store.get(DEPARTURE_KEY)) == is_suspended
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])

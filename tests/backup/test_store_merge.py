@@ -10,6 +10,7 @@ from fedlabel.core import codec
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.operations.backup import bulk_writes
+from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.protocol.models import Approval, ModelRegistry
 from fedlabel.services.site.assignments import list_recent_labels
@@ -61,10 +62,10 @@ async def test_restore_that_is_killed_at_any_write_and_repeated_gives_the_same_s
     assert [index for index, content in enumerate(contents) if content != expected] == []
 
 
-async def write_test_file(store, row_count):
+async def write_test_file(store, row_count, **options):
     features = np.ones((row_count, 4), np.float32)
     units, labels = np.arange(row_count, dtype=np.uint64), np.zeros(row_count, np.int64)
-    await write_held_out(store, HeldOutSet(units, features, labels))
+    await write_held_out(store, HeldOutSet(units, features, labels), **options)
 
 
 async def test_newer_backup_over_an_older_one_restores_answers_models_and_approval():
@@ -95,6 +96,26 @@ async def test_newer_backup_over_an_older_one_restores_answers_models_and_approv
         assert len(await list_recent_labels(site.store, 1000)) == label_count
         assert (await site.queue.get_counts()).assignment_count == assignment_count
     await observer.check_spend(site)
+
+
+NO_VECTOR_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LOSS-10: nothing orders the inherited records"
+)
+
+
+@pytest.mark.parametrize("has_version_vector", [True, pytest.param(False, marks=NO_VECTOR_XFAIL)])
+async def test_older_backup_over_a_restored_store_keeps_the_newer_test_file(has_version_vector):
+    """Release 0.3.0 stored neither a test file's write time nor a restore's version vector."""
+    (_, observer, site, _), backups = await start_alliance(), []
+    for row_count in 1, 2:
+        await write_test_file(site.store, row_count, written_at=0.0)
+        backups.append(await create_backup(site))
+    await restore_backup(site, backups[1])
+    await observer.run_rounds(1)
+    if not has_version_vector:
+        await site.store.commit({}, {VERSION_VECTOR_KEY: None})
+    await restore_backup(site, backups[0], is_store_lost=False)
+    assert len((await read_held_out(site.store)).units) == 2
 
 
 async def test_changes_after_a_wrong_restore_supersede_the_second_backup():

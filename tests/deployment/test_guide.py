@@ -172,6 +172,19 @@ class Trial:
 
         wait_until(are_workers_reachable, ROUND_TIMEOUT_SECONDS)
 
+    def wait_for_coordinator(self):
+        """On a loaded host, a node's start can outlast the 30 s for which a command retries."""
+        options = self._get_options("alliance")
+        command = [*options["program"], "rounds", "list", "--directory", "alliance"]
+
+        def is_coordinator_serving():
+            assert self._servers["alliance", 0].poll() is None, "the coordinator's `serve` exited"
+            result = subprocess.run(command, cwd=options["cwd"], capture_output=True, text=True)
+            assert result.returncode == 0 or "no replica completed" in result.stderr, result.stderr
+            return result.returncode == 0
+
+        wait_until(is_coordinator_serving, ROUND_TIMEOUT_SECONDS)
+
     def wait_for_scheduled_round(self):
         """Return once every member has stored the commit of a round on the empty pools."""
 
@@ -226,6 +239,7 @@ def set_up_federation(trial):
     assert (timing["round_seconds"], timing["manual_rounds"]) == (2, False)
     for name in ["alliance", *FOUNDERS]:
         trial.start_servers(name)
+    trial.wait_for_coordinator()
     trial.wait_for_scheduled_round()
     # A scheduled round would publish the next version only after the experts' working day.
     path.write_text(path.read_text().replace("manual_rounds = false", "manual_rounds = true"))

@@ -20,6 +20,7 @@ from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
 from fedlabel.services.worker.frame_registry import add_index_part
 from fedlabel.services.worker.manifest import ManifestStore
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool import upload
 from fedlabel.storage.pool.frame_index import build_index
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
@@ -458,3 +459,36 @@ def test_group_erased_by_an_earlier_release_does_not_return(running_cluster, cli
     path, features = tmp_path / "rows.csv", create_features(7320, 1)
     write_table(path, features, frame_id=["legacy-0"], label=["normal"])
     assert client.import_labels(path)["imported_count"] == 0
+
+
+NO_TOMBSTONES_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="LEAK-29: an earlier upload stored no tombstones"
+)
+
+
+@pytest.mark.parametrize("has_tombstones", [True, pytest.param(False, marks=NO_TOMBSTONES_XFAIL)])
+def test_earlier_upload_to_an_erased_group_stays_out_of_a_test_file(
+    running_cluster, client, tmp_path, monkeypatch, has_tombstones
+):
+    path, features = tmp_path / "rows.csv", create_features(7450 + has_tombstones, 3)
+    group_id, *frame_ids = (f"earlier-{has_tombstones}-{index}" for index in range(4))
+
+    async def upload_second_frame():
+        config = get_server_config(running_cluster)
+        values = features[1:2].astype(np.float32)
+        batch = FrameBatch(pa.array(frame_ids[1:2]), values, group_ids=pa.array([group_id]))
+        async with (
+            open_store(config) as store,
+            open_worker_pool(config, store, FEATURE_COUNT) as pool,
+        ):
+            await pool.ingest([batch])
+
+    client.upload_frames(
+        write_table(path, features[:1], frame_id=frame_ids[:1], group_id=[group_id])
+    )
+    client.start_erasure(group_id=group_id)
+    if not has_tombstones:
+        monkeypatch.setattr(upload, "hash_tombstones", lambda fingerprints: fingerprints[:0])
+    asyncio.run(upload_second_frame())
+    write_table(path, features[1:], frame_id=frame_ids[1:], label=["normal"] * 2)
+    assert client.set_test_file(path)["test_row_count"] == 1

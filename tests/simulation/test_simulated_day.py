@@ -64,3 +64,15 @@ def test_default_strategy_beats_random(directory, default_run):
     assert default_run.version_rounds[2] < 48
     assert default_first_day_quality > 1.5 * random_first_day_quality
     assert default_quality > random_quality + 0.3
+
+
+def test_default_strategy_beats_random_after_one_day_with_experts_on_call(tmp_path):
+    settings = SyntheticSettings(60_000, 30_000, feature_count=32, mean_clip_length=2)
+    generate_scenario(tmp_path, settings, AllianceSettings(round_count=48, profile="on-call"))
+    results = [run_day(tmp_path, name, strategy=name) for name in ("default", "random")]
+    test_set = load_test_set(tmp_path, results[0].scenario)
+    default_quality, random_quality = (
+        evaluate_version(result, result.version_count, test_set).macro_average_precision
+        for result in results
+    )
+    assert default_quality > random_quality + 0.1

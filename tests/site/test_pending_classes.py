@@ -24,7 +24,12 @@ from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_held_out
 from fedlabel.services.site.labeling import LabelingQueue
-from fedlabel.services.site.pending_classes import guard_label, register_class, reorder_classes
+from fedlabel.services.site.pending_classes import (
+    PENDING_CLASSES_KEY,
+    guard_label,
+    register_class,
+    reorder_classes,
+)
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.fencing import FencedStore, WriteRequest, fence_request
 from fedlabel.storage.node.federation_file import read_federation, write_federation
@@ -196,7 +201,17 @@ async def test_restore_of_a_backup_from_before_a_reordering_keeps_the_class_of_i
         await correct_through_api(site, previous, item.assignment_id, "crack")
 
 
-async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_labels():
+UNNAMED_CLASSES_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-49: a backup of 0.3.0 names no pending class"
+)
+
+
+@pytest.mark.parametrize(
+    "has_class_names", [True, pytest.param(False, marks=UNNAMED_CLASSES_XFAIL)]
+)
+async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_labels(
+    has_class_names,
+):
     alliance = create_alliance()
     site, base = alliance.sites["a"], alliance.federation
     await alliance.run_next_round()
@@ -205,6 +220,7 @@ async def test_second_restore_from_before_a_reordering_keeps_the_class_of_its_la
     previous, merged = append_classes(base, "crack"), append_classes(base, "leak", "crack")
     await correct_through_api(site, previous, item.assignment_id, "crack")
     backup, expected = await create_backup(site), await list_class_names(site.store, previous)
+    backup = [record for record in backup if has_class_names or record.key != PENDING_CLASSES_KEY]
     await reorder_classes(site.store, site.participant.log.state.public, previous, merged)
     alliance.federation = merged
     await alliance.run_next_round()

@@ -373,6 +373,28 @@ async def test_a_value_without_a_checksum_is_read_and_repaired(members):
         assert (await retry_call(EtcdStore(gateway).get, "label")).value == b"class 1"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-13: the value has no checksum")
+async def test_a_flipped_bit_in_a_value_without_a_checksum_is_never_returned(members):
+    await members.call_member(1, "/v3/kv/put", {"key": b"label", "value": b"class 1"})
+    await members.assert_replicated("label")
+    for index in range(3):  # This commits the database, so no restart replays the write.
+        await members.call_member(index, "/v3/maintenance/defragment", {})
+    members.kill(0, 1, 2)
+    for index in range(3):  # With equal members, no replacement races with the read.
+        flip_stored_bit(members, index, b"class 1")
+    members.start(0, 1, 2)
+
+    async def read_verified_value():
+        try:
+            return (await members.store.get("label")).value
+        except UnavailableError as error:
+            if "corrupt value" not in str(error):
+                raise
+            return None
+
+    assert await retry_call(read_verified_value) in (b"class 1", None)
+
+
 async def test_the_quota_alarm_of_a_replaced_member_is_cleared(members):
     alarm = {"action": "ACTIVATE", "memberID": "12345", "alarm": "NOSPACE"}
     await members.call_member(0, "/v3/maintenance/alarm", alarm)

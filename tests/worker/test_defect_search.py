@@ -4,18 +4,21 @@ import asyncio
 import threading
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
+import pytest
 
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
+from fedlabel.services.site.api import defects
 from fedlabel.services.worker import messages
 from fedlabel.services.worker.client import defect_search
 from fedlabel.services.worker.server import queries
 from fedlabel.storage.pool.interface import PoolView
 from fedlabel.storage.pool.memory import MemoryPool
-from tests.support.cluster import FEATURE_COUNT
+from tests.support.cluster import CLASSES, FEATURE_COUNT
 from tests.support.worker_site import create_batch, create_scan_request
 
 
@@ -40,6 +43,34 @@ async def test_search_finds_the_groups_that_the_shortlist_omits(site, monkeypatc
         )
         assert ([frame.frame_id for frame in frames] == expected) == is_exact
         assert (len(frames), flags) == (20, [1, is_exact])
+
+
+@pytest.mark.parametrize("timeout_phase", [None, "shortlist", "full_scan"])
+async def test_suspect_count_is_a_lower_bound_after_a_timeout(site, monkeypatch, timeout_phase):
+    pool, classifier = site.pools[0], create_quadratic_classifier()
+    read_shards = pool._reader.read_shards
+
+    async def skip_full_scan(manifest, read):
+        return [] if read.is_long_running else await read_shards(manifest, read)
+
+    await site.upload_batch(create_batch(0, 50_000, 20_000))
+    learner = mock.Mock()
+    learner.create_scorer.return_value.encoder = create_encoder(classifier.embedding)
+    services = mock.AsyncMock(pool=pool, store=site.store, model_lock=asyncio.Lock())
+    services.participant.log.refresh.return_value = mock.Mock()
+    services.models.get_classifier.return_value = classifier
+    services.list_model_classes.return_value = CLASSES
+    monkeypatch.setattr(defects, "get_version_threshold", mock.AsyncMock(return_value=0.5))
+    monkeypatch.setattr(defects, "get_learner", lambda _: learner)
+    monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 2000)
+    if timeout_phase == "shortlist":
+        monkeypatch.setattr(defects, "_SEARCH_TIMEOUT_SECONDS", 0)
+    elif timeout_phase == "full_scan":
+        monkeypatch.setattr(pool._reader, "read_shards", skip_full_scan)
+    result = await defects.DefectApi(services).list_defects(version=1)
+    # A partial coverage, or as many suspects as were searched for, would also set the flag.
+    assert result.coverage == 1 and 0 < result.suspect_count < defects._MIN_SEARCHED_COUNT
+    assert result.has_more_suspects == (timeout_phase is not None)
 
 
 async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch):
