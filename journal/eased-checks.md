@@ -19,6 +19,11 @@ A second developer found that less strict in two places. The 60 s for a round un
 so a later commit is again a violation, after which the run continues. The round of 104 s above is thus a case of
 [STALL-17](stall-17-remaining-stalls.md). And with the factor 8, the example in CI had lost its fixed limits.
 
+**CI still has no run with the factor 8 or the budget of 600.** The shortest run with both, `faults run --faults 1` with
+one `--kind`, took 4.4 and 7.6 minutes on a shared machine of 32 cores (`kill-everything`), and 14.5 minutes on 8 overloaded
+cores (`kill-store`), where the holds reached the factor 4. CI had 3 minutes to spare. None of the three found a violation,
+and their fullest days had 508 to 524 assignments. Giving the existing runs the factor 8 would make their limits variable.
+
 ## P5
 
 Only 3 partitions in 357 faults had met a queued frame. The runner paused the site's experts and waited 30 s for
@@ -47,7 +52,7 @@ Each of the first four rows has a test in `tests/faults/test_checker.py` that fa
 | `test_picks.py` required only the last four batches to be full. | The learner shrinks early batches on purpose, to raise the class limit. A new test requires all eight to be full where that gains nothing, and sizes may never fall. |
 | The calendar test fell from 90% to 85% of the budget. | The product changed: the forecast is 85.2% with the [margin of daily batches](attendance.md), and 90.1% without it. A new test keeps 90% for the latter. |
 | The attribution classifier and its test were deleted. | Kept. It needed only a lower bound below 50% in 24 trials. The paired replay bounds the divergence of the opened sums by 0.0001 for any classifier, and has a positive control. `test_coordinator_view.py` covers the masks and the sizes of replies. |
-| Quality was compared after two days instead of one. | The first day is checked again, but less strictly: 1.5 times the precision of random picks, instead of 0.1 more. Over six seeds, the gain was 0.02 to 0.17 and the ratio at least 1.8, so the former margin held for only four. |
+| Quality was compared after two days instead of one. | The first day is checked again, but less strictly: 1.5 times the precision of random picks, instead of 0.1 more. Over six seeds, the gain was 0.02 to 0.17 and the ratio at least 1.8, so the former margin held for only four. That scenario trains only once on the first day. A new test requires the former 0.1 with experts on call, who get 7 versions on that day: over six seeds, the gain was 0.33 to 0.41. |
 | `test_outbound.py` allowed holds of 2.5 to 21 s. | Each request has 1.5 s again, plus only its own part of the holds of LEAK-5. |
 | `test_checker.py` needed 12 generations to exceed a budget. | Two again, each of which spends 51%. |
 | A migrated spend may fall by 1e-12. | Kept. That is a rounding error of the conversion to epsilon. |
@@ -64,3 +69,11 @@ All are from the review of the restore for release 0.3.0. Each test failed with 
 | A restore deletes an earlier restore's fallback accounts. | Its second case |
 | `client.json` is written after the store. | `test_false_claim_of_intact_workers_revives_no_token` |
 | Fingerprints are counted for segments of release 0.2.0 too, and without expired groups. | `test_fingerprint_count_holds_after_expiry_and_for_old_entries` |
+
+## Later repairs
+
+No test checked `has_more_suspects` after the defect search's timeout. `test_suspect_count_is_a_lower_bound_after_a_timeout`
+fails if the endpoint ignores an inexact search, or if a full scan without answers counts as exact.
+
+`test_deployment_guide` failed once under heavy load. Its first command ran directly after `serve`, and a command retries a
+refused connection for only 30 s. The test now waits for the coordinator's first reply, and fails at once on any other error.

@@ -15,3 +15,4 @@ that merges its copy, and until then the other one answers every token with 503.
 to have started once. Scheduled rounds do not. If a host never returns, rebuild without the option.
 
 **Tests.** The first two in `tests/backup/test_coordinator_accounts.py` failed without the fixes.
+A review found that they passed without the rebuild's own merge. `test_rebuild_merges_every_copy_on_its_host` fails without it.

@@ -12,3 +12,7 @@ replica cannot tell which of two `key_id` values is the newer one.
 **Cost.** None.
 
 **Test.** `test_revocation_reaches_the_other_coordinator_through_a_store_without_accounts` failed without the fix.
+
+**Open.** `test_revocation_reaches_the_other_coordinator_after_a_rollback_across_a_rotation` is an expected failure.
+Overwriting a table with another `key_id` was not tried: a replica whose host has yet to receive the rotation would then
+overwrite the new table.

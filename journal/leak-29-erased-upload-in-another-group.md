@@ -10,3 +10,4 @@
   Setting a test file sends up to two, and gets 503 while a shard is unreachable.
 - **Limit.** Uploads before this fix have no tombstones, and nothing records which ones they were.
 - **Test.** `test_files_drop_a_frame_that_was_uploaded_to_an_erased_group`
+- **Open.** The limit is the expected failure of `test_earlier_upload_to_an_erased_group_stays_out_of_a_test_file`.

@@ -15,3 +15,6 @@ restored has no version vector, so any backup counts as newer than the keys that
 **Test.** `tests/backup/test_store_merge.py::test_newer_backup_over_an_older_one_restores_answers_models_and_approval`
 
 `tests/backup/test_lost_answers.py` shows the answer without a class.
+
+**Open.** The limit is the expected failure of `test_older_backup_over_a_restored_store_keeps_the_newer_test_file`. Such a
+store does not record which backup it came from, so the opposite rule would drop the records of a newer backup.

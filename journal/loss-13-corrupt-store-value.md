@@ -12,3 +12,5 @@
   a flipped bit in a key that is read by name, only the comparison helps, so a wrong answer remains possible
   until the next one.
 - **Tests.** `tests/store/test_recovery.py`: both tests failed without the fix.
+- **Open.** Nothing in a value without a checksum shows the flip.
+  `test_a_flipped_bit_in_a_value_without_a_checksum_is_never_returned` is an expected failure.

@@ -20,3 +20,6 @@ failed without the fixes.
 
 **Regression.** An independent tester found that `backup` now failed beside an invalid federation file. It then records
 no keys (`test_backup_needs_no_valid_federation_file`).
+
+**Open.** A backup without keys equals this site's own backup from that time in all that can be checked, and old backups must
+restore. `test_backup_of_another_federation_without_keys_is_refused` is an expected failure.

@@ -15,3 +15,4 @@
   `test_second_restore_from_before_a_reordering_keeps_the_class_of_its_labels`,
   `test_interrupted_merge_of_two_class_orders_keeps_every_class` and
   `test_restored_site_converts_its_test_file_when_it_rejoins`.
+- **Open.** The limit is the expected failure of the first test.

@@ -14,3 +14,10 @@ file that resumes it accepts corrections after a restore, and they train once th
 **Tests.** In `tests/backup/test_early_restores.py`,
 `test_suspended_site_refuses_corrections_after_restoring_an_earlier_backup` failed without the fix. The next test
 covers the leaving site.
+
+A review found that both passed without the call in `restore_site`, because in-process sites use `restore_store`.
+`test_restore_marks_only_a_suspended_site_as_departed` fails without it.
+
+**Open.** With the resuming file installed, neither the backup nor that file records the suspension. Refusing labels at
+every restored site until its rejoin would stop labeling in a partition, and was not tried. That case of the first test is
+an expected failure.
