@@ -20,9 +20,11 @@ so a later commit is again a violation, after which the run continues. The round
 [STALL-17](stall-17-remaining-stalls.md). And with the factor 8, the example in CI had lost its fixed limits.
 
 **CI still has no run with the factor 8 or the budget of 600.** The shortest run with both, `faults run --faults 1` with
-one `--kind`, took 4.4 and 7.6 minutes on a shared machine of 32 cores (`kill-everything`), and 14.5 minutes on 8 overloaded
-cores (`kill-store`), where the holds reached the factor 4. CI had 3 minutes to spare. None of the three found a violation,
-and their fullest days had 508 to 524 assignments. Giving the existing runs the factor 8 would make their limits variable.
+one `--kind`, took 4.4 to 7.6 minutes on a shared machine of 32 cores (`kill-everything`), and 14.5 minutes on 8 overloaded
+cores (`kill-store`), where the holds reached the factor 4. CI had 3 minutes to spare. None of these four runs found a violation,
+and their fullest days had 508 to 528 assignments. Giving the existing runs the factor 8 would make their limits variable.
+With the budget of 600 and the factor 0, one such run passed in 2.3 minutes on the 32 cores, nearly idle. It was not added,
+because its fixed limits were not tried on 8 loaded cores.
 
 ## P5
 
@@ -77,3 +79,5 @@ fails if the endpoint ignores an inexact search, or if a full scan without answe
 
 `test_deployment_guide` failed once under heavy load. Its first command ran directly after `serve`, and a command retries a
 refused connection for only 30 s. The test now waits for the coordinator's first reply, and fails at once on any other error.
+In a later run, the import guard refused the test's 20 true labels as swapped classes. The test's simulated experts label every
+frame "normal", so its model's ranking of defects is noise. That import now has `--confirm`. The guard was not changed.

@@ -262,7 +262,8 @@ def change_members(trial):
     trial.run_guide_command("alliance", "rounds pause")
     labels_file = trial.get_home("south") / "labels.parquet"
     pyarrow.parquet.write_table(create_labeled_table(20, seed=9), labels_file)
-    trial.run_command("south", "labels", "import", labels_file, "--directory", "south")
+    # The simulated experts label every frame "normal", so the model can contradict true labels.
+    trial.run_command("south", "labels", "import", labels_file, "--directory", "south", "--confirm")
     trial.run_guide_command("alliance", "federation remove-site")
     assert trial.install_federation(HOSTS) == ["site south leaves"]
     trial.run_guide_command("alliance", "rounds resume")
