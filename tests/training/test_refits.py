@@ -149,17 +149,57 @@ def test_refit_on_an_upload_with_a_stuck_feature_keeps_the_model_for_earlier_fra
     assert_refit_keeps_model(run, POOL_SIZE)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="WRONG-40: a refit contracts a feature that is stuck in a part of its units",
-)
 def test_refit_with_an_informative_feature_stuck_at_one_of_three_sites_keeps_its_class():
     run = create_trained_run()
     run.features[FIRST_POOL_SIZE::3, 0] = 248
     for _ in range(28):
         run.run_round(10, POOL_SIZE)
         assert_rows_are_classified(run)
+
+
+@pytest.mark.parametrize("stuck_share", [0.33, 1])
+def test_merged_refit_with_a_stuck_informative_feature_keeps_its_class(stuck_share):
+    run = create_run(10_000, 32)
+    is_stuck = np.random.default_rng(5).random(9000) < stuck_share
+    run.features[1000 + np.flatnonzero(is_stuck), 0] = 0
+    run.save_labels(IMPORTED_ROWS)
+    run.run_rounds(4, pool_size=1000)
+    run.run_rounds(28, 10, pool_size=10_000)
+    fit = read_section(run.state, EncoderFit)
+    assert fit.is_merged and not fit.is_pending
+    probabilities = predict_probabilities(run.get_classifier(), run.features[:1000])
+    assert compute_class_average_precision(run.labels[:1000], probabilities)[1] > 0.9
+
+
+def test_periodic_refits_with_a_stuck_feature_keep_its_class_and_follow_the_drift_of_another():
+    run = create_run(27_000, 8)
+    run.federation = replace(run.federation, privacy=PrivacySettings(unit_lifetime_days=3.6))
+    run.features[9000::3, 0] = -9999
+    run.features[18_000:, -1] = 298 + 4 * (run.features[18_000:, -1] - 298)
+    run.run_rounds(6, 200, pool_size=9000)
+    projection_norms = []
+    for pool_size in (9000, 18_000):
+        run.run_rounds(5, 10, pool_size=pool_size, days=0.8)
+        run.run_rounds(30, 10, pool_size=pool_size + 9000)
+        assert_rows_are_classified(run)
+        projection_norms.append(np.linalg.norm(run.get_classifier().embedding.projection[-1]))
+    assert projection_norms[1] < projection_norms[0] / 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="WRONG-40: with few features, labels of frames stuck beyond a defect erase its class",
+)
+def test_labels_of_frames_with_a_feature_stuck_beyond_a_defect_keep_its_class():
+    run = create_run(POOL_SIZE, 4, seed=11)
+    is_stuck = np.random.default_rng(20).random(POOL_SIZE - FIRST_POOL_SIZE) < 0.6
+    run.features[FIRST_POOL_SIZE + np.flatnonzero(is_stuck), 0] = 348
+    run.run_rounds(6, 200, pool_size=FIRST_POOL_SIZE)
+    for pick_count in [10] * 30 + [100] * 6:
+        run.run_round(pick_count, POOL_SIZE)
+        probabilities = predict_probabilities(run.get_classifier(), run.features[:FIRST_POOL_SIZE])
+        assert compute_class_average_precision(run.labels[:FIRST_POOL_SIZE], probabilities)[1] > 0.7
 
 
 SHARED_CENTER_FAILURE = pytest.mark.xfail(

@@ -158,12 +158,19 @@ def retain_components(fit: EncoderFit, previous: Embedding, components: Componen
 
 def merge_previous_fit(fit: EncoderFit, previous: Embedding, components: Components) -> EncoderFit:
     """Extend the final draft of a later fit to the population of `previous`, if that differs."""
-    if not merging.is_merge_needed(previous, fit.draft, fit.is_previous_precise):
-        return replace(fit, is_merged=False)
-    draft = merging.merge_embeddings(previous, fit.draft)
+    is_merged = merging.is_merge_needed(previous, fit.draft, fit.is_previous_precise)
+    draft = merging.merge_embeddings(previous, fit.draft) if is_merged else fit.draft
     weights = components.weights[:, components.is_confirmed]
-    if fit.is_previous_precise and merging.is_direction_lost(previous, draft, weights):
+    if (
+        is_merged
+        and fit.is_previous_precise
+        and merging.is_direction_lost(previous, draft, weights)
+    ):
         draft = previous
+    else:
+        draft = merging.exclude_second_mode(previous, draft, weights, is_merged)
+    if draft is fit.draft:
+        return replace(fit, is_merged=False)
     # The fitted cells cover only the new units, so all earlier frames would be novel.
     codebook = create_codebook(draft.direction_count)
     return replace(fit, draft=draft, codebook=codebook, is_merged=True)

@@ -15,6 +15,7 @@ from fedlabel.learning.model.embedding import (
     normalize_rows,
     whiten_compressed,
 )
+from fedlabel.learning.training.whitening import MIN_VARIANCE, compose_embedding
 
 MIN_CENTER_DISTANCE = 0.5
 """In whitened coordinates, where a typical frame has a norm of 1."""
@@ -36,6 +37,13 @@ MAX_BALANCED_RATIO = 1e7
 """Of two spreads. `invert_compression` would clip the wider population beyond it."""
 MAX_LINEAR_STD = 0.75
 """Of a compressed feature. Only a mixture with a population on a logarithmic branch exceeds it."""
+MIN_MODE_SHIFT_STDS = 0.5
+"""A second mode moves the mean along the axis that it widens. A larger spread alone does not."""
+MIN_MODE_COSINES = (0.5, 0.75)
+"""Of a component with the axes of a second mode, for an unmerged and for a merged fit. Without
+those axes it keeps 87% or 66% of its separation. A merge may cost more, as it serves both modes."""
+MIN_FEATURE_COSINE = 0.95
+"""An axis with this cosine to a row of the projection is that of one feature."""
 
 
 def invert_whitening(embedding: Embedding, whitened: np.ndarray) -> np.ndarray:
@@ -82,10 +90,14 @@ def _compute_center_distance(reference: Embedding, other: Embedding) -> float:
     return float(np.linalg.norm(_whiten_frames(reference, compute_center_frame(other))))
 
 
+def _is_fitted(embedding: Embedding) -> bool:
+    """All centers are zero in the placeholder, and in earlier releases' fits of an empty pool."""
+    return bool(embedding.centers.any())
+
+
 def is_merge_needed(old: Embedding, new: Embedding, is_old_precise: bool) -> bool:
     """Return whether `old` located its population, and `new` has another center or spread."""
-    # Earlier releases installed fits of an empty pool, whose centers are all zero.
-    if not old.centers.any():
+    if not _is_fitted(old):
         return False
     ratios = _compute_scale_ratios(old, new)
     has_offset = _compute_center_distance(new, old) > MIN_CENTER_DISTANCE
@@ -133,6 +145,35 @@ def is_direction_lost(old: Embedding, merged: Embedding, weights: np.ndarray) ->
     ends, starts = (_whiten_frames(merged, _create_frames(old, rows)) for rows in (steps, -steps))
     lengths = np.linalg.norm(ends - starts, axis=1)
     return bool(np.any(MIN_SPREAD_RATIO * lengths < 2 * np.linalg.norm(steps, axis=1)))
+
+
+def exclude_second_mode(
+    old: Embedding, new: Embedding, weights: np.ndarray, is_merged: bool
+) -> Embedding:
+    """Return an embedding that whitens like `new`, but like `old` along the axes of a second mode.
+
+    A feature that is stuck in a part of the units forms such a mode, and `new` contracts its axis.
+    Return `new` itself unless a column of `weights`, which is in `old`, depends on those axes.
+    """
+    size = old.direction_count
+    rows = math.sqrt(size) * _whiten_frames(old, _draw_frames(new, np.random.RandomState(0)))
+    second_moments, axes = np.linalg.eigh(rows.T @ rows / len(rows))
+    (means,) = _whiten_frames(old, compute_center_frame(new)) @ axes
+    is_shifted = math.sqrt(size) * np.abs(means) > MIN_MODE_SHIFT_STDS
+    is_excluded = is_shifted & (second_moments > MIN_SPREAD_RATIO**2)
+    directions = normalize_rows(weights[:size].T.astype(np.float64))
+    cosines = np.linalg.norm(directions @ axes[:, is_excluded], axis=1)
+    if not _is_fitted(old) or not np.any(cosines > MIN_MODE_COSINES[is_merged]):
+        return new
+    # A merge serves an offset of several features, such as a change of units, better than `old`.
+    feature_cosines = np.abs(normalize_rows(old.projection) @ axes[:, -1])
+    if is_merged and feature_cosines.max() < MIN_FEATURE_COSINE:
+        return new
+    # Synthetic frames have no variance outside the subspace of `new`, unlike real ones.
+    min_variance = 1 if size < old.feature_count else MIN_VARIANCE
+    variances = np.where(is_excluded, 1, np.maximum(np.var(rows @ axes, axis=0), min_variance))
+    transform = (axes / np.sqrt(variances)) @ axes.T
+    return compose_embedding(old, axes @ (means * ~is_excluded), transform)
 
 
 def _find_nonlinear_features(embedding: Embedding) -> np.ndarray:

@@ -39,7 +39,7 @@ def compute_diagonal_rows(whitened: np.ndarray) -> np.ndarray:
     return append_weight_column(np.column_stack([clipped, (clipped**2 - 1) / 2]))
 
 
-def _compose_embedding(embedding: Embedding, means: np.ndarray, transform: np.ndarray) -> Embedding:
+def compose_embedding(embedding: Embedding, means: np.ndarray, transform: np.ndarray) -> Embedding:
     return msgspec.structs.replace(
         embedding,
         projection=(embedding.projection @ transform).astype(np.float32),
@@ -60,7 +60,7 @@ def standardize_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
         return embedding
     means, half_excess = estimate_means(total).reshape(2, -1)
     variances = np.maximum(2 * half_excess + 1 - means**2, max(MIN_VARIANCE, 4 / weight))
-    return _compose_embedding(embedding, means, np.diag(variances**-0.5))
+    return compose_embedding(embedding, means, np.diag(variances**-0.5))
 
 
 def whiten_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
@@ -87,7 +87,7 @@ def whiten_embedding(embedding: Embedding, total: np.ndarray) -> Embedding:
     deviations = eigenvalues - median
     signal = np.sign(deviations) * np.sqrt(np.maximum(deviations**2 - noise_radius**2, 0))
     variances = np.maximum(median + signal, max(MIN_VARIANCE, min(noise_radius / 2, 1)))
-    return _compose_embedding(embedding, means, (eigenvectors * variances**-0.5) @ eigenvectors.T)
+    return compose_embedding(embedding, means, (eigenvectors * variances**-0.5) @ eigenvectors.T)
 
 
 def restore_variance(embedding: Embedding) -> Embedding:
@@ -96,7 +96,7 @@ def restore_variance(embedding: Embedding) -> Embedding:
     _, gains, directions = np.linalg.svd(projection, full_matrices=False)
     scales = gains ** (-2 * RESTORED_EXPONENT)
     transform = (directions.T * (scales / np.linalg.norm(scales))) @ directions
-    return _compose_embedding(embedding, np.zeros(len(scales)), transform)
+    return compose_embedding(embedding, np.zeros(len(scales)), transform)
 
 
 def compute_norm_rows(whitened: np.ndarray) -> np.ndarray:
@@ -111,4 +111,4 @@ def rescale_embedding(embedding: Embedding, total: np.ndarray, norm: float) -> E
         return embedding
     gain = norm * np.exp(-np.arctan2(*total) / _RADIANS_PER_LOG_NORM / 2)
     size = embedding.direction_count
-    return _compose_embedding(embedding, np.zeros(size), gain * np.eye(size))
+    return compose_embedding(embedding, np.zeros(size), gain * np.eye(size))
