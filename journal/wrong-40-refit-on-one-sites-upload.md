@@ -102,7 +102,7 @@ offset along a known defect, the previous embedding stays for as long as that of
 `test_periodic_refit_with_a_smaller_gain_at_the_largest_site_keeps_the_model_for_the_others` and
 `test_periodic_refits_on_uploads_with_a_dead_informative_feature_keep_its_class`.
 
-## Open: a feature that is stuck at one of several uploading sites
+## A feature that is stuck at one of several uploading sites
 
 The same tester let three sites upload for a refit, one of them with an informative feature 25 deviations low and constant.
 That class's AP on healthy frames fell from 1.00 to 0.04, and correct labels did not restore it.
@@ -115,6 +115,33 @@ instead of 0.05. The direction contracted 4.1-fold, against at most 1.1-fold in 
 But the rule also rejects drift that a refit should follow. When that feature's spread grew fourfold at all sites, the
 contraction was 2.8-fold and 3.3-fold (two seeds), and false alarms rose from 8-10% to 17-18%. Later fits would be
 compared with the same embedding and rejected too. The change was dropped. A limit between 3.3 and 4.1 would only suit
-these cases; a test for bimodality was not tried.
+these cases.
 
-**Test.** `test_refit_with_an_informative_feature_stuck_at_one_of_three_sites_keeps_its_class` is the expected failure.
+**Fix.** A second mode moves the mean along the axis that it widens, and a larger spread alone does not.
+`exclude_second_mode` finds the axes with a root mean square above 2.5 and a mean beyond 0.5 earlier deviations. If a
+confirmed component depends on them, they keep the previous center and gain, and all other axes follow the new fit.
+This is post-processing. It also applies to a merge whose offset is that of one feature, where `is_direction_lost` missed
+the loss with 128 features and after a fit on 1,000 units: AP is 0.99 there instead of 0.02.
+
+In process, 45 runs with different seeds had 8, 32 or 128 features, five stuck values, and shares of 10% to 60%.
+The class's AP on healthy frames fell below 0.5 in 24 without the fix, and in one with it; the others had 0.96 or more.
+Six runs with a fourfold spread had the same results as before. In the training, pick and learner migration tests, the rule
+changed only the refit with the stuck feature, and returned the 31 other drafts as they were. The quality suite was not run.
+
+**Failed attempt.** Applying it to every merge took AP from 0.96 or more to 0.46-0.66 in three of six changes of units with 3 or 4 features.
+
+**Cost.** Frames that are stuck far away stay outliers, so their other classes are often missed too: their recall was
+often 0 instead of 0.5. A fourfold spread together with a shift of two deviations gives 30-34% false alarms instead of
+24-26%. Such a fit keeps the previous compression and subspace, and has one cell. After a first fit on 1,000 units, false alarms
+on healthy frames reached 8%.
+
+**Tests.** All of these fail without the fix:
+`test_refit_with_an_informative_feature_stuck_at_one_of_three_sites_keeps_its_class`,
+`test_merged_refit_with_a_stuck_informative_feature_keeps_its_class` and
+`test_periodic_refits_with_a_stuck_feature_keep_its_class_and_follow_the_drift_of_another`.
+
+**Still open.** The run that failed had 8 features, with one stuck beyond the defects. With 4 features, such frames took
+AP to 0.06 without any refit, presumably through their normal labels.
+`test_labels_of_frames_with_a_feature_stuck_beyond_a_defect_keep_its_class` is the expected failure; no fix was tried.
+With 8 features, a merge after a change of units also took a class to 0.03 on the earlier frames in one of three seeds,
+with or without this fix. That case has no test.

@@ -16,3 +16,12 @@ is now 1.00 and 0.99.
 weight until the next fit. With 1,000 units around 298, two of eight seeds had a class below 0.5.
 
 **Test.** `test_first_fit_on_a_small_pool_gives_a_usable_model`, with an expected failure for the open part.
+
+**Features of 70 ± 2.** A tester saw the fix make three of seven seeds worse. In 60 pairs of runs with 350 to 1,000 units
+and 8 to 32 features, it lowered the worst class's AP by over 0.1 in three, and raised it as much in five. That is no
+systematic loss. With 400 units of 32 features, seven of ten seeds have a class below 0.5, with or without the fix.
+
+**A pool that grows 75-fold.** A tester saw recall fall from 0.98 to 0.33. In six of eight runs, sampled every fourth
+version, it stayed at 0.85 or more. The other two had that first fit on 400 units, with an AP below 0.05 and about 30% false
+alarms. Their recall fell to 0.01, and AP had not recovered after 32 rounds. Biases fall with the logarithm of the
+pool's size, which is the likely cause of the fall.

@@ -28,6 +28,9 @@ steps, or without the negatives' mean, halved the AP of `shuttle_rare`. With tha
 weight at every width, `heating` ended at 0.77 to 0.78 over three seeds. Both now apply only up to 24 features, and
 it ends at 0.79 to 0.82. Before all these changes, two seeds gave 0.81 and 0.88.
 
+**Cost.** Neither fix raises a label's privacy budget. A significant candidate follows later labels more slowly. With up to 24
+features, a new mode of a known class has a tenth of its odds until its direction is significant. Neither delay was measured.
+
 **Still open.** With about 12 units in a class, its signal is near the privacy noise. Over six seeds, the final AP
 rose from 0.65 to 0.73, but the mean largest fall also rose, from 0.14 to 0.18. `shuttle`, which has such classes,
 fell by 0.15. `fashion` and the fall after an upgrade from 0.2.0 were not measured again.
@@ -51,3 +54,6 @@ gets a second confirmed component or a confident candidate. These are means of f
 So neither correct labels nor much less noise removes the fall. The last two variants still fail the test's seed, with 0.10
 and 0.16. Together they stayed within 0.04, but the published model would then be an ensemble that follows new labels
 several versions late, and the decay applies to every pool. Neither was adopted.
+
+**Four features.** A tester saw AP alternate between 1.00 and 0.30. Twelve runs of 30 versions in process did not
+reproduce that. The largest fall between versions was from 0.86 to 0.51, once, with about eight units of a class in the pool.
