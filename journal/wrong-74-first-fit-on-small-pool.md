@@ -25,3 +25,7 @@ systematic loss. With 400 units of 32 features, seven of ten seeds have a class 
 version, it stayed at 0.85 or more. The other two had that first fit on 400 units, with an AP below 0.05 and about 30% false
 alarms. Their recall fell to 0.01, and AP had not recovered after 32 rounds. Biases fall with the logarithm of the
 pool's size, which is the likely cause of the fall.
+
+**Attempt at the open part.** Narrow a feature that was not located to its two fullest adjacent bins, if they hold 70% of
+the mass. Of 120 runs on uncentered features, 9 instead of 16 had a class below 0.5. But three runs fell from over 0.95 to
+below 0.5, and two of ten on 128 centered features from 0.99 to 0.57 and 0.74. It was not adopted.
