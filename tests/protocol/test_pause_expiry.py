@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.federation import SECONDS_PER_DAY
+from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import CountQuery
-from tests.support.protocol import create_alliance, list_assignments, upload_frames
+from tests.support.protocol import create_alliance, create_member, list_assignments, upload_frames
 
 
 async def run_round_after(alliance, day_count, upload_seed):
@@ -76,12 +77,7 @@ async def test_units_that_were_uploaded_during_a_pause_expire():
     assert {item.round_index for item in await list_assignments(alliance)} == {0}
 
 
-SECOND_DAY_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-67: only the day of the jump is covered"
-)
-
-
-@pytest.mark.parametrize("day_count", [1, pytest.param(2, marks=SECOND_DAY_XFAIL)])
+@pytest.mark.parametrize("day_count", [1, 2])
 async def test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool(day_count):
     alliance = create_alliance()
     await alliance.run_next_round()
@@ -95,3 +91,44 @@ async def test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool(day_
     summary = await alliance.run_next_round()
     assert alliance.sites["a"].participant.log.state.public.budget.carried_bound == 0
     assert summary.releases_picks
+
+
+async def test_noise_of_many_groups_reserves_nothing_from_an_excluded_pool():
+    alliance = create_alliance(frame_count=500)
+    classes = ("normal", *(f"defect_{index}" for index in range(7)))
+    alliance.federation = replace(alliance.federation, classes=classes)
+    await run_round_after(alliance, 0, upload_seed=7)
+    alliance.time += 45 * SECONDS_PER_DAY
+    summaries = [await alliance.run_next_round() for _ in range(4)]
+    assert not any(summary.releases_picks for summary in summaries)
+    assert all("45 days" in summary.note for summary in summaries)
+    for site in alliance.sites.values():
+        upload_frames(site, 40, seed=8)
+    summary = await alliance.run_next_round()
+    assert summary.releases_picks and summary.note is None
+
+
+async def test_corrected_day_gets_a_full_batch_after_scheduled_rounds_with_clocks_ahead():
+    team = {"shifts": (), "daily_label_capacity": 150}
+    members = tuple(create_member(name, **team) for name in "abc")
+    alliance = create_alliance(members, is_scheduled=True, daily_label_budget=500)
+    true_time = alliance.time + SECONDS_PER_DAY
+    await alliance.run_next_round()
+    first_day_count = sum(map(len, (await alliance.finish_queues()).values()))
+    for hour_count in 0, 6:
+        alliance.time = true_time + 42 * SECONDS_PER_DAY + hour_count * 3600
+        await alliance.run_next_round()
+    alliance.time = true_time
+    for _ in range(2):
+        await alliance.run_next_round()
+    assert len(await list_assignments(alliance)) - first_day_count > 0.8 * first_day_count > 0
+
+
+async def test_round_that_waited_beyond_the_lifetime_picks_no_expired_unit():
+    alliance = create_alliance(frame_count=0)
+    await run_round_after(alliance, 0, upload_seed=0)
+    alliance.cut_off("b", BarrierQuery)
+    blocked_round = await alliance.start_blocked_round()
+    alliance.time, alliance.intercept = alliance.time + 45 * SECONDS_PER_DAY, None
+    assert (await blocked_round).model_version == 2
+    assert {item.round_index for item in await list_assignments(alliance)} == {0}

@@ -90,6 +90,8 @@ class RoundContext(NamedTuple):
 
     Unlike the learner's state, it includes the charges of aborted steps.
     """
+    day: int = 0
+    """The UTC day by the sites' clocks, counted from the Unix epoch."""
 
 
 class PickPlan(NamedTuple):

@@ -1,5 +1,6 @@
 """Decides the next entry of the public log. Each site repeats the coordinator's decision."""
 
+import itertools
 from typing import Any
 
 import msgspec
@@ -29,7 +30,7 @@ from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState, apply_results
 from fedlabel.learning import batching, pacing
 from fedlabel.learning.interface import LearnerState, PickLimits, PickPlan, RoundContext
-from fedlabel.learning.selection.selector import is_pool_used_up
+from fedlabel.learning.selection.selector import is_pool_empty_since
 from fedlabel.learning.settings import get_learner
 
 _TOLERANCE = 1e-4
@@ -72,7 +73,7 @@ def create_context(state: PublicState) -> RoundContext:
     cohort_rho = (budget - cohorts.charges) * charge_to_rho(1)
     # A leaving site's last training round must not leave it a new queue.
     limits = PickLimits()
-    if not state.leaving_sites:
+    if not (state.leaving_sites or _is_round_stale(state) or _needs_batch_restart(state)):
         limits = batching.compute_pick_limits(
             get_batch_settings(state),
             _find_open_batch(state),
@@ -93,6 +94,24 @@ def create_context(state: PublicState) -> RoundContext:
         pick_limits=limits,
         can_defer_training=state.can_defer_training,
         cohort_rho_left=dict(zip(cohorts.round_indexes.tolist(), cohort_rho.tolist(), strict=True)),
+        day=state.budget.day,
+    )
+
+
+def _is_round_stale(state: PublicState) -> bool:
+    """The round's cohorts and deadline date from its opening, so they may have expired."""
+    return abs(state.time - state.get_round().time) > SECONDS_PER_DAY
+
+
+def _needs_batch_restart(state: PublicState) -> bool:
+    """Return whether an empty batch has lost working time while all clocks were ahead."""
+    batch, period = state.batch, state.get_federation().timing.round_seconds
+    return (
+        state.is_scheduled
+        and state.clock_jump_seconds < -SECONDS_PER_DAY
+        and batch.is_timed
+        and not (batch.is_closed or batch.releases)
+        and state.get_round().time - batch.opened_at > period / 2
     )
 
 
@@ -139,6 +158,8 @@ def _plan_step(state: PublicState) -> Step:
         return Step(QueryGroup(tuple(queries)) if len(queries) > 1 else queries[0])
     if state.batch.is_closed:
         next_deadline = _find_open_batch(state).deadline
+    elif _needs_batch_restart(state):
+        next_deadline = state.get_round().time
     else:
         next_deadline = batching.plan_earlier_test(
             get_batch_settings(state),
@@ -152,20 +173,25 @@ def _plan_step(state: PublicState) -> Step:
 def _plan_final_query(state: PublicState, context: RoundContext) -> FinalQuery:
     federation, limits = state.get_federation(), context.pick_limits
     plan = get_learner(federation).plan_picks(state.learner, context) if limits.max_count else None
-    if plan is None or _is_pool_emptied_by_clock_jump(state):
+    if plan is None or count_expiry_gap_days(state):
         return ConfirmationQuery()
     return _plan_reservation(state, plan)
 
 
-def _is_pool_emptied_by_clock_jump(state: PublicState) -> bool:
-    """A reservation would count only noise, which wrong clocks would charge to the true day."""
-    lifetime_days = max(1, state.get_federation().privacy.unit_lifetime_days)
-    budget = state.budget
+def count_expiry_gap_days(state: PublicState) -> int:
+    """Return the length of the gap between rounds that has left the pools empty, or 0.
+
+    A reservation would then count only noise, which wrong clocks would charge to the true day.
+    One lifetime after the gap, the excluded units are deleted, and the gap no longer matters.
+    """
+    lifetime_days, today = state.get_federation().privacy.unit_lifetime_days, state.budget.day
     # Day 0 is the initial value of `Budget.day`, not the day of a round.
-    previous_day = max((day for day, _ in budget.day_bounds if 0 < day < budget.day), default=None)
-    gap_days = budget.day - previous_day if previous_day else 0
-    has_jumped = max(gap_days, state.clock_jump_seconds / SECONDS_PER_DAY) > lifetime_days
-    return has_jumped and is_pool_used_up(state.learner)
+    days = [day for day, _ in reversed(state.budget.day_bounds) if 0 < day < today]
+    for day, previous_day in itertools.pairwise([today, *days]):
+        if day - previous_day >= max(2, lifetime_days) > today - day:
+            is_empty = is_pool_empty_since(state.learner, day, state.round_index)
+            return day - previous_day if is_empty else 0
+    return 0
 
 
 def _plan_after_final_query(previous: PublicState, entry: Entry) -> Step | Commit:

@@ -70,6 +70,8 @@ class Selection(msgspec.Struct, frozen=True):
     expected_unit_count: float = 0.0
     """The size of the pool before the histogram that chose the tails."""
     histogram_round_index: int = -1
+    detection_day: int = 0
+    """`RoundContext.day` at the last calibration that noise alone could not explain."""
 
 
 class Selector:
@@ -196,11 +198,12 @@ class Selector:
         groups = calibration.resize_groups(selection.groups, len(targets))
         is_repeated = selection.round_index == context.round_index
         earlier_counts = np.maximum(groups.uncounted_counts - is_repeated * groups.pick_counts, 0)
-        has_units = selection.has_units or calibration.has_units(groups, self._settings, total)
+        has_units = calibration.has_units(groups, self._settings, total)
         groups = calibration.apply_sum(groups, self._settings, total, targets)
         selection = replace(
             selection,
-            has_units=has_units,
+            has_units=selection.has_units or has_units,
+            detection_day=context.day if has_units else selection.detection_day,
             components=model.components,
             groups=replace(groups, uncounted_counts=earlier_counts + groups.pick_counts),
             class_limit=class_limit,
@@ -261,6 +264,17 @@ def is_pool_used_up(state: LearnerState) -> bool:
     groups = read_section(state, Selection).groups
     takes_all_units = groups.thresholds[:1].tolist() == [0]
     return takes_all_units and bool(groups.pick_counts.sum() < MIN_REMAINING_UNIT_COUNT)
+
+
+def is_pool_empty_since(state: LearnerState, day: int, round_index: int) -> bool:
+    """Return whether round `round_index` has calibrated, and no unit was detected from `day` on.
+
+    Another learner's `state` gives `False`.
+    """
+    if "Selection.groups.thresholds" not in state:
+        return False
+    selection = read_section(state, Selection)
+    return selection.round_index == round_index and selection.detection_day < day
 
 
 def has_counted_admission(state: LearnerState, admission_round_index: int) -> bool:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, NotFoundError
+from fedlabel.learning.planner import count_expiry_gap_days
 from fedlabel.learning.selection.selector import is_pool_used_up
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.storage.store.interface import ABSENT, Store, format_descending_key
@@ -40,7 +41,7 @@ class RoundSummary(msgspec.Struct, frozen=True):
     budget_day: int | None = None
     budget_upper_bound: int | None = None
     note: str | None = None
-    """Why the round published nothing, or why it could not be planned."""
+    """Why the round published nothing, could not be planned, or found the pools expired."""
     waiting_for: tuple[str, ...] = ()
     """Not stored: the coordinator that answers fills it in."""
 
@@ -62,6 +63,12 @@ def summarize_round(
         if batch.is_timed and batch.next_test_time > ended.time:
             test_time = datetime.fromtimestamp(batch.next_test_time, UTC)
             note += f" The next one can come at {test_time:%Y-%m-%d %H:%M} UTC."
+    if not is_aborted and (gap_days := count_expiry_gap_days(ended)):
+        note = (
+            f"No frames were picked: a gap of {gap_days} days between rounds has expired the pools "
+            "(unit_lifetime_days). Upload new frames, or correct the clocks if they are ahead. "
+            + (note or "")
+        ).rstrip()
     return replace(
         summary,
         state="aborted" if is_aborted else "committed",
