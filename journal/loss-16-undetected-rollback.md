@@ -24,9 +24,13 @@ a batch whose deadline had passed, and no model was published for three days. Af
 went to experts. The repetition reused the round's deadline and cohorts after any delay. It now happens only within two
 hours of the round's opening. The cost is that a longer wait returns the picks to the pool, and the operator must
 request another round. The test is `test_stale_reservation_is_not_repeated`.
-Rerun on real processes, the weekend case publishes daily. The 45-day case still queued 41 expired frames, and is open.
+Rerun on real processes, the weekend case publishes daily. The 45-day case still queued 41 expired frames.
+A round that waits at the barrier also kept its old cohorts, so one that opened over a day ago now picks nothing
+(`test_round_that_waited_beyond_the_lifetime_picks_no_expired_unit`). The tester's script was lost, and this was not rerun
+on real processes. Picks that every site counted before the wait are released, and like all queued frames do not expire.
 
-**Midnight in a scheduled round: the picks return to the pool.** The new day's first round is due at once, and it plans
+**Midnight in a scheduled round: not a bug.** Its picks were never queued, and return to the pool.
+The new day's first round is due at once, and it plans
 for the working time that is left. A repetition would instead spend the new day's budget on a plan for the old one.
 The picks pay for their count, like any refused pick. In four in-process
 runs, none of one site's 54 reserved units was excluded afterwards, and 19 were picked within 12 rounds

@@ -21,14 +21,24 @@ A round that finds the pools empty after such a jump now reserves nothing.
 gap, which the planner reads from `Budget.day_bounds`. The cost is that pools with fewer than about 60 units in all get
 no picks on that day. Later days are not covered, because after a real pause that would keep withholding such units.
 The test is `test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool`.
-The fix is incomplete: the tester's case, rerun once on real processes, still gave only 50 frames.
+That was incomplete: the tester's case, rerun once on real processes, still gave only 50 frames.
+
+**The second cause.** The rounds under wrong clocks opened a batch without picks. The correction shifted it with the
+hours that it had used, so the true day got picks only for the rest of that batch. The first scheduled round after a
+correction of over a day now ends such a batch, and the next round opens a whole one. The tester's script was lost. A new
+one (real processes, a budget of 500, 12 rounds 45 days ahead, six rounds after the correction, one run each) gave 128
+frames before the fix, 419 with it, and 377 with correct clocks. The cost is one round without picks. The test is
+`test_corrected_day_gets_a_full_batch_after_scheduled_rounds_with_clocks_ahead`. Calibration noise on the empty pool was
+suspected, but caused no reservation in 72 in-process rounds.
+
+**Clocks that stay ahead past midnight.** The rule for empty pools now holds until a calibration finds units at five
+standard deviations, for at most one lifetime after the gap. Pools of a few dozen units get no picks for that long. The
+round's `note`, which `status` prints, names the gap.
 
 **Cost and limits.**
 
 - Deletion still follows the age. Excluded frames stay on disk, and in `defects list`, until rounds have run for the
   rest of their lifetime.
-- Open: if the clocks stay ahead past a UTC midnight, the last wrong day's noise counts against the day of the
-  correction. The two-day case of the test above is expected to fail.
 - Open: the lifetime starts at the admission, so uploads that no round admitted before a pause do not age during it.
   The same tester saw 196 of 400 claimed frames that were 45 days old. The ledger has no upload times, and no fix was
   built. `test_units_that_were_uploaded_during_a_pause_expire` is expected to fail.

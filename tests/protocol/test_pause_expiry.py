@@ -93,10 +93,8 @@ async def test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool(day_
     assert summary.releases_picks
 
 
-async def test_noise_of_many_groups_reserves_nothing_from_an_excluded_pool():
+async def test_note_names_the_gap_until_new_uploads_are_picked():
     alliance = create_alliance(frame_count=500)
-    classes = ("normal", *(f"defect_{index}" for index in range(7)))
-    alliance.federation = replace(alliance.federation, classes=classes)
     await run_round_after(alliance, 0, upload_seed=7)
     alliance.time += 45 * SECONDS_PER_DAY
     summaries = [await alliance.run_next_round() for _ in range(4)]
