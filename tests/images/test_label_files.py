@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 import tifffile
 
-from fedlabel.errors import ConflictError
+from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.storage.images.extractor import Extractor
 from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.commands import run_command, run_json_command
@@ -130,16 +130,45 @@ def test_test_file_with_group_ids_keeps_the_groups_of_its_directories(site, tmp_
     assert run_json_command(*arguments)["test_row_count"] == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LEAK-31: a test file links no groups of the pool"
+@pytest.mark.parametrize(
+    ("seed", "group_by", "is_ingested_first"),
+    [(520, "directory", True), (522, "directory", False), (524, "none", True)],
 )
-def test_erasure_by_a_test_files_group_id_includes_its_pool_frames(site, tmp_path):
-    site.write_images({"aliased/pack/1.tif": ("normal", 520)})
-    run_command("ingest", site.root / "aliased", *site.image_options)
-    path = tmp_path / "test.csv"
-    path.write_text("frame_id,group_id,label\naliased/pack/1.tif,alias,normal")
-    run_command("quality", "set-test-file", path, *site.image_options)
-    assert site.client.start_erasure(group_id="alias")["frame_count"] == 1
+def test_erasure_by_a_test_files_group_id_names_the_group_of_its_pool_frames(
+    site, tmp_path, seed, group_by, is_ingested_first
+):
+    alias, group_id = f"alias-{seed}", f"aliased-{seed}/pack"
+    frame_id, test_only_id = f"{group_id}/1.tif", f"test-{seed}/1.tif"
+    site.write_images({frame_id: ("normal", seed), test_only_id: ("normal", seed + 1)})
+    rows = [f"{name},{alias},normal" for name in (frame_id, test_only_id)]
+    (path := tmp_path / "test.csv").write_text("\n".join(["frame_id,group_id,label", *rows]))
+    commands = [
+        ("ingest", site.root / f"aliased-{seed}", "--group-by", group_by),
+        ("quality", "set-test-file", path),
+    ]
+    for command in commands if is_ingested_first else reversed(commands):
+        run_command(*command, *site.image_options)
+    field, value = ("frame_id", frame_id) if group_by == "none" else ("group_id", group_id)
+    with pytest.raises(ConflictError, match=f"nothing was erased.*erase {field} '{value}'"):
+        site.client.start_erasure(group_id=alias)
+    assert site.client.get_quality()["test_row_count"] == 2
+    assert site.client.start_erasure(**{field: value})["frame_count"] == 1
+    site.client.start_erasure(group_id=alias)
+    assert site.client.get_quality()["test_row_count"] == 0
+
+
+def test_dropped_duplicate_behind_a_repointed_link_gets_no_arbitrary_group(site, tmp_path):
+    (link := site.root / "repointed/latest").parent.mkdir()
+    for pack, seed in ("a", 530), ("b", 531):
+        site.write_images({tmp_path / pack / f"{pack}{i}.tif": ("normal", seed) for i in (1, 2)})
+        link.unlink(missing_ok=True)
+        link.symlink_to(tmp_path / pack)
+        run_command("ingest", link.parent, *site.image_options)
+    content = "frame_id,label\nrepointed/latest/a1.tif,normal\nrepointed/latest/b1.tif,normal\n"
+    for name in "a2.tif", "b2.tif":
+        with pytest.raises(InvalidInputError, match=f"{name}' is not in the pool"):
+            site.client.import_labels(f"{content}repointed/latest/{name},normal".encode())
+    assert site.client.import_labels(content.encode())["imported_count"] == 2
 
 
 def test_pack_that_was_imported_as_normal_can_be_corrected(site):

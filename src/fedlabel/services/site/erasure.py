@@ -123,16 +123,26 @@ class Eraser:
         self._next_exchange_time = 0.0
         self._erased_index, self._index_version = EMPTY_INDEX, (ABSENT, 0)
 
-    async def start_erasure(self, unit: int, operator: str, now: float) -> Erasure:
-        """Durably start erasing `unit`, unless that is under way."""
+    async def start_erasure(
+        self,
+        unit: int,
+        operator: str,
+        now: float,
+        check_test_frames: Callable[[list[str]], Awaitable[None]] | None = None,
+    ) -> Erasure:
+        """Durably start erasing `unit`, unless that is under way.
+
+        If only the test file has `unit`, `check_test_frames` gets its frame ids, and may raise.
+        """
         if not await self._store.get(_format_key(OPEN_ERASURE_PREFIX, unit)):
             files, errors = await self._pool.locate_frames([unit])
             frames = await self._list_frames([unit], files)
-            is_held = frames or await self._list_linked_units([unit], frames)
-            held_out = await read_held_out(self._store)
-            test_units = np.union1d(held_out.units, held_out.get_directory_units())
-            if not is_held and unit not in test_units and len(errors) < REPLICA_COUNT:
-                raise NotFoundError("this site holds no frame and no label with that id")
+            if not (frames or await self._list_linked_units([unit], frames)):
+                test_rows = (await read_held_out(self._store)).select_unit(unit)
+                if check_test_frames and test_rows.frame_ids:
+                    await check_test_frames(test_rows.frame_ids)
+                if not len(test_rows.units) and len(errors) < REPLICA_COUNT:
+                    raise NotFoundError("this site holds no frame and no label with that id")
             await self._open_erasures([unit], frames, operator, now)
             await self._open_linked_erasures([unit], frames)
         return await self.get_erasure(unit)

@@ -1,5 +1,6 @@
 """The site's optional test file. It is only scored, and never trained on."""
 
+import itertools
 import math
 import time
 from collections.abc import Sequence
@@ -11,7 +12,7 @@ from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import add_index_part, read_frame_index
-from fedlabel.storage.pool.frame_index import FrameIndex, build_index, merge_indexes
+from fedlabel.storage.pool.frame_index import FrameIndex, build_index, hash_frame_ids, merge_indexes
 from fedlabel.storage.pool.hashing import hash_vectors
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
@@ -27,19 +28,31 @@ class HeldOutSet(msgspec.Struct, frozen=True):
     labels: np.ndarray = np.zeros(0, np.int64)
     directory_units: np.ndarray = np.zeros(0, np.uint64)
     """The unit of each image's directory, or else the row's unit. Empty in earlier releases."""
+    frame_ids: list[str] = []
+    """Empty if the file has no ids, and in earlier releases."""
 
     def get_directory_units(self) -> np.ndarray:
         return self.directory_units if len(self.directory_units) else self.units
 
     def select_rows(self, mask: np.ndarray) -> "HeldOutSet":
-        columns = self.units, self.features, self.labels, self.get_directory_units()
-        return HeldOutSet(*(column[mask] for column in columns))
+        return HeldOutSet(
+            self.units[mask],
+            self.features[mask],
+            self.labels[mask],
+            self.get_directory_units()[mask],
+            list(itertools.compress(self.frame_ids, mask)),
+        )
+
+    def select_unit(self, unit: int) -> "HeldOutSet":
+        return self.select_rows((self.units == unit) | (self.get_directory_units() == unit))
 
     def mask_units(self, units: np.ndarray, index: FrameIndex) -> np.ndarray:
         """Return which rows belong to `units`, by their group, or by an id or vector in `index`."""
         fingerprints = index.fingerprints[np.isin(index.units, units)]
         mask = np.isin(self.units, np.concatenate([units, fingerprints]))
         mask |= np.isin(self.get_directory_units(), units)
+        if self.frame_ids:
+            mask |= np.isin(hash_frame_ids(self.frame_ids), fingerprints)
         return np.asarray(mask | np.isin(hash_vectors(self.features), fingerprints))
 
 

@@ -35,10 +35,14 @@ class _RowResolver:
         self._frames_by_id = {frame.frame_id: frame for frame in lookup.frames}
         self._frames_by_unit = {frame.unit: frame for frame in lookup.frames}
         # An image behind a link has the link's path as its id, and the target as its group.
+        targets: dict[str, set[str]] = defaultdict(set)
+        for frame in lookup.frames:
+            if frame.group_id and "/" in frame.frame_id:
+                targets[posixpath.dirname(frame.frame_id)].add(frame.group_id)
         self._linked_groups = {
-            posixpath.dirname(frame.frame_id): frame.group_id
-            for frame in lookup.frames
-            if frame.group_id and posixpath.isabs(frame.group_id) and "/" in frame.frame_id
+            directory: target
+            for directory, (target, *other_targets) in targets.items()
+            if posixpath.isabs(target) and not other_targets  # A repointed link has several.
         }
         index = build_index(lookup.frames)
         self._units = dict(zip(index.fingerprints.tolist(), index.units.tolist(), strict=True))

@@ -1,6 +1,7 @@
 """Erasure of a group, or of a frame without a group."""
 
 import contextlib
+import functools
 from datetime import datetime
 from typing import Annotated
 
@@ -52,8 +53,9 @@ class ErasureApi(SiteApi):
         unit, now = hash_unit(body.frame_id, body.group_id), self._services.clock()
         if body.frame_id:
             await self._check_ungrouped_frame(body.frame_id, unit)
+        check_test_frames = functools.partial(self._check_test_frames, unit)
         return await self._describe_erasure(
-            await self._services.eraser.start_erasure(unit, account.name, now)
+            await self._services.eraser.start_erasure(unit, account.name, now, check_test_frames)
         )
 
     @endpoint("GET", "/v1/erasures/{erasure_id}", OPERATOR)
@@ -68,7 +70,7 @@ class ErasureApi(SiteApi):
         frames, is_complete = await self._services.pool.find_reachable_frames([frame_id])
         if not frames:
             assignments = await find_by_frame_ids(self._services.store, {frame_id})
-            assignments = assignments or await self._find_indexed_assignments(frame_id)
+            assignments = assignments or await self._find_indexed_assignments([frame_id])
             frames = [assignment.frame for assignment in assignments]
         if not frames and not is_complete:
             with contextlib.suppress(NotFoundError):
@@ -85,10 +87,30 @@ class ErasureApi(SiteApi):
                 "erase the whole group by its group_id"
             )
 
-    async def _find_indexed_assignments(self, frame_id: str) -> list[Assignment]:
+    async def _check_test_frames(self, unit: int, frame_ids: list[str]) -> None:
+        """Raise if the site holds one of `frame_ids` outside `unit`, or a shard is unreachable."""
+        frames, is_complete = await self._services.pool.find_reachable_frames(frame_ids)
+        assignments = await find_by_frame_ids(self._services.store, set(frame_ids))
+        assignments += await self._find_indexed_assignments(frame_ids)
+        for frame in [*frames, *(item.frame for item in assignments if item.state != "erased")]:
+            if frame.unit != unit:
+                field = "group_id" if frame.group_id else "frame_id"
+                raise ConflictError(
+                    "nothing was erased, because only the test file uses that group_id, and the "
+                    f"site holds its frames in another unit; erase {field} "
+                    f"{frame.group_id or frame.frame_id!r} first, and then repeat this erasure "
+                    "for any remaining test rows"
+                )
+        if not is_complete:
+            raise UnavailableError(
+                "nothing was erased, because the test rows of that id may belong to another group "
+                "in an unreachable shard; start the site's workers and repeat the erasure"
+            )
+
+    async def _find_indexed_assignments(self, frame_ids: list[str]) -> list[Assignment]:
         """An import stores one frame of a group, and only indexes the others."""
         store = self._services.store
-        _, units = (await read_frame_index(store)).find_units(hash_frame_ids([frame_id]))
+        _, units = (await read_frame_index(store)).find_units(hash_frame_ids(frame_ids))
         assignments = await read_assignments(store, list(map(format_assignment_id, units.tolist())))
         return [assignment for assignment in assignments if assignment.state != "erased"]
 

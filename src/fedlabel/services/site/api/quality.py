@@ -47,7 +47,8 @@ class QualityApi(SiteApi):
             raise TooLargeError(f"a test file may have {max_row_count:,} rows, not {len(batch):,}")
         units = await self._resolve_units(batch)
         features, directories = batch.features.astype(np.float32), _hash_directories(batch, units)
-        held_out = HeldOutSet(units, features, np.array(labels, np.int64), directories)
+        frame_ids = batch.frame_ids.to_pylist() if batch.has_ids else []
+        held_out = HeldOutSet(units, features, np.array(labels, np.int64), directories, frame_ids)
         if len(await list_erased_units(self._services.store)):
             hashes, pool = hash_batch(batch), self._services.pool
             is_erased = await mask_erased_uploads(pool, hashes.vectors)
