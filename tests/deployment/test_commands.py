@@ -160,14 +160,13 @@ def test_install_for_several_hosts_refuses_swapped_classes_without_local_data():
     invoke_command("federation install federation.toml --directory d")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="WRONG-84: a copy looks like a new site"
-)
 def test_install_for_one_host_refuses_swapped_classes_without_local_data():
     invoke_command("site init --directory d --name d --host d.example --experts 3")
     invoke_command("federation add-site federation.toml d/d.member.toml")
     invoke_command("federation install federation.toml --directory d")
     federation = read_federation(FEDERATION_FILE)
     write_federation(FEDERATION_FILE, replace(federation, classes=federation.classes[::-1]))
-    with pytest.raises(InvalidInputError):
+    with pytest.raises(InvalidInputError, match=r"appended or renamed.*delete .*d/federation.toml"):
         invoke_command("federation install federation.toml --directory d")
+    Path("d/federation.toml").unlink()
+    invoke_command("federation install federation.toml --directory d")

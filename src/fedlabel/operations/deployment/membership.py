@@ -100,10 +100,9 @@ def install_federation(
         previous = read_federation(installed_file)
         changes = describe_changes(previous, federation)
         has_data = any(config.data_directory.exists() for config in organization.read_configs())
-        # This machine cannot see the data directories on other hosts.
-        has_started = has_data or len(organization.list_hosts()) > 1
         compared = previous.copy_classes(federation) if reorders_classes else previous
-        if has_started and not federation.can_replace(compared):
+        # A directory without data may be a copy of one whose nodes run on another host.
+        if not federation.can_replace(compared):
             advice = "" if has_data else f". If no node has ever started, delete {installed_file}"
             raise InvalidInputError(
                 f"{', '.join(FIXED_SETTINGS)} and any feature_names or extractor are fixed once "
@@ -111,7 +110,7 @@ def install_federation(
                 f"but in {path}: {'; '.join(changes)}. With --reorder-classes, classes that no "
                 f"round has used can change their order{advice}"
             )
-        if has_started and reorders_classes:
+        if reorders_classes:
             if installed_file != organization.federation_file:
                 raise InvalidInputError("a local cluster's classes cannot be reordered")
             configs = organization.read_configs()
