@@ -90,6 +90,27 @@ def spend_budget(cluster, page, alliance_page):
     expect(alliance_page.get_by_text("because none was due")).to_be_visible()
 
 
+def sign_out_during_cancellation(cluster, page):
+    """The request reaches no server. Its refusal must reach the operator who is signing out."""
+    open_site_dashboard(page, cluster, "site_1")
+    page.get_by_role("button", name="Cancel unanswered frames").click()
+    page.get_by_label("I accept what this exposes").check()
+    page.route("**/v1/queue/cancellation", lambda route: route.abort())
+    page.locator("dialog form button").click()
+    page.keyboard.press("Escape")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_text("Signing out as soon as")).to_be_visible()
+    with page.expect_event("dialog") as event:
+        page.route(
+            "**/v1/queue/cancellation",
+            lambda route: route.fulfill(status=409, json={"detail": "the preview is stale"}),
+        )
+    assert "the preview is stale" in event.value.message
+    event.value.accept()
+    expect(page.locator("#token")).to_be_visible()
+    page.close()
+
+
 def cancel_on_dashboard(cluster, page):
     queued_count = cluster.create_site_client("site_1").get_queue()["queued_count"]
     cluster.create_site_client("site_1", 0).claim_assignment()
@@ -98,6 +119,7 @@ def cancel_on_dashboard(cluster, page):
     expect(page.get_by_text(BLOCKING_WARNING)).to_contain_text(counts)
     expect(page.get_by_role("region", name="Open frames")).to_contain_text("expert_0")
     check_layout(page, "site-blocking")
+    sign_out_during_cancellation(cluster, page.context.new_page())
     page.get_by_role("button", name="Cancel unanswered frames").click()
     expect(page.get_by_role("dialog")).to_contain_text("can show which defects it holds")
     page.get_by_role("button", name=f"Cancel {queued_count} frames").click()

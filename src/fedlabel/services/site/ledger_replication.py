@@ -6,6 +6,7 @@ against the alliance's log before it relies on it.
 
 import asyncio
 import contextlib
+import threading
 from functools import partial
 from pathlib import Path
 
@@ -61,14 +62,28 @@ def create_replica(state: SiteState, opening: Opening | None = None) -> LedgerRe
     )
 
 
+def _read_local_replicas(data_directory: Path) -> list[LedgerReplica]:
+    """Return nothing after an error or a timeout: a worker with a failed disk must be removable."""
+    replicas: list[LedgerReplica] = []
+
+    def read_replicas() -> None:
+        with contextlib.suppress(OSError):
+            replicas.extend(LedgerFiles(data_directory).read_replicas())
+
+    # A blocked thread of an executor would keep the process from exiting.
+    thread = threading.Thread(target=read_replicas, daemon=True)
+    thread.start()
+    thread.join(_WRITE_TIMEOUT_SECONDS)
+    return replicas.copy()
+
+
 async def transfer_replica(links: WorkerLinks, removed_worker: str, data_directory: Path) -> None:
     """Copy the newest readable replica to the listed workers. Raise if none of them stores it.
 
     `removed_worker` may be down, so its `data_directory` on this host is read too.
     """
-    workers, replicas = links.list_worker_names(), list[LedgerReplica]()
-    with contextlib.suppress(OSError):  # A worker with a failed disk must be removable.
-        replicas += await asyncio.to_thread(LedgerFiles(data_directory).read_replicas)
+    workers = links.list_worker_names()
+    replicas = await asyncio.to_thread(_read_local_replicas, data_directory)
     for worker in {removed_worker, *workers}:
         with contextlib.suppress(UnavailableError):
             replicas += await links.call(

@@ -7,11 +7,21 @@ import { createNotice, formatCount, getElement } from "./dom.js";
 const PATH = "/v1/queue/cancellation";
 const CANCELLATION_TIMEOUT_MS = 30_000;
 
+const pendingRequests = new Set();
+
+/** Resolve with false if a pending cancellation is refused, and the operator stays. */
+export async function confirmSignOut() {
+  const error = (await Promise.allSettled(pendingRequests)).find(({ reason }) => reason)?.reason;
+  return !error || confirm(`The cancellation failed: ${error.message}. Sign out anyway?`);
+}
+
 async function cancelPicks({ first_round_index }) {
-  const result = await callApi("POST", PATH, {
+  const request = callApi("POST", PATH, {
     body: { first_round_index },
     timeoutMs: CANCELLATION_TIMEOUT_MS,
   });
+  pendingRequests.add(request);
+  const result = await request.finally(() => pendingRequests.delete(request));
   return createNotice("good", `Cancelled ${formatCount(result.pick_count)} frames.`);
 }
 

@@ -1,7 +1,7 @@
 // The site dashboard: a rendering of GET /v1/status.
 
 import { callApi } from "./api.js";
-import { showCancellationDialog } from "./cancellation.js";
+import { confirmSignOut, showCancellationDialog } from "./cancellation.js";
 import {
   createFigure,
   createMeter,
@@ -187,7 +187,7 @@ const renderStatus = (status) => [
   renderPrivacy(status.privacy),
 ];
 
-const isOperator = (await startDashboardSession()).role === "operator";
+const isOperator = (await startDashboardSession(confirmSignOut)).role === "operator";
 getElement("review-link").hidden = !isOperator;
 const operatorPanels = [
   createDefectPanel(),

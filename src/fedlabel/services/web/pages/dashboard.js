@@ -9,8 +9,8 @@ import { startSession } from "./session.js";
 const REFRESH_INTERVAL_MS = 5000;
 const STATUS_TIMEOUT_MS = 4000;
 
-export const startDashboardSession = () =>
-  startSession(["operator", "observer"], "Operator or observer token");
+export const startDashboardSession = (confirmSignOut) =>
+  startSession(["operator", "observer"], "Operator or observer token", confirmSignOut);
 
 export const createLinkBadge = (isUp) => createBadge(isUp ? "good" : "bad", isUp ? "up" : "down");
 
