@@ -6,12 +6,14 @@ import shlex
 import numpy as np
 import pandas as pd
 import pytest
+import tifffile
 
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.onnx_inference import CLASSES_KEY, add_metadata
 from tests.support.commands import invoke_command, run_command
+from tests.support.extractors import create_extractor
 
 
 def create_classifier():
@@ -73,3 +75,16 @@ def test_recall_and_its_bound_hold_for_clips(tmp_path):
         bounds.append(report["recall_lower_bound"])
     coverages = np.mean(np.array(recalls) >= 0.9), np.mean(np.array(recalls) >= bounds)
     assert coverages[0] >= 0.8 and coverages[1] >= 0.9, coverages
+
+
+def test_image_with_an_empty_group_id_has_the_group_of_its_directory(tmp_path):
+    frame_ids = [f"pack-{pack}/{index}.tif" for pack in range(2) for index in range(3)]
+    for frame_id in frame_ids:
+        (tmp_path / frame_id).parent.mkdir(exist_ok=True)
+        tifffile.imwrite(tmp_path / frame_id, np.float32([[40, 20]]))
+    create_extractor(tmp_path, "N, 1, 1, 2")
+    extractor = tmp_path / "extractor.onnx"
+    for group_ids, sample_count in ("", 2), ([*"aaa", "", "", ""], 2), ([*"abcdef"], 6):
+        arguments = write_inputs(tmp_path, frame_id=frame_ids, group_id=group_ids, label="hot_spot")
+        output = invoke_command(shlex.join(map(str, [*arguments, "--extractor", extractor])))
+        assert ("count as 2 independent samples" in output) == (sample_count == 2)

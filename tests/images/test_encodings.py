@@ -219,6 +219,36 @@ def test_png_with_a_zero_filled_tail_is_refused(tmp_path, dtype):
             read_pixels(path)
 
 
+def test_flir_file_with_a_corrupt_png_is_refused(tmp_path):
+    content, path = encode_flir_jpeg(CELSIUS, is_compressed=True), tmp_path / "a.jpg"
+    end = content.index(b"IEND") - 8  # The checksum of the pixel data starts here.
+    for start in range(end - 1000, end, 50):
+        path.write_bytes(content[:start].ljust(end, b"\0") + content[end:])
+        with pytest.raises(InvalidInputError, match="corrupt"):
+            read_pixels(path)
+
+
+@pytest.mark.parametrize("options", [{}, {"lossless": True}])
+def test_webp_with_a_zero_filled_tail_is_refused(tmp_path, options):
+    pixels = np.random.default_rng(0).normal(100, 10, (64, 80)).astype(np.uint8)
+    Image.fromarray(pixels).save(path := tmp_path / "a.webp", **options)
+    content = path.read_bytes()
+    for byte_count in range(300, len(content) - 300, 100):
+        path.write_bytes(content[:byte_count].ljust(len(content), b"\0"))
+        with pytest.raises(InvalidInputError, match="corrupt"):
+            read_pixels(path)
+
+
+def test_valid_webp_may_end_in_zeros(tmp_path):
+    pixels = np.zeros((960, 1280), np.uint8)
+    pixels[:120, :160] = np.interp(CELSIUS, [21, 45], [0, 255])
+    Image.fromarray(pixels).save(path := tmp_path / "a.webp")
+    assert path.read_bytes().endswith(bytes(64))
+    assert read_pixels(path).shape == (960, 1280, 3)
+    Image.fromarray(pixels[:120, :160]).save(path, xmp=b"<x/>" + bytes(64))
+    assert read_pixels(path).shape == (120, 160, 3)
+
+
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="WRONG-89: TIFF has no checksum"
 )

@@ -80,6 +80,15 @@ def test_quoted_line_endings_are_read_across_blocks(monkeypatch, block_bytes):
     assert (len(batch), batch.rejected_count) == (100, 0)
 
 
+def test_first_row_may_start_with_a_multiline_cell_that_exceeds_the_sample():
+    def encode_file(line_count):
+        return b'note,frame_id,f0,f1\n"' + b"some text\n" * line_count + b'",a,1.5,2\nok,b,3,4\n'
+
+    assert read_frames(encode_file(150_000)).features.tolist() == [[1.5, 2], [3, 4]]
+    with pytest.raises(InvalidInputError, match="line 2: field larger than field limit"):
+        read_frames(encode_file(600_000))
+
+
 def test_stray_quote_before_a_delimiter_refuses_the_file():
     notes = {9: '"loose, see photo', 90: 'crack 3"'}
     with pytest.raises(InvalidInputError, match=r"line 11: .* quote"):

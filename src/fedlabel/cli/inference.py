@@ -217,7 +217,9 @@ def _read_test_set(
     group_ids = extracted.group_ids
     if group_ids and not images.group_by:
         group_ids = pc.if_else(_mask_pack_images(files, classes), group_ids, None)
-    return replace(extracted, group_ids=batch.group_ids or group_ids), labels, classes
+    if batch.group_ids is not None and group_ids is not None:
+        group_ids = batch.group_ids.fill_null(group_ids)
+    return replace(extracted, group_ids=group_ids), labels, classes
 
 
 def _mask_pack_images(files: Sequence[Path], classes: Sequence[str]) -> list[bool]:

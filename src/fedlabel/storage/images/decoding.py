@@ -10,6 +10,7 @@ from PIL import ExifTags, Image, JpegImagePlugin, UnidentifiedImageError
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.images.radiometric_jpeg import read_temperatures
 from fedlabel.storage.images.scaling import compute_display_range, scale_samples
+from fedlabel.storage.images.webp import check_webp_tail
 
 _PILLOW_FORMATS = ("PNG", "TIFF", "JPEG", "WEBP", "GIF", "BMP")
 _TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
@@ -94,6 +95,8 @@ def _read_other_format(path: Path, header: bytes, accepts_palette: bool) -> tupl
         if image.format == "PNG":
             with Image.open(path) as copy:
                 copy.verify()  # The decoder ignores the checksums of the pixel data.
+        if image.format == "WEBP":
+            check_webp_tail(image, path.read_bytes())
         orientation = image.getexif().get(ExifTags.Base.Orientation, 1)
         if isinstance(image, JpegImagePlugin.JpegImageFile):
             try:

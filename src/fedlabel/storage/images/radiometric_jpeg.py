@@ -44,6 +44,7 @@ def _decode_flir(content: bytes) -> np.ndarray:
     width, height = struct.unpack_from("<HH", content, offset + 2)
     data = content[offset + _FLIR_RECORD_HEADER_BYTES : offset + byte_count]
     if data.startswith(b"\x89PNG"):
+        Image.open(io.BytesIO(data)).verify()  # The decoder ignores the checksums of the pixels.
         # Most cameras write little-endian samples, although PNG specifies big-endian.
         samples = np.asarray(Image.open(io.BytesIO(data)))
         counts = min(samples.byteswap(), samples, key=_compute_median_gradient)

@@ -67,13 +67,16 @@ class CsvTable:
         self, open_stream: Callable[[], pa.NativeFile], text_columns: Collection[str]
     ) -> None:
         self._open_stream = open_stream
+        csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
         with open_stream() as stream:
             data = stream.read(_SAMPLE_BYTES)
             if max(map(data.rfind, b"\r\n")) < _SAMPLE_BYTES // 2:  # No row may be complete.
                 data += stream.read(_BLOCK_BYTES)
-        sample = codecs.getincrementaldecoder("utf-8-sig")().decode(data)
-        csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
-        self._layout = layout = detect_layout(sample, text_columns)
+            layout = detect_layout(_decode_sample(data), text_columns)
+            if not layout.sample_rows and len(data) == _SAMPLE_BYTES:  # A cell has many lines.
+                data += stream.read(_BLOCK_BYTES)
+                layout = detect_layout(_decode_sample(data), text_columns)
+        self._layout = layout
         self.column_types = (
             dict.fromkeys(layout.column_indices, pa.string())
             | dict.fromkeys(layout.numeric_columns, pa.float64())
@@ -129,6 +132,11 @@ class CsvTable:
                 _check_next_block(lookahead, layout.field_count, quotes)
         if counter.malformed_rows or not has_chunk:
             yield convert_batch(pa.RecordBatch.from_pylist([], schema))
+
+
+def _decode_sample(data: bytes) -> str:
+    """`data` may end within a character."""
+    return codecs.getincrementaldecoder("utf-8-sig")().decode(data)
 
 
 def _check_repeated_headers(batch: pa.RecordBatch, header: Sequence[str]) -> None:

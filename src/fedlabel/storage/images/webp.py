@@ -1,0 +1,40 @@
+"""Detection of a zero-filled tail in a WebP file, which has no checksum."""
+
+import io
+import struct
+
+from PIL import Image
+
+_RIFF_HEADER_BYTES = 12
+_CHUNK_HEADER = struct.Struct("<4sI")
+_TAIL_BYTES = 32
+
+
+def check_webp_tail(image: Image.Image, content: bytes) -> None:
+    """Raise `ValueError` if the bitstream in `content` ends in zeros that `image` does not use.
+
+    A valid bitstream can end in many zeros too, but its pixels depend on them.
+    """
+    end = _find_bitstream_end(content)
+    if not content.endswith(bytes(_TAIL_BYTES), 0, end):
+        return
+    modified = content[: end - _TAIL_BYTES] + b"\xff" * _TAIL_BYTES + content[end:]
+    try:
+        with Image.open(io.BytesIO(modified), formats=["WEBP"]) as modified_image:
+            modified_pixels = modified_image.tobytes()
+    except OSError:  # The decoder has read the tail.
+        return
+    if modified_pixels == image.tobytes():
+        raise ValueError(f"the bitstream ends in at least {_TAIL_BYTES} unused zero bytes")
+
+
+def _find_bitstream_end(content: bytes) -> int:
+    """Return the offset after the first lossy or lossless bitstream, or 0 if there is none."""
+    offset = _RIFF_HEADER_BYTES
+    while offset + _CHUNK_HEADER.size <= len(content):
+        name, byte_count = _CHUNK_HEADER.unpack_from(content, offset)
+        offset += _CHUNK_HEADER.size + byte_count
+        if name in (b"VP8 ", b"VP8L"):
+            return offset
+        offset += byte_count % 2
+    return 0
