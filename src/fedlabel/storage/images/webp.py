@@ -35,6 +35,6 @@ def _find_bitstream_end(content: bytes) -> int:
         name, byte_count = _CHUNK_HEADER.unpack_from(content, offset)
         offset += _CHUNK_HEADER.size + byte_count
         if name in (b"VP8 ", b"VP8L"):
-            return offset
+            return int(offset)
         offset += byte_count % 2
     return 0
