@@ -21,3 +21,9 @@
 - **Still open.** Erasing a name that only the test file uses removes its rows and reports 0 frames. The pool keeps
   the frames under the site's group. The erasure does not follow the directory, because a directory such as `test/`
   holds other packs. `test_erasure_by_a_test_files_group_id_includes_its_pool_frames` is an expected failure.
+
+## Second fix
+
+A test file now stores its frame ids. The erasure gives 409 and names the site's group, or 503 with an unreachable shard.
+The cost is the stored ids. Copies under other ids, and test files that were set earlier, stay undetected.
+`test_erasure_by_a_test_files_group_id_names_the_group_of_its_pool_frames` replaces the expected failure.

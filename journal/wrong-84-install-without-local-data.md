@@ -13,3 +13,8 @@
   classes, but not a class that is replaced by an unknown name.
 - **Tests.** `test_install_for_several_hosts_refuses_swapped_classes_without_local_data`,
   `test_listings_refuse_a_federation_file_with_swapped_classes`
+
+## Second fix
+
+`install` now always compares, which removes the limit above, and its expected failure passes. The cost is that a single
+host too must delete the installed file to change a fixed setting before the first start.

@@ -4,3 +4,9 @@
 - **Cause.** Neither format has a checksum. Such a TIFF has the same bytes as a valid image whose last rows are zero, so
   no reader can refuse only the first. No fix was tried for WebP.
 - **Test.** `test_uncompressed_tiff_with_a_zero_filled_tail_is_refused` is expected to fail.
+
+## Second fix
+
+A WebP bitstream is refused if it ends in 32 zeros on which no pixel depends. In the prototype, misread files fell from 439
+to 63 of 500, and none of 621 valid files was refused. It costs a second read, and rarely a second decoding. BMP is affected
+like TIFF (100 of 100). The test is `test_webp_with_a_zero_filled_tail_is_refused`.
