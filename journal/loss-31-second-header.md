@@ -13,3 +13,10 @@
   Numbers no longer count as names (`test_numbers_in_a_title_are_not_the_names_of_numbered_columns`).
 - **Second regression.** Another tester then found that headers with only numbered columns and `label` went unnoticed again.
   Numbers count beside a shared name (`test_rows_above_a_second_header_with_numbered_columns_refuse_the_file`).
+
+## Still open
+
+- **Found by** an independent tester of the clients, in 2 of 2 runs with a passing control.
+- **Symptom.** In concatenated CSV files, a second header with other or numeric names is missed, and the rows below it get shifted features.
+- **Cause.** Only the first header's exact names are recognized.
+- **Fix.** None was tried. `tests/tables/test_misread_files.py` has its expected failure.

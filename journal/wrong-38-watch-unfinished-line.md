@@ -6,3 +6,10 @@
 - **Fix.** The watcher sends a copy without that line, and names the file.
 - **Cost.** A complete file without a final line ending needs one, or an upload without `--watch`.
 - **Test.** `test_watch_sends_no_unfinished_line`.
+
+## Still open
+
+- **Found by** an independent tester of the clients, in 2 of 2 runs with a passing control.
+- **Symptom.** `ingest --watch` stores a half-written value from a CSV file whose suffix is not `.csv` or `.tsv`.
+- **Cause.** `_has_unfinished_line` decides by the suffix.
+- **Fix.** None was tried. It has no test.

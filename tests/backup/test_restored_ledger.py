@@ -18,8 +18,9 @@ from fedlabel.core.messages import Snapshot, StepRequest, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.store import restore_store
-from fedlabel.services.site.assignments import REGRESSION_KEY
+from fedlabel.services.site.assignments import REGRESSION_KEY, iterate_assignments
 from fedlabel.services.site.corrections import Correction, correct_label
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import iterate_items
 from tests.support.charges import RecordObserver, list_audit_violations, run_round
 from tests.support.protocol import (
@@ -257,3 +258,33 @@ async def test_replayed_attestation_and_replayed_opening_are_refused():
     assert (await site.participant.handle(request)).status == "ok"
     opening = await alliance.driver.log.read_record(state.next_index)
     assert (await site.participant.handle(StepRequest(versions, opening))).status == "restored"
+
+
+@pytest.mark.parametrize(
+    "is_store_lost",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="WRONG-96: an earlier version is listed"
+            ),
+        ),
+    ],
+)
+async def test_restored_label_is_in_no_version_that_was_trained_without_it(is_store_lost):
+    _, observer, site, labels = await start_alliance()
+    old_backup = await create_backup(site)
+    unit = 7
+    features = np.ones_like(labels[0].frame.features)
+    await site.queue.import_labels([(Frame(unit, "imported", features), 1)])
+    new_backup = await create_backup(site)
+    await restore_backup(site, old_backup, True, observer.replicas["a"], accepts_uploads=True)
+    await observer.run_rounds(1)
+    assert unit not in list_trained_units(observer.answers["a"])
+    await restore_backup(
+        site, new_backup, is_store_lost, observer.replicas["a"], accepts_uploads=True
+    )
+    await observer.run_rounds(1)
+    records = [item async for item in iterate_assignments(site.store, "")]
+    assert [item.first_model_version for item in records if item.frame.unit == unit] == [3]
