@@ -14,7 +14,6 @@ from pathlib import Path
 
 import click
 import msgspec
-import psutil
 
 from benchmarks.quality.breakdown import measure_exact_stages
 from benchmarks.quality.central import Baselines
@@ -25,6 +24,7 @@ from benchmarks.quality.results import CLUSTER_DAY_COUNT
 from benchmarks.quality.scenarios.catalog import SCENARIOS, prepare_scenario
 from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, STAFFINGS
 from benchmarks.quality.simulated import measure_simulation
+from fedlabel.storage.node.resources import read_usable_memory_bytes
 
 BASELINES = {
     "random": Baselines.measure_random,
@@ -129,7 +129,7 @@ def schedule_jobs(
 @click.option(
     "--memory",
     "max_gigabytes",
-    default=0.9 * psutil.virtual_memory().available / 1e9,
+    default=0.9 * read_usable_memory_bytes() / 1e9,
     help="Limit for the estimated memory of the running jobs, in GB.",
 )
 def main(

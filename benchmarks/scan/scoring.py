@@ -5,7 +5,6 @@ python -m benchmarks.scan.scoring
 
 import functools
 import multiprocessing
-import os
 import statistics
 import time
 from collections.abc import Callable, Sequence
@@ -19,6 +18,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.support.scorers import create_random_encoder, create_random_scorer
 from fedlabel.learning.model.scorer import Scorer
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool import simd
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.container import allocate_aligned
@@ -127,7 +127,7 @@ def report_roofline(
 
 @click.command()
 @click.option("--clip-length", default=16.0, help="Mean frames in a group.")
-@click.option("--cores", default=os.cpu_count(), help="Processes of the parallel measurement.")
+@click.option("--cores", default=count_usable_cpus(), help="Processes of the parallel measurement.")
 def main(clip_length: float, cores: int) -> None:
     threadpool_limits(1)
     cache, scorer = EncodedCache(None), create_scorer(1)

@@ -3,13 +3,13 @@
 import logging
 import sys
 
-import psutil
 import pytest
 
 from fedlabel.cli.faults import run_faults
 from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.deployment.processes import get_log_file
 from fedlabel.services.site.reply_delay import HoldBackoff
+from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.faults import testbed as testbeds
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.history import HistoryFile, Stall
@@ -41,7 +41,7 @@ def test_only_a_backoff_extends_a_timeout_and_only_for_rounds(
 ):
     cluster = open_cluster(tmp_path / "cluster", 3, 6, 2, False, max_hold_factor)
     testbed = testbeds.Testbed(cluster, HistoryFile(tmp_path / "history.jsonl"), seed=0)
-    monkeypatch.setattr(psutil, "cpu_percent", lambda: cpu_percent)
+    monkeypatch.setattr(CpuMonitor, "read_percent", lambda _: cpu_percent)
     backoff = HoldBackoff()
     with caplog.at_level(logging.INFO, "fedlabel"):
         for round_index in range(1, 1 + overrun_count):

@@ -3,7 +3,6 @@
 import asyncio
 
 import numpy as np
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -16,6 +15,7 @@ from fedlabel.services.site import outbound_log, participant
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.pool_sums import PoolQuery
 from fedlabel.services.site.reply_delay import HoldBackoff, wait_for_reply_time
+from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.audit.site import read_outbound_records
 from tests.support.protocol import create_alliance, has_query
 
@@ -113,7 +113,7 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
 def test_only_repeated_overruns_lengthen_the_holds(
     monkeypatch, overrun_rounds, round_count, expected_factor
 ):
-    monkeypatch.setattr(psutil, "cpu_percent", lambda: 0)
+    monkeypatch.setattr(CpuMonitor, "read_percent", lambda _: 0)
     backoff = HoldBackoff()
     for round_index in np.repeat(range(round_count), 5):
         backoff.record_reply(round_index, round_index in overrun_rounds)
@@ -126,7 +126,7 @@ def test_only_repeated_overruns_lengthen_the_holds(
 )
 def test_only_lasting_saturation_lengthens_the_holds(monkeypatch, percents, expected_factor):
     backoff = HoldBackoff()
-    monkeypatch.setattr(psutil, "cpu_percent", iter(percents).__next__)
+    monkeypatch.setattr(CpuMonitor, "read_percent", iter(percents).__next__)
     for round_index in np.repeat(range(1, len(percents) + 1), 5):
         backoff.record_reply(round_index, is_overrun=False)
     assert backoff.factor == expected_factor

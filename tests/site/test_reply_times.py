@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.federation import TimingSettings
-from fedlabel.services.site import reply_delay
 from fedlabel.services.site.assignments import UNPUBLISHED_PREFIX, format_assignment_id
+from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.schedules.virtual_time import VirtualTimeLoop
@@ -50,7 +50,7 @@ class SlowStore(MemoryStore):
 @pytest.fixture
 def run(monkeypatch):
     monkeypatch.setattr("fedlabel.tools.simulation.in_process.MemoryStore", SlowStore)
-    monkeypatch.setattr(reply_delay.psutil, "cpu_percent", lambda: 0)
+    monkeypatch.setattr(CpuMonitor, "read_percent", lambda _: 0)
     with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
         yield runner.run
 

@@ -4,7 +4,6 @@ The image libraries are imported only if the option is given.
 """
 
 import functools
-import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -16,6 +15,7 @@ from fedlabel.cli.input_files import find_common_directory
 from fedlabel.cli.options import INPUT_DIRECTORY, INPUT_FILE, Command
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
+from fedlabel.storage.node.resources import count_usable_cpus
 
 if TYPE_CHECKING:
     from fedlabel.storage.images.frames import ImageReader
@@ -51,7 +51,7 @@ class ImageOptions(NamedTuple):
         check_feature_count(extractor.feature_count, feature_count)
         root = self.image_root or default_root
         group_root = None if self.group_by == "none" else top_directory
-        return ImageReader(extractor, self.threads or os.cpu_count() or 1, group_root, root)
+        return ImageReader(extractor, self.threads or count_usable_cpus(), group_root, root)
 
     def create_site_reader(self, paths: Sequence[Path], session: dict[str, Any]) -> "ImageReader":
         pinned = msgspec.convert(session.get("extractor"), ExtractorSettings | None)

@@ -8,12 +8,11 @@ import secrets
 from collections import deque
 from collections.abc import Callable
 
-import psutil
-
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.state import PublicState
 from fedlabel.services.protocol.holds import MAX_BACKOFF_FACTOR, has_planned_holds
 from fedlabel.storage.node.clock import Clock
+from fedlabel.storage.node.resources import CpuMonitor
 
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
@@ -45,8 +44,9 @@ class HoldBackoff:
         self._overrun_round_index = -math.inf
         self._change_round_index = self._last_round_index = -1
         self._round_count = 0
+        self._cpu_monitor = CpuMonitor()
         self._cpu_percents = deque[float](maxlen=_SATURATED_ROUND_COUNT)
-        """The host's mean CPU utilization from each round to the next."""
+        """The utilization of the CPU time that the server may use, from each round to the next."""
 
     @property
     def factor(self) -> int:
@@ -60,7 +60,7 @@ class HoldBackoff:
         if logged_round_index != self._last_round_index:
             self._round_count += 1
             previous_factor = self.factor
-            self._cpu_percents.append(psutil.cpu_percent())
+            self._cpu_percents.append(self._cpu_monitor.read_percent())
             if self.factor > previous_factor:
                 _logger.info("the CPU is saturated; holds are now %d times as long", self.factor)
         round_index, self._last_round_index = self._round_count, logged_round_index

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 from fedlabel.storage.node.config import Address, NodeConfig, StoreMember
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS
 from fedlabel.storage.store_server.install import find_etcd
 from fedlabel.storage.store_server.versions import (
@@ -26,7 +27,7 @@ ELECTION_TIMEOUT_VARIABLE = "FEDLABEL_STORE_ELECTION_TIMEOUT_MS"
 _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_SECONDS = 1.0
 """A leader would wait several seconds to hand over to peers that are stopping too."""
-_GO_THREAD_COUNT = 4 if (os.cpu_count() or 1) >= 16 else 2
+_GO_THREAD_COUNT = 4 if count_usable_cpus() >= 16 else 2
 """More threads cost CPU time, but a large request then delays fewer small ones."""
 _GO_ENVIRONMENT = {"GODEBUG": "madvdontneed=1", "GOMAXPROCS": str(_GO_THREAD_COUNT)}
 

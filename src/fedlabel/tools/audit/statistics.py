@@ -9,6 +9,8 @@ import msgspec
 import numpy as np
 from tqdm import tqdm
 
+from fedlabel.storage.node.resources import count_usable_cpus
+
 T = TypeVar("T")
 Seed = TypeVar("Seed")
 
@@ -42,7 +44,7 @@ def run_trials(
     """Call the picklable `run_trial` with each seed. `None` means one process for each core."""
     if process_count == 1:
         return [run_trial(seed) for seed in tqdm(seeds, disable=None)]
-    with multiprocessing.get_context("spawn").Pool(process_count) as pool:
+    with multiprocessing.get_context("spawn").Pool(process_count or count_usable_cpus()) as pool:
         return list(tqdm(pool.imap(run_trial, seeds), total=len(seeds), disable=None))
 
 

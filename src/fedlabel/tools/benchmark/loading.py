@@ -25,6 +25,7 @@ from fedlabel.services.worker.manifest import (
 )
 from fedlabel.services.worker.storage import get_segment_path
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool.container import write_synced
 from fedlabel.storage.pool.merge import MAX_MERGED_BYTES, merge_segments
 from fedlabel.storage.pool.probe import probe_segments
@@ -54,7 +55,7 @@ async def load_frames(
 ) -> None:
     first_frame = 0
     frame_counts = workload.list_site_frame_counts()
-    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+    with ProcessPoolExecutor(count_usable_cpus(), multiprocessing.get_context("spawn")) as executor:
         for (site_name, store), frame_count in zip(stores.items(), frame_counts, strict=True):
             report_progress(f"Loading {frame_count:,} frames into {site_name}")
             frames = range(first_frame, first_frame + frame_count)

@@ -1,6 +1,5 @@
 """A site's pool in the benchmark's own process, with no worker, failover or reused score."""
 
-import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
@@ -10,6 +9,7 @@ import numpy as np
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.encoder import encode_features
 from fedlabel.learning.model.scorer import Scorer, score_encoded
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.candidates import merge_candidates
 from fedlabel.storage.pool.hashing import Domain, get_shards, sample_units
@@ -29,7 +29,7 @@ class ReferenceShard(NamedTuple):
 
 
 def _map_in_threads(function: Callable[[T], U], items: Sequence[T]) -> list[U]:
-    with ThreadPoolExecutor(os.cpu_count()) as executor:
+    with ThreadPoolExecutor(count_usable_cpus()) as executor:
         return list(executor.map(function, items))
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import os
 import random
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -13,6 +12,7 @@ import numpy as np
 from fedlabel.errors import FedlabelError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.benchmark import resources
 from fedlabel.tools.benchmark.loading import load_frames, upload_arrivals
@@ -82,7 +82,7 @@ class _RoundRunner:
         return BenchmarkResult(
             frame_count=workload.frame_count,
             node_count=len(cluster.configs),
-            core_count=os.cpu_count(),
+            core_count=count_usable_cpus(),
             warmup_rounds=self._rounds[: settings.warmup_round_count],
             rounds=timed,
             p50_seconds=float(p50_seconds),

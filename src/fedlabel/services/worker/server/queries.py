@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import logging
-import os
 import threading
 from collections import defaultdict
 from collections.abc import Callable
@@ -13,6 +12,7 @@ from dataclasses import dataclass, field
 from fedlabel.errors import NotFoundError
 from fedlabel.services.worker import messages
 from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.defect_ranking import rank_shard_frames
 from fedlabel.storage.pool.interface import ScanRequest
@@ -73,7 +73,7 @@ class QueryRunner:
     def __init__(self, storage: SegmentStorage, cache: EncodedCache) -> None:
         self._storage = storage
         self._cache = cache
-        self._executor = ThreadPoolExecutor(os.cpu_count(), "query")
+        self._executor = ThreadPoolExecutor(count_usable_cpus(), "query")
         self._small_probe_executor = ThreadPoolExecutor(1, "probe")
         self._ranking_executor = ThreadPoolExecutor(1, "rank")
         self._request_finished = threading.Condition()
