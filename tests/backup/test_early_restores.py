@@ -167,7 +167,10 @@ async def test_site_that_is_restored_before_its_last_round_trains_a_correction(l
     [
         1,
         pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="STALL-54: an empty log has no roster")
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="STALL-54: an empty log has no roster"
+            ),
         ),
     ],
 )

@@ -322,7 +322,9 @@ async def test_erasure_continues_while_the_disk_of_its_server_is_full(site, monk
         True,
         pytest.param(
             False,
-            marks=pytest.mark.xfail(strict=True, reason="STALL-53: units count as fingerprints"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="STALL-53: units count as fingerprints"
+            ),
         ),
     ],
 )

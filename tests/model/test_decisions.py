@@ -172,7 +172,9 @@ def test_the_site_model_stays_finite_on_degenerate_inputs(label_count, pool_coun
             3,
             30,
             0.1,
-            marks=pytest.mark.xfail(strict=True, reason="WRONG-70: too few labels"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="WRONG-70: too few labels"
+            ),
         ),
     ],
 )

@@ -91,7 +91,11 @@ def test_import_does_not_show_in_reply_times(run):
     assert run(run_training_round(run(create_alliance_with_import()))) < 1.06
 
 
-@pytest.mark.xfail(strict=True, reason="LEAK-5: a hold covers one full label file, and not five")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="LEAK-5: a hold covers one full label file, and not five",
+)
 def test_five_full_imports_do_not_show_in_reply_times(run):
     alliance = run(create_alliance_with_import())
     alliance.sites["a"].store.read_seconds *= 5
@@ -127,7 +131,9 @@ def test_erasure_keeps_the_caches_until_the_round_has_ended(run):
     run(release_frames_during_round())
 
 
-@pytest.mark.xfail(strict=True, reason="STALL-17: each step waits for the longest hold")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="STALL-17: each step waits for the longest hold"
+)
 def test_overrunning_site_does_not_lengthen_later_rounds(run):
     async def measure_round():
         start_time = asyncio.get_running_loop().time()

@@ -253,7 +253,11 @@ def test_dates_of_the_current_year_end_with_it():
         "26/12/31",
         pytest.param(
             "25/03/26",
-            marks=pytest.mark.xfail(strict=True, reason="WRONG-53: 2026 is the more recent year"),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="WRONG-53: 2026 is the more recent year",
+            ),
         ),
     ],
 )
