@@ -5,12 +5,20 @@ import pandas as pd
 import pytest
 
 from fedlabel.core.federation import PrivacySettings
+from fedlabel.tools.simulation.absences import TeamAttendance, add_ordinary_absences
 from fedlabel.tools.simulation.engine import Claim
 from fedlabel.tools.simulation.profiles import apply_profile
-from fedlabel.tools.simulation.scenario import Absence, Scenario, ScenarioShift, ScenarioSite
+from fedlabel.tools.simulation.scenario import (
+    Absence,
+    ForgottenFrame,
+    Scenario,
+    ScenarioShift,
+    ScenarioSite,
+)
 from fedlabel.tools.simulation.staff import SiteStaff
 
 DAY_SHIFT = (ScenarioShift(7, 8, 8),)
+WORKING_STYLES = [{}, {"works_in_sittings": True}, {"hourly_label_capacity": 240}]
 
 
 class RecordingQueue:
@@ -36,10 +44,19 @@ def create_scenario(sites, **fields):
     return Scenario(classes=("a", "b"), feature_count=1, sites=sites, arrival_schedule=(), **fields)
 
 
-def run_staff(day_count, picks_per_round=1000, expert_count=8, work_probability=1.0, **fields):
+def run_staff(
+    day_count,
+    picks_per_round=1000,
+    expert_count=8,
+    work_probability=1.0,
+    forgotten_frame_rate=0.0,
+    **fields,
+):
     """Return a row for each label. Every fourth frame is a defect."""
     site = ScenarioSite(0, "site", expert_count, **fields)
-    scenario = create_scenario((site,), work_probability=work_probability)
+    scenario = create_scenario(
+        (site,), work_probability=work_probability, forgotten_frame_rate=forgotten_frame_rate
+    )
     staff = SiteStaff(scenario, site, lambda id_: int(int(id_) % 4 == 0), PrivacySettings(), 0)
     queue = RecordingQueue(scenario.get_round_time(0))
     for round_index in range(48 * day_count):
@@ -111,3 +128,50 @@ def test_profiles_have_120_experts_in_one_common_shift():
     assert {member.daily_label_capacity for member in declare_members("on-call-17")} == {221, 238}
     assert sum(member.daily_label_capacity for member in declare_members("rationed")) == 2040
     assert {member.closed_weekdays for member in declare_members("sittings")} == {("sat", "sun")}
+
+
+@pytest.mark.parametrize("style", WORKING_STYLES)
+def test_an_absence_stops_the_named_experts_in_mid_shift(style):
+    absences = Absence(0, 48, 2, first_expert_index=3), Absence(0, 48, 4), Absence(70, 26, 8, 0)
+    labels = run_staff(3, picks_per_round=6, shifts=DAY_SHIFT, absences=absences, **style)
+    assert set(labels.query("day == 0")["expert"]) == {6, 7}
+    assert 7 < labels.query("day == 1")["hour"].max() < 11
+    assert labels.query("day == 2")["hour"].max() > 11
+
+
+@pytest.mark.parametrize("style", WORKING_STYLES)
+def test_a_forgotten_frame_is_answered_when_its_expert_is_next_at_work(style):
+    fields = {"closed_weekdays": ("wed",), "forgotten_frames": (ForgottenFrame(48, 4),)}
+    fields["absences"] = (Absence(144, 48, 8),)
+    labels = run_staff(5, shifts=DAY_SHIFT, **fields, **style)
+    forgotten = labels.query("day == 1").iloc[0]
+    assert forgotten["saved"] - forgotten["claimed"] >= 2
+    assert (labels["saved"] - labels["claimed"] >= 2).sum() == 1
+    fields["forgotten_frames"] = (ForgottenFrame(48, 20),)
+    labels = run_staff(5, shifts=DAY_SHIFT, **fields, **style)
+    assert 4 * 24 + 7 <= labels.query("day == 1").iloc[0]["saved"] < 4 * 24 + 15
+
+
+@pytest.mark.parametrize("style", WORKING_STYLES)
+def test_experts_forget_frames_at_the_rate_of_the_scenario(style):
+    labels = run_staff(30, picks_per_round=4, shifts=DAY_SHIFT, forgotten_frame_rate=0.2, **style)
+    forgotten = labels[labels["saved"] // 24 > labels["day"]]
+    assert (forgotten["saved"] // 24 == forgotten["day"] + 1).all()
+    assert len(forgotten) / (8 * 29) == pytest.approx(0.2, abs=0.08)
+
+
+def test_ordinary_absences_take_10_to_20_percent_of_expert_time_and_follow_the_seed():
+    sites = [ScenarioSite(n, f"site_{n}", 13, (ScenarioShift(7, 8, 13),)) for n in range(9)]
+    plain = create_scenario(sites, round_count=48 * 56)
+    scenario = add_ordinary_absences(plain, 0)
+    assert scenario == add_ordinary_absences(plain, 0) != add_ordinary_absences(plain, 1)
+    masks = []
+    for site in scenario.sites:
+        attendance = TeamAttendance(scenario, site, 0)
+        for round_index in range(20, scenario.round_count, 48):
+            attendance.start_round(round_index)
+            masks.append(attendance.is_absent)
+    assert 0.1 < np.mean(masks) < 0.2
+    team_absences = [a for site in scenario.sites for a in site.absences if a.expert_count == 13]
+    assert {absence.start_round % 48 == 0 for absence in team_absences} == {False, True}
+    assert scenario.forgotten_frame_rate > 0

@@ -41,6 +41,7 @@ _ALLIANCE_OPTIONS: OptionTable = {
     "--label-error-rate": ("label_error_rate", _FRACTION, "Probability of a wrong label."),
     "--time-zones": ("time_zones", bool, "Give each site one shift, at different hours."),
     "--profile": ("profile", click.Choice(list(PROFILES)), "Sets teams, shifts and daily limits."),
+    "--absences": ("has_absences", bool, "Add sickness, leave, holidays and forgotten frames."),
     "--seed": ("seed", SEED, "Random seed."),
 }
 _SYNTHETIC_OPTIONS: OptionTable = {

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedlabel.core.federation import SECONDS_PER_DAY, WEEKDAYS
+from fedlabel.tools.simulation.absences import TeamAttendance
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioShift, ScenarioSite, Truth
 
 ON_DUTY_COUNT = 2
@@ -76,6 +77,9 @@ class ExpertTeam:
         self._seed, self._day = seed, -1
         self.label_counts = np.zeros(site.expert_count, int)
         """The frames that each expert has claimed in the current day."""
+        self.attendance = TeamAttendance(scenario, site, seed)
+        self.start_times: dict[int, float] = {}
+        """The first time in the planned period at which each expert is at work, if any."""
 
     def plan_sessions(self, round_index: int, needs_call: bool) -> list[Session]:
         """Plan the period after a round. With `needs_call`, its picks found the team idle."""
@@ -86,28 +90,31 @@ class ExpertTeam:
         if day != self._day:
             self._day, self.label_counts[:] = int(day), 0
             self._sittings = self._draw_sittings(is_working) if self._site.works_in_sittings else []
+            self.attendance.start_day(day * SECONDS_PER_DAY + self._day_start_seconds, is_working)
         minutes = slice(
             int(seconds // 60), math.ceil((seconds + self._scenario.round_seconds) / 60)
         )
-        absent_count = sum(
-            absence.expert_count
-            for absence in self._site.absences
-            if 0 <= round_index - absence.start_round < absence.round_count
-        )
+        self.attendance.start_round(round_index)
+        is_absent = self.attendance.is_absent
         if self._site.works_in_sittings:
-            return [
+            sessions = [
                 Session(
                     time + delay, math.inf, self._take_turns(index, [index]), FRAME_SECONDS, [index]
                 )
                 for index, minute in self._sittings
                 if 0 <= (delay := 60 * minute - seconds) < self._scenario.round_seconds
-                and index >= absent_count
+                and not is_absent[index]
             ]
+            latest_first = sorted(sessions, key=lambda session: -session.start_time)
+            self.start_times = {item.present_experts[0]: item.start_time for item in latest_first}
+            return sessions
+        present = np.flatnonzero(is_working[:, minutes].any(axis=1) & ~is_absent)
+        self.start_times = dict.fromkeys(present.tolist(), time)
         if self._site.hourly_label_capacity:
-            is_working = is_working & (np.arange(len(is_working)) >= absent_count)[:, None]
+            is_working = is_working & ~is_absent[:, None]
             frame_seconds = ON_DUTY_COUNT * 3600 / self._site.hourly_label_capacity
             return self._plan_duty(round_index, is_working, minutes, frame_seconds, needs_call)
-        return self._plan_even_pace(time, is_working, minutes, absent_count)
+        return self._plan_even_pace(time, is_working, minutes)
 
     def _draw_sittings(self, is_working: np.ndarray) -> list[tuple[int, int]]:
         """Return the expert and the first minute of each of the day's sittings."""
@@ -122,6 +129,8 @@ class ExpertTeam:
     def _take_turns(self, expert_index: int, group: list[int]) -> Iterator[int]:
         """Repeat `expert_index` until the experts of `group` have used their joint daily limit."""
         while self.label_counts[group].sum() < self._daily_limit * len(group):
+            if self.attendance.is_absent[expert_index]:
+                return
             yield expert_index
 
     def _plan_duty(
@@ -148,21 +157,21 @@ class ExpertTeam:
             )
         return sessions
 
-    def _plan_even_pace(
-        self, time: float, is_working: np.ndarray, minutes: slice, absent_count: int
-    ) -> list[Session]:
+    def _plan_even_pace(self, time: float, is_working: np.ndarray, minutes: slice) -> list[Session]:
         """Each expert's daily limit accrues evenly in their shifts. They take frames in turn."""
         worked_shares = is_working[:, : minutes.stop].sum(axis=1) / is_working.sum(axis=1).clip(1)
         accrued = np.ceil(self._daily_limit * worked_shares - 1e-9)
         is_present = is_working[:, minutes].any(axis=1)
         is_active = self._rng.random(len(accrued)) < self._scenario.work_probability
         is_present &= is_active | (worked_shares == 1)
-        is_present[:absent_count] = False
-        self.label_counts[:absent_count] = accrued[:absent_count]
+        is_absent = self.attendance.is_absent
+        is_present &= ~is_absent
+        self.label_counts[is_absent] = accrued[is_absent]
         if not is_present.any():
             return []
         allowances = is_present * (accrued - self.label_counts)
         turns = np.nonzero(np.arange(allowances.max())[:, None] < allowances)[1].tolist()
         duration, present = self._scenario.round_seconds - 1e-3, np.flatnonzero(is_present).tolist()
         frame_seconds = duration / max(1, len(turns))
-        return [Session(time, time + duration, iter(turns), frame_seconds, present, is_paced=True)]
+        remaining = (index for index in turns if not self.attendance.is_absent[index])
+        return [Session(time, time + duration, remaining, frame_seconds, present, is_paced=True)]

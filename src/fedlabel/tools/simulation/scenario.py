@@ -40,12 +40,21 @@ class ScenarioShift(msgspec.Struct, frozen=True):
         Shift(*astuple(self))
 
 
-class Absence(msgspec.Struct, frozen=True):
+class Absence(msgspec.Struct, frozen=True, omit_defaults=True):
     """Experts who do not work in these rounds. The federation is not told."""
 
     start_round: _Count
     round_count: _Count
     expert_count: _Count
+    first_expert_index: _Count | None = None
+    """By default, the absent experts are the first ones who would otherwise work."""
+
+
+class ForgottenFrame(msgspec.Struct, frozen=True):
+    """The site's first claim from `start_round` on. Its expert then leaves for `round_count`."""
+
+    start_round: _Count
+    round_count: _PositiveCount
 
 
 class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -58,6 +67,7 @@ class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     closed_weekdays: tuple[Weekday, ...] = ()
     """No shift starts on these UTC days."""
     absences: tuple[Absence, ...] = ()
+    forgotten_frames: tuple[ForgottenFrame, ...] = ()
     declares_calendar: bool = True
     """If false, the federation knows only `expert_count`."""
     monthly_frame_count: _PositiveCount | None = None
@@ -92,6 +102,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     label_error_rate: _Probability = 0.0
     work_probability: _Probability = 1.0
     """That an expert labels in a round of their shift. Below 1, they catch up in bursts."""
+    forgotten_frame_rate: _Probability = 0.0
+    """That an expert leaves a frame open for the rest of a day, and answers it on their return."""
     sites: tuple[ScenarioSite, ...]
     arrival_schedule: tuple[Arrival, ...]
 

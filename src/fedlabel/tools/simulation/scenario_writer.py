@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedlabel.errors import InvalidInputError
+from fedlabel.tools.simulation.absences import add_ordinary_absences
 from fedlabel.tools.simulation.profiles import apply_profile
 from fedlabel.tools.simulation.scenario import (
     SCENARIO_FILE_NAME,
@@ -45,6 +46,7 @@ class AllianceSettings:
     """One shift per site at different hours, instead of the same three shifts at all sites."""
     profile: str | None = None
     """A name in `PROFILES`. It replaces the teams, their shifts and their daily limit."""
+    has_absences: bool = False
     initial_fraction: float = 0.6
     """The fraction of the units that arrive before the first round."""
     arrival_interval: int = 8
@@ -102,6 +104,8 @@ def write_scenario(
     )
     if settings.profile:
         scenario = apply_profile(scenario, settings.profile)
+    if settings.has_absences:
+        scenario = add_ordinary_absences(scenario, settings.seed)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(scenario)))
     return scenario
 

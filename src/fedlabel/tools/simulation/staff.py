@@ -14,7 +14,7 @@ from fedlabel.learning.calendars import (
     get_overrun_allowance,
 )
 from fedlabel.services.site.progress import compute_max_idle_count
-from fedlabel.tools.simulation.engine import SiteHandle
+from fedlabel.tools.simulation.engine import Claim, SiteHandle
 from fedlabel.tools.simulation.experts import ExpertTeam, Session
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite
 
@@ -42,6 +42,7 @@ class SiteStaff:
         self._events: list[tuple[float, int, Iterator[float]]] = []
         self._process_numbers = itertools.count()
         self._busy_until: dict[int, float] = {}
+        self._forgotten_claims: dict[int, Claim] = {}
         self._frame_ids: list[str] = []
 
     def work_period(self, site: SiteHandle, round_index: int, has_new_picks: bool) -> list[str]:
@@ -50,6 +51,9 @@ class SiteStaff:
         if has_new_picks:
             self._polling_experts.clear()
             self._polling_experts, self._is_queue_empty = set(), False
+        for index in sorted(self._forgotten_claims.keys() & self._team.start_times.keys()):
+            return_time = self._team.start_times[index]
+            self._start_process(return_time, self._answer_forgotten_frame(site, index, return_time))
         for session in sessions if self._member.has_experts else ():
             self._start_process(session.start_time, self._run_session(site, session))
         self._frame_ids, end_time = [], self._scenario.get_round_time(round_index + 1)
@@ -63,6 +67,14 @@ class SiteStaff:
         """`process` yields the time of its next action. A frame can stay open during a round."""
         heapq.heappush(self._events, (time, next(self._process_numbers), process))
 
+    def _answer_forgotten_frame(
+        self, site: SiteHandle, expert_index: int, time: float
+    ) -> Iterator[float]:
+        claim = self._forgotten_claims.pop(expert_index)
+        site.save_label(expert_index, claim.assignment_id, self._get_label(claim.frame_id), time)
+        self._frame_ids.append(claim.frame_id)
+        yield from ()
+
     def _run_session(self, site: SiteHandle, session: Session) -> Iterator[float]:
         time, expert_index = session.start_time, 0
         for expert_index in () if self._is_queue_empty else session.turns:
@@ -71,11 +83,14 @@ class SiteStaff:
             if expert_index in self._busy_until:
                 yield (time := self._busy_until[expert_index] + 1e-3)
             elif claim := site.claim_frame(expert_index, time, False):
+                self._team.label_counts[expert_index] += 1
+                if self._team.attendance.forget_frame(expert_index, time):
+                    self._forgotten_claims[expert_index] = claim
+                    continue
                 label, seconds = self._get_label(claim.frame_id), session.frame_seconds
                 if not session.is_paced:
                     rng = random.Random(f"{self._seed}/{claim.frame_id}/seconds")
                     seconds *= rng.expovariate(0.5 if label else 1)
-                self._team.label_counts[expert_index] += 1
                 time = self._busy_until[expert_index] = time + seconds
                 yield time
                 del self._busy_until[expert_index]
@@ -88,7 +103,8 @@ class SiteStaff:
         if session.is_paced:  # Each expert opens the page at their next turn.
             interval = max(interval, compute_paced_slot_seconds(self._member) / 2)
             delay = session.frame_seconds
-        present, arrival_time = sorted(session.present_experts, key=expert_index.__gt__), time
+        present = [i for i in session.present_experts if not self._team.attendance.is_absent[i]]
+        present, arrival_time = sorted(present, key=expert_index.__gt__), time
         for expert_index in present if self._is_queue_empty else ():
             is_new = expert_index not in self._polling_experts
             if is_new and (session.is_paced or len(self._polling_experts) < OPEN_PAGE_COUNT):
