@@ -67,3 +67,12 @@ import stores its label.
 A review then showed that this is a cancellation in every respect. Which of the import's picks the experts had reached
 depends on the other units in the queue, so one unit moved three labels with their full budgets. A rollback now writes
 the cancellation record, and those labels share one budget.
+
+## A learner that fails for every label
+
+Isolation hid this case too: the round published a model of noise, and listed the labels as trained. The site cannot
+fail when all of its rows fail, because a site with one label would then be named by that label.
+
+- Each call now first runs a probe row that depends only on public values. Its error is raised, at every site alike.
+- A new label that fails while the probe passes is left out of the round's cutoff. It stays unpublished, and the next
+  round tries it again. The sum is computed again without it, so that an audit's replay is exact.

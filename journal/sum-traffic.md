@@ -49,3 +49,17 @@ only 1,000 to 2,000 values in a step, so nine sites could afford full verificati
 
 **Partial verification was therefore removed,** since speed may not be bought with privacy. Commit 93ffe37
 has its code. The run on 28 machines still used it, so the traffic goal is open again.
+
+## The same probe through an abort
+
+One path still skipped the check. A step that came with an abort was evaluated, to charge its units, without the
+replies behind its sum, because a rebuilt alliance log did not have them. A forged histogram thus chose the tails
+that a site read.
+
+| Option | Verdict |
+|---|---|
+| Neither evaluate nor charge an unverified step | The coordinator would give one site the replies and withhold them from the others, and so drain one site's units alone. |
+| Charge a public maximum instead | The sites that answered pay less than the others, which is the same asymmetry. |
+| Always verify, and keep the replies in each site's record | Chosen. A learner step's record grows by one vector for each member. A rebuild no longer aborts a round. |
+
+An entry whose replies do not verify can now be passed only by rebuilding the alliance store.

@@ -59,7 +59,7 @@ async def run_until_new_record(alliance):
 
 @pytest.mark.parametrize("record_count", [3, 8, 13])
 async def test_loss_at_any_site_record_spends_nothing_twice(record_count):
-    """With 3, all sites hold each entry. Otherwise some lack a step, whose round may be aborted."""
+    """With 3, all sites hold each entry. Otherwise some lack a step."""
     alliance = create_alliance()
     await alliance.run_next_round()
     labels = await alliance.finish_queues()
@@ -70,12 +70,25 @@ async def test_loss_at_any_site_record_spends_nothing_twice(record_count):
         if count % record_count == 0:
             await replace_store(alliance, await read_checkpoints(alliance))
     alliance.intercept = None
-    assert ((await alliance.rounds.get_round(1)).state == "committed") == (record_count == 3)
+    assert (await alliance.rounds.get_round(1)).state == "committed"
     await alliance.run_next_round()
     for name, site in alliance.sites.items():
         assert await get_label_versions(site, labels[name]) == {2}
         assert await list_audit_violations(site) == []
     assert len(await ModelRegistry(alliance.store).list_lineages(10)) == 2
+
+
+async def test_step_that_an_earlier_release_stored_without_replies_is_refused_if_a_site_lacks_it():
+    alliance = create_alliance()
+    await alliance.rounds.start_round()
+    for _ in range(4):
+        await run_until_new_record(alliance)
+    checkpoints = [
+        replace(item, last_entries=[entry.replace_replies({}) for entry in item.last_entries])
+        for item in await read_checkpoints(alliance)
+    ]
+    with pytest.raises(ConflictError, match="lacks entry 1"):
+        await replace_store(alliance, checkpoints)
 
 
 async def test_rebuild_and_restore_at_once():

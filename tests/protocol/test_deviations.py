@@ -1,5 +1,7 @@
 """Against a coordinator that deviates, a site refuses before it stores or sends anything."""
 
+import asyncio
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from fedlabel.core.messages import Proposal, Reply, Snapshot, StepRequest, SyncR
 from fedlabel.core.refusals import RefusalError
 from fedlabel.core.replies import seal_vector
 from fedlabel.core.validation import MAX_LEARNER_QUERY_COUNT, validate_entry
+from fedlabel.learning.planner import plan_entry
 from fedlabel.learning.settings import get_versions
 from fedlabel.tools.simulation.in_process import InProcessSite, derive_masking_key
 from fedlabel.tools.simulation.seeded_noise import SeededNoise
@@ -265,13 +268,39 @@ async def test_unplanned_step_that_is_aborted_before_any_vector_costs_no_budget(
     assert not participant.log.state.public.cohorts.charges.any()
 
 
+@pytest.mark.parametrize("has_replies", [False, True])
+async def test_void_step_that_follows_from_a_false_sum_is_not_evaluated(monkeypatch, has_replies):
+    alliance, statuses, evaluated_queries = create_alliance(), [], []
+
+    async def record_query(state, query):
+        evaluated_queries.append(query)
+
+    async def intercept(site, request):
+        participant, public = site.participant, site.participant.log.state.public
+        if site.name == "a" and opens(HistogramQuery)(public, request):
+            alliance.intercept, proposal = None, request.proposal
+            entry = plan_entry(public, proposal.entry.time, 500 * proposal.entry.total, None)
+            step = Proposal(codec.encode(entry), proposal.replies if has_replies else {})
+            abort = Proposal(codec.encode(Entry(entry.index + 1, step.digest, entry.time, Abort())))
+            with monkeypatch.context() as patch:
+                patch.setattr(participant.builder, "compute_sum", record_query)
+                sync = SyncRequest(request.versions, abort.digest, [step, abort])
+                statuses.append((await participant.handle(sync)).status)
+        return await participant.handle(request)
+
+    alliance.intercept = intercept
+    async with asyncio.timeout(60):
+        assert (await alliance.run_next_round()).state == "committed"
+    assert (statuses, evaluated_queries) == (["invalid_sum"], [])
+
+
 async def test_void_step_can_change_neither_the_model_nor_the_time():
     alliance, statuses = create_alliance(), []
 
     def append_abort(request, previous_digest=None):
         step, entry = request.proposal, request.proposal.entry
         abort = Entry(entry.index + 1, previous_digest or step.digest, entry.time, Abort())
-        proposals = [Proposal(step.data), Proposal(codec.encode(abort))]
+        proposals = [step, Proposal(codec.encode(abort))]
         return SyncRequest(request.versions, proposals[1].digest, proposals)
 
     async def intercept(site, request):

@@ -169,6 +169,54 @@ async def test_unit_for_which_the_learner_fails_counts_as_a_zero_vector(monkeypa
     assert actual[0]
 
 
+@pytest.mark.parametrize(
+    "method_name", ["compute_label_vectors", "compute_pool_vectors", "compute_pick_probabilities"]
+)
+async def test_learner_that_fails_for_every_row_stops_the_round_at_every_site(
+    monkeypatch, method_name
+):
+    alliance = create_alliance()
+    learner_type = type(get_learner(alliance.federation))
+    method = getattr(learner_type, method_name)
+
+    def fail_for_any_row(*arguments):
+        assert not len(arguments[-1].features)
+        return method(*arguments)
+
+    await alliance.sites["a"].queue.import_labels([(create_frame(1), 1)])
+    with monkeypatch.context() as patch:
+        patch.setattr(learner_type, method_name, fail_for_any_row)
+        blocked_round = await alliance.start_blocked_round()
+        await wait_for_reasons(alliance, dict.fromkeys(alliance.sites, "failed"))
+        assert await get_first_version(alliance.sites["a"], 1) is None
+    assert (await blocked_round).model_version == await get_first_version(alliance.sites["a"], 1)
+
+
+async def wait_for_reasons(alliance, expected_reasons):
+    async with asyncio.timeout(30):
+        while alliance.driver.waiting_reasons != expected_reasons:
+            await asyncio.sleep(0.01)
+
+
+async def test_label_for_which_the_learner_fails_is_listed_only_once_it_is_trained_on(monkeypatch):
+    alliance = create_alliance()
+    learner_type, site = type(get_learner(alliance.federation)), alliance.sites["a"]
+    compute_vectors = learner_type.compute_label_vectors
+
+    def fail_for_marked_rows(learner, state, query, batch):
+        assert MARKER not in batch.features
+        return compute_vectors(learner, state, query, batch)
+
+    await site.queue.import_labels([(create_frame(1, MARKER), 1), (create_frame(2), 1)])
+    with monkeypatch.context() as patch:
+        patch.setattr(learner_type, "compute_label_vectors", fail_for_marked_rows)
+        await run_round(alliance)
+    assert [await get_first_version(site, unit) for unit in (1, 2)] == [None, 1]
+    await alliance.finish_queues()
+    await run_round(alliance)
+    assert [await get_first_version(site, unit) for unit in (1, 2)] == [2, 1]
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 async def test_extreme_features_change_no_status():
     alliance = create_alliance()

@@ -194,7 +194,7 @@ class LearnerRun:
         labels = state.ledger.labels.add_labels(new_labels)
         keys = zip(labels.units.tolist(), labels.labels.tolist(), strict=True)
         features = {key: self._features_by_unit[key[0]] for key in keys}
-        vector, paid = sum_labels(state.public, query, labels, features)
+        vector, paid, _ = sum_labels(state.public, query, labels, features)
         return ExactSum(vector, replace(paid, new_labels=new_labels))
 
 

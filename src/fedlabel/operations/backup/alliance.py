@@ -18,11 +18,10 @@ from fedlabel.core.lineage import Lineage
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError
-from fedlabel.learning.planner import plan_abort
 from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_batches
 from fedlabel.operations.migration.old_log import decode_value
 from fedlabel.operations.migration.states import convert_public_state
-from fedlabel.services.coordinator.driver import apply_proposal, open_alliance_log
+from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
@@ -83,8 +82,10 @@ async def rebuild_alliance_store(
     entries = _find_last_entries(state, checkpoints)
     _check_single_chain(state, entries, checkpoints)
     if _has_unverifiable_step(state, entries, checkpoints):
-        entries.append(Proposal(codec.encode(plan_abort(state))))
-        state = apply_proposal(state, entries[-1])
+        raise ConflictError(
+            f"a site lacks entry {state.next_index - 1}, which an earlier release stored without "
+            "the replies that verify it; rebuild with that release, and upgrade after the round"
+        )
     log = open_alliance_log(store)
     if (stored_count := await log.fetch_record_count()) > state.next_index:
         raise ConflictError(
@@ -138,10 +139,7 @@ def _find_last_entries(state: PublicState, checkpoints: Sequence[Checkpoint]) ->
 def _has_unverifiable_step(
     state: PublicState, entries: Sequence[Proposal], checkpoints: Sequence[Checkpoint]
 ) -> bool:
-    """Sites do not store the replies of long sums, so a member that lacks the step refuses it.
-
-    An abort is safe then, because no commit can have followed a step without that member's answer.
-    """
+    """Return whether a member lacks the last step, and would refuse it without its replies."""
     members = state.get_federation().site_names
     return bool(state.round and not entries[-1].replies) and any(
         item.site in members and item.state.next_index < state.next_index for item in checkpoints

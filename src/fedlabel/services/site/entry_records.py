@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.entries import Abort, LearnerStepQuery, QueryGroup, Step, StepQuery
+from fedlabel.core.entries import Abort, QueryGroup, Step, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
@@ -82,9 +82,8 @@ class RecordBuilder:
         is_answered = state.message is not None or state.public.pending_query is None
         is_abort = isinstance(proposal.entry.action, Abort)
         require(is_answered or is_abort, "only an abort follows a step that has no answer")
-        public = await self._run_blocking(lambda: self._verify(state.public, proposal, is_void))
-        is_short = not isinstance(state.public.pending_query, LearnerStepQuery)
-        record = EntryRecord(proposal if is_short else proposal.replace_replies({}))
+        public = await self._run_blocking(lambda: self._verify(state.public, proposal))
+        record = EntryRecord(proposal)
         if proposal.entry.opening:
             reply_time = proposal.replies[self._identity.name].time
             record = EntryRecord(proposal, *await self.preparer.read_inputs(public, reply_time))
@@ -164,11 +163,9 @@ class RecordBuilder:
             min((item.coverage for item in sums if item.coverage is not None), default=None),
         )
 
-    def _verify(self, previous: PublicState, proposal: Proposal, is_void: bool) -> PublicState:
+    def _verify(self, previous: PublicState, proposal: Proposal) -> PublicState:
         public = validate_entry(previous, proposal.entry)
-        # A learner's sum has no effect if it is voided, and a rebuilt log lacks its replies.
-        is_discarded = is_void and isinstance(previous.pending_query, LearnerStepQuery)
-        if not (is_discarded or isinstance(proposal.entry.action, Abort)):
+        if not isinstance(proposal.entry.action, Abort):
             federation, identity = public.get_federation(), self._identity
             verify_replies(
                 previous, proposal, federation, identity.name, identity.get_key(federation)

@@ -58,8 +58,11 @@ async def read_features(store: Store, labels: LabelAccounts, cached: Features) -
 
 def sum_labels(
     public: PublicState, query: LabelQuery, labels: LabelAccounts, features: Features
-) -> tuple[np.ndarray, Contribution]:
-    """Sum over those of `labels` that have `features`. An erased or withdrawn label has none."""
+) -> tuple[np.ndarray, Contribution, np.ndarray]:
+    """Sum over those of `labels` that have `features`. An erased or withdrawn label has none.
+
+    Also return the units for which the learner failed.
+    """
     federation = public.get_federation()
     learner = get_learner(federation)
     rows = [features.get(key, ()) for key in _list_keys(labels)]
@@ -77,8 +80,9 @@ def sum_labels(
         blocks = learner.compute_label_vectors(public.learner, query, chunk)
         return query.compute_vector(blocks, limits)
 
-    vector, charges = sum_isolated_rows(sum_rows, batch, remaining, query.length)
-    return vector, Contribution(labels.units[charges > 0], charges[charges > 0])
+    vector, charges, is_failed = sum_isolated_rows(public, sum_rows, batch, remaining, query.length)
+    paid = Contribution(labels.units[charges > 0], charges[charges > 0])
+    return vector, paid, labels.units[is_failed]
 
 
 class LabelReader:
@@ -98,16 +102,25 @@ class LabelReader:
         self._last_erasure: Item | None = None
 
     async def compute_sum(self, state: SiteState, query: LabelQuery) -> ExactSum:
-        """The first query of a round takes in the labels that no version includes yet."""
-        labels, new_labels = state.ledger.labels, None
-        if not state.public.get_round().has_label_step:
-            new_labels = await self._read_new_labels(state)
-            labels = labels.add_labels(new_labels)
+        """The first query of a round takes in the labels that no version includes yet.
+
+        One for which the learner fails stays unpublished, so the next round tries it again.
+        """
+        is_first = not state.public.get_round().has_label_step
+        new_labels = await self._read_new_labels(state) if is_first else None
+        return await self._sum_valid_labels(state, query, new_labels)
+
+    async def _sum_valid_labels(
+        self, state: SiteState, query: LabelQuery, new_labels: LabelAccounts | None
+    ) -> ExactSum:
+        labels = state.ledger.labels.add_labels(new_labels) if new_labels else state.ledger.labels
         features = await read_features(self._store, labels, self._features)
         self._features = features
-        vector, paid = await self._run_blocking(
+        vector, paid, failed_units = await self._run_blocking(
             lambda: sum_labels(state.public, query, labels, features)
         )
+        if new_labels and (is_failed := np.isin(new_labels.units, failed_units)).any():
+            return await self._sum_valid_labels(state, query, new_labels.select_rows(~is_failed))
         return ExactSum(vector, Contribution(paid.units, paid.charges, new_labels))
 
     async def load_features(self, state: SiteState) -> None:

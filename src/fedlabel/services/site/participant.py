@@ -131,7 +131,8 @@ class Participant:
         interval_seconds = self._get_hold_seconds(self.log.state, request)
         is_overrun = asyncio.get_running_loop().time() - start_time > interval_seconds > 0
         if reply.status == "ok":  # A stale request waits for the lock through a later hold.
-            backoff.record_reply(public.round_index, is_overrun)
+            is_prepare = isinstance(request, SyncRequest) and request.opening is not None
+            backoff.record_reply(public.round_index, is_overrun, is_prepare)
         await wait_for_reply_time(start_time, interval_seconds)
         return reply
 

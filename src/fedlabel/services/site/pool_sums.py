@@ -89,7 +89,7 @@ def draw_picks(state: SiteState, secret: bytes, found: Candidates) -> tuple[np.n
         probabilities = learner.compute_pick_probabilities(public.learner, chunk)
         return np.zeros(0, np.int64), probabilities * limits
 
-    _, probabilities = sum_isolated_rows(compute_rows, batch, np.ones(len(found.units)), 0)
+    probabilities = sum_isolated_rows(public, compute_rows, batch, np.ones(len(found.units)), 0)[1]
     salt = derive_salt(secret, "pick", public.round_index)
     return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, probabilities
 
@@ -116,7 +116,7 @@ def _sum_units(
         blocks = learner.compute_pool_vectors(public.learner, query, chunk)
         return query.compute_vector(blocks, limits)
 
-    return sum_isolated_rows(sum_rows, batch, max_charges, query.length)
+    return sum_isolated_rows(public, sum_rows, batch, max_charges, query.length)[:2]
 
 
 def _compute_key(*inputs: object) -> bytes:

@@ -43,8 +43,8 @@ class HoldBackoff:
         self._overrun_factor = 1
         self._overrun_round_index = -math.inf
         self._change_round_index = self._last_round_index = -1
-        self._round_count = 0
         self._cpu_monitor = CpuMonitor()
+        self._round_count = self._last_counted_index = 0
         self._cpu_percents = deque[float](maxlen=_SATURATED_ROUND_COUNT)
         """The utilization of the CPU time that the server may use, from each round to the next."""
 
@@ -53,8 +53,13 @@ class HoldBackoff:
         is_saturated = min(self._cpu_percents, default=0) >= _SATURATED_CPU_PERCENT
         return max(self._overrun_factor, _SATURATED_FACTOR * is_saturated)
 
-    def record_reply(self, logged_round_index: int, is_overrun: bool) -> None:
-        """Rounds are counted here, because the coordinator may skip indexes."""
+    def record_reply(
+        self, logged_round_index: int, is_overrun: bool, is_prepare: bool = False
+    ) -> None:
+        """Rounds are counted here, because the coordinator may skip indexes.
+
+        A reply that `is_prepare` belongs to the round after `logged_round_index`.
+        """
         if logged_round_index < 1:  # The first round encodes the whole pool.
             return
         if logged_round_index != self._last_round_index:
@@ -63,7 +68,9 @@ class HoldBackoff:
             self._cpu_percents.append(self._cpu_monitor.read_percent())
             if self.factor > previous_factor:
                 _logger.info("the CPU is saturated; holds are now %d times as long", self.factor)
-        round_index, self._last_round_index = self._round_count, logged_round_index
+        self._last_round_index = logged_round_index
+        round_index = max(self._round_count + is_prepare, self._last_counted_index)
+        self._last_counted_index = round_index
         if is_overrun and 0 < round_index - self._overrun_round_index <= _REPEAT_ROUND_COUNT:
             self._overrun_factor = min(2 * self.factor, MAX_BACKOFF_FACTOR)
             _logger.warning("replies keep overrunning; holds are now %d times as long", self.factor)

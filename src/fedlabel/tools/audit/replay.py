@@ -139,7 +139,7 @@ class LogAuditor:
             return bool(np.linalg.norm(vector) <= (1 + 1e-9) * np.sqrt(paid.charges).sum())
         labels = state.ledger.labels
         labels = labels.add_labels(paid.new_labels) if paid.new_labels else labels
-        expected_vector, expected = sum_labels(state.public, query, labels, features)
+        expected_vector, expected, _ = sum_labels(state.public, query, labels, features)
         max_error = _RECOMPUTATION_TOLERANCE * math.sqrt(expected.charges.sum(dtype=float))
         return bool(
             np.linalg.norm(vector - expected_vector) <= max_error
