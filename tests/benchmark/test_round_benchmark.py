@@ -45,3 +45,16 @@ def test_picks_are_exact_with_arrivals_an_encoder_change_and_a_killed_worker(tmp
     assert len(rounds) == 26
     assert {item["kind"] for item in rounds} == {"encoder_fit", "encoder_change", "training"}
     assert all(item["pick_count"] for item in rounds)
+    for item in rounds:
+        check_time_table(item)
+
+
+def check_time_table(item):
+    rows = item["exchanges"]
+    assert (rows[0]["name"], rows[-1]["name"]) == ("Prepare", "Commit")
+    assert len(rows) == item["exchange_count"]
+    assert all(row["seconds"]["store"] > 0 and row["seconds"]["disk"] > 0 for row in rows)
+    assert all(row["ready"]["all"] < row["replied"]["all"] + 0.01 for row in rows)
+    parts = [sum(row["coordinator_seconds"].values()) + row["replied"]["all"] for row in rows]
+    assert item["limit_seconds"] > 0
+    assert sum(parts) <= item["seconds"] + 0.01

@@ -50,6 +50,7 @@ from fedlabel.services.protocol.holds import (
 )
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.services.web.stalls import select_stalls
+from fedlabel.storage.node.timeline import start_timeline
 from fedlabel.storage.store.interface import ABSENT, Store
 from fedlabel.storage.store.log import ReplicatedLog
 
@@ -285,6 +286,7 @@ class RoundDriver:
 
     async def _try_round(self) -> bool:
         """Return `False` if another replica or an operator changed the round meanwhile."""
+        start_timeline()
         position = await self._find_position()
         if position is None:
             return True

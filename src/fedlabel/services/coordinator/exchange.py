@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -21,6 +22,8 @@ from fedlabel.core.state import PublicState
 from fedlabel.core.validation import list_clock_outliers
 from fedlabel.errors import UnavailableError
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.protocol.timings import ExchangeTiming, describe_request, log_timing
+from fedlabel.storage.node.timeline import take_activity_seconds
 from fedlabel.storage.store.log import ReplicatedLog
 
 _FIRST_RETRY_SECONDS = 0.01
@@ -54,8 +57,10 @@ class Exchange:
         self._request = request
         self._site_versions = site_versions
         self._replies: dict[str, Reply] = {}
+        self._reply_times: dict[str, float] = {}
 
     async def collect_replies(self) -> dict[str, Reply]:
+        start_time, seconds = time.time(), take_activity_seconds()
         await self._call_all_sites()
         times = [reply.time for reply in self._replies.values()]
         sets_time = not isinstance(self._state.pending_query, LearnerStepQuery)
@@ -67,6 +72,9 @@ class Exchange:
             await asyncio.sleep(_CLOCK_RETRY_SECONDS)
             await self._call_all_sites(is_reported=False)
         self.waiting_for.clear()
+        take_activity_seconds()  # Discards the polls during the exchange.
+        name, entry_count = describe_request(self._request), self._state.next_index
+        log_timing(ExchangeTiming(name, entry_count, start_time, self._reply_times, seconds))
         return self._replies
 
     async def call_site(self, site_name: str, request: Request | None = None) -> Reply:
@@ -128,7 +136,7 @@ class Exchange:
                 reply = await self.call_site(site_name)
                 length = query.get_length() if query else 0
                 if reply.status == "ok" and reply.vector.shape == (length,):
-                    self._replies[site_name] = reply
+                    self._replies[site_name], self._reply_times[site_name] = reply, time.time()
                     del reasons[site_name]
                     return
                 self.waiting_for[site_name] = reply.status

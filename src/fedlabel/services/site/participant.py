@@ -56,6 +56,7 @@ from fedlabel.services.site.snapshots import (
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
+from fedlabel.storage.node.timeline import acquire_lock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
 
@@ -109,7 +110,7 @@ class Participant:
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
         if request.versions != reply.versions:  # Its entries may have another format.
             request = SyncRequest(request.versions, b"")
-        async with self._lock:
+        async with acquire_lock(self._lock):
             self._arrival = start_time, request
             try:
                 reply, self._last_refusal = await self._handle_request(request, reply), None

@@ -13,6 +13,7 @@ from fedlabel.core.state import PublicState
 from fedlabel.services.protocol.holds import MAX_BACKOFF_FACTOR, has_planned_holds
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.resources import CpuMonitor
+from fedlabel.storage.node.timeline import record_calls
 
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
@@ -87,12 +88,14 @@ def _compute_delay(start_time: float, interval_seconds: float) -> float:
     return math.ldexp(interval_seconds, exponent) - elapsed_seconds
 
 
+@record_calls("hold")
 async def wait_for_append_time(start_time: float, interval_seconds: float) -> None:
     """Delay the record too: other requests, also to another replica, show when it was stored."""
     if interval_seconds:
         await asyncio.sleep(_compute_delay(start_time, _COMPUTATION_SHARE * interval_seconds))
 
 
+@record_calls("hold")
 async def wait_for_reply_time(start_time: float, interval_seconds: float) -> None:
     """Sleep until `interval_seconds` times a power of two after the loop time `start_time`."""
     if interval_seconds:

@@ -43,6 +43,7 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
 from fedlabel.storage.node.heap import retain_freed_memory
 from fedlabel.storage.node.masking_keys import watch_masking_keys
+from fedlabel.storage.node.timeline import record_calls
 from fedlabel.storage.node.tls import create_api_server_context
 from fedlabel.storage.store.etcd import EtcdStore, open_store
 
@@ -106,12 +107,14 @@ def _create_guards(
     # One thread keeps the replies in order, and a busy disk off the event loop.
     outbound_log, writer = OutboundLog(config.data_directory), ThreadPoolExecutor(1, "outbound")
 
+    @record_calls("workers")
     async def confirm_record(request: Request, reply: Reply) -> None:
         writes = [store.confirm_log_head(participant.log.revision)] if reply.vector.size else []
         if reply.status == "ok":
             writes.append(store.replicate_ledger(participant.log.state, request.opening))
         await asyncio.gather(*writes)
 
+    @record_calls("disk")
     async def log_reply(request: Request, reply: Reply) -> None:
         await asyncio.wrap_future(writer.submit(outbound_log.append_reply, request, reply))
 

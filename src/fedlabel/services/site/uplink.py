@@ -32,6 +32,7 @@ from fedlabel.core.messages import (
     Versions,
 )
 from fedlabel.errors import FormatError, UnavailableError
+from fedlabel.services.protocol.timings import ReplyTiming, describe_request, log_timing
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.link_messages import (
     CHUNK_PROTOCOL,
@@ -42,6 +43,7 @@ from fedlabel.services.web.link_messages import (
     MessageSocket,
 )
 from fedlabel.storage.node.config import NodeConfig
+from fedlabel.storage.node.timeline import start_timeline, take_activity_seconds
 from fedlabel.storage.node.tls import create_uplink_client_context
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
@@ -227,11 +229,15 @@ class Uplink:
                     return
 
     async def _answer_call(self, socket: MessageSocket, call: Call) -> None:
+        arrival_time = time.time()
+        start_timeline()
         try:
-            reply = await self._handle_request(call.request)
+            reply, seconds = await self._handle_request(call.request), take_activity_seconds()
             if call.request.versions == FIRST_VERSIONS:  # It cannot decode "version_mismatch".
                 reply = msgspec.structs.replace(reply, status="invalid_plan")
             await self._send_message(socket, Answer(call.call_id, reply))
+            if reply.status == "ok":
+                log_timing(ReplyTiming(describe_request(call.request), arrival_time, seconds))
         except Exception as error:
             # Closing makes the coordinator fail over. It would otherwise wait for this answer.
             logger.warning("cannot answer a request: %r", error)

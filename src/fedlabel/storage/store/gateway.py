@@ -12,6 +12,7 @@ import msgspec
 from fedlabel.errors import FedlabelError, UnavailableError
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.connections import ShrinkingConnector
+from fedlabel.storage.node.timeline import record_calls
 from fedlabel.storage.node.tls import create_store_client_context
 
 REQUEST_TIMEOUT_SECONDS = 5.0
@@ -84,6 +85,7 @@ class Gateway:
     async def call(self, path: str, request: object) -> bytes:
         return await self.call_and_decode(path, request, bytes)
 
+    @record_calls("store")
     async def call_and_decode(self, path: str, request: object, decode: Callable[[bytes], T]) -> T:
         """Return the first successful response of any member. `request` must be idempotent.
 

@@ -1,12 +1,14 @@
 """The result of a benchmark, and its summary for a terminal."""
 
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
 
 from fedlabel.storage.node.config import Role
+from fedlabel.tools.benchmark.time_report import format_exchanges
+from fedlabel.tools.benchmark.time_table import ExchangeRow
 from fedlabel.tools.benchmark.verification import RoundCheck, RoundKind
 
 
@@ -21,6 +23,9 @@ class RoundResult(msgspec.Struct, frozen=True):
     cpu_seconds: dict[Role, float]
     background_cpu_seconds: dict[Role, float]
     """Since the previous round: prefetches, uploads, merges, encoding and labeling."""
+    limit_seconds: float
+    """The least time for `exchange_count` exchanges, by `compute_limit`."""
+    exchanges: list[ExchangeRow]
 
 
 class BenchmarkResult(msgspec.Struct, frozen=True):
@@ -35,6 +40,9 @@ class BenchmarkResult(msgspec.Struct, frozen=True):
     """One for each round with picks, including the warm-up rounds."""
     first_usage: str
     last_usage: str
+    round_trip_seconds: float
+    sync_seconds: float
+    """Of one durable write on the idle cluster's disk."""
 
 
 def format_percentiles(seconds: Sequence[float]) -> str:
@@ -46,6 +54,19 @@ def _format_mean_cpu(samples: Sequence[dict[Role, float]]) -> str:
     means = {role: statistics.fmean(sample[role] for sample in samples) for role in Role}
     roles = ", ".join(f"{role} {seconds:.2f}" for role, seconds in means.items())
     return f"{sum(means.values()):.2f} s ({roles})"
+
+
+def _format_time_tables(result: BenchmarkResult) -> Iterator[str]:
+    ordered = sorted(result.rounds, key=lambda item: item.seconds)
+    for title, item in ("Median", ordered[(len(ordered) - 1) // 2]), ("Slowest", ordered[-1]):
+        yield (
+            f"{title} round ({item.kind}"
+            f"{f', {item.killed_role} killed' if item.killed_role else ''}): {item.seconds:.3f} s. "
+            f"Limit: {item.limit_seconds:.3f} s, for {item.exchange_count} exchanges, each with "
+            f"a round trip of {result.round_trip_seconds * 1e3:g} ms and two durable writes "
+            f"of {result.sync_seconds * 1e3:.2f} ms."
+        )
+        yield from format_exchanges(item.exchanges, item.seconds)
 
 
 def format_result(result: BenchmarkResult) -> str:
@@ -74,6 +95,7 @@ def format_result(result: BenchmarkResult) -> str:
             f"Against a second scan: minimum recall {min(c.top_k_recall for c in checks):.3f}",
             f"Against float32 scores: recall {statistics.fmean(c.float_recall for c in checks):.3f}"
             f", largest error {max(check.max_score_error for check in checks):.4f}",
+            *_format_time_tables(result),
             f"Round time: {format_percentiles([item.seconds for item in rounds])}",
         ]
     )

@@ -19,6 +19,7 @@ from fedlabel.tools.benchmark.loading import load_frames, upload_arrivals
 from fedlabel.tools.benchmark.results import BenchmarkResult, RoundResult
 from fedlabel.tools.benchmark.schedule import RoundSchedule
 from fedlabel.tools.benchmark.setup import BenchmarkSettings, open_cluster, open_stores
+from fedlabel.tools.benchmark.time_table import TimingReader, compute_limit, measure_sync_seconds
 from fedlabel.tools.benchmark.verification import RoundCheck, RoundLog, RoundVerifier, SiteVerifier
 from fedlabel.tools.benchmark.workload import ARRIVAL_SHARE, Workload, get_true_class
 
@@ -58,6 +59,9 @@ class _RoundRunner:
         self._report_progress = report_progress
         self._verifier = RoundVerifier([SiteVerifier(cluster, *item) for item in stores.items()])
         self._cpu_timer = resources.CpuTimer(cluster)
+        self._timing_reader = TimingReader(cluster)
+        self._round_trip_seconds = settings.round_trip_ms / 1000
+        self._sync_seconds = measure_sync_seconds(cluster.directory)
         self._rounds: list[RoundResult] = []
         self._unchecked_logs: list[RoundLog] = []
         self._checks: list[RoundCheck] = []
@@ -90,6 +94,8 @@ class _RoundRunner:
             checks=self._checks,
             first_usage=first_usage,
             last_usage=resources.describe_usage(cluster),
+            round_trip_seconds=self._round_trip_seconds,
+            sync_seconds=self._sync_seconds,
         )
 
     async def _warm_up(self, workload: Workload) -> None:
@@ -127,7 +133,11 @@ class _RoundRunner:
         frame_ids = await asyncio.to_thread(schedule.label_queues, get_true_class)
         log = await self._verifier.read_round(frame_ids)
         outcome = log.kind, log.exchange_count, len(frame_ids), log.has_new_scorer, killed_role
-        self._rounds.append(RoundResult(seconds, *outcome, cpu_seconds, background_cpu_seconds))
+        limit = compute_limit(log.exchange_count, self._round_trip_seconds, self._sync_seconds)
+        exchanges = self._timing_reader.read_round(start_time)
+        self._rounds.append(
+            RoundResult(seconds, *outcome, cpu_seconds, background_cpu_seconds, limit, exchanges)
+        )
         self._report_progress(
             f"Round {index} ({log.kind}{f', {kill_role} killed' if killed_role else ''}): "
             f"{seconds:.3f} s, {log.exchange_count} exchanges, {len(frame_ids)} picks"

@@ -12,6 +12,7 @@ from fedlabel.errors import UnavailableError
 from fedlabel.services.worker import transport
 from fedlabel.services.worker.manifest import REPLICA_COUNT
 from fedlabel.services.worker.messages import SEGMENTS_PATH
+from fedlabel.storage.node.timeline import record_calls
 from fedlabel.storage.node.worker_list import WorkerList
 
 T = TypeVar("T")
@@ -78,6 +79,7 @@ class WorkerLinks:
             if not timeout.expired():
                 timeout.reschedule(0)
 
+    @record_calls("workers")
     async def _send(
         self,
         worker: str,
