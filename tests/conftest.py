@@ -13,6 +13,17 @@ from tests.support.cluster import create_test_cluster
 MAX_RETAINED_FILE_BYTES = 64 * 1024
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_pycollect_makeitem(collector):
+    """Refuse an expected failure that any error, or a pass, would satisfy."""
+    result = yield
+    for item in result if isinstance(result, list) else []:
+        for mark in item.iter_markers("xfail"):
+            if not (mark.kwargs.get("strict") and mark.kwargs.get("raises")):
+                raise collector.CollectError(f"{item.name}: xfail needs strict=True and raises=")
+    return result
+
+
 @pytest.fixture(scope="module", autouse=True)
 def delete_large_files(tmp_path_factory):
     """Free the disk after each module, whose clusters take about 1 GB each. Logs are kept."""
