@@ -79,16 +79,28 @@ class Client:
         on_progress: Callable[[int], None] | None = None,
         *,
         extractor: object = None,
+        omitted_count: int = 0,
     ) -> JsonObject:
         """Stream a file into the pool. `on_progress` gets the bytes sent in the current attempt.
 
         `extractor` states the settings that computed the features, as in `get_session`.
+        `omitted_count` is the number of invalid rows that the caller removed, for the dashboard.
         """
         body = create_file_body(source, on_progress, footer_first=True)
         parameters: dict[str, object] = {"footer_bytes": body.footer_bytes}
         if extractor is not None:
             parameters["extractor"] = msgspec.json.encode(extractor)
-        return self._upload(f"/v1/frames?{urlencode(parameters)}", body)
+        if omitted_count:
+            parameters["omitted_count"] = omitted_count
+        path = f"/v1/frames?{urlencode(parameters)}"
+        reply = _parse_object(
+            self._upload_transport.send(
+                "POST", path, body, body.processing_seconds, may_overwrite=False
+            )
+        )
+        if "accepted_count" not in reply:
+            raise UnavailableError("the response to POST /v1/frames has no accepted_count")
+        return reply
 
     def import_labels(
         self, source: Source, *, replace: bool = False, confirm: bool = False
@@ -306,13 +318,9 @@ class Client:
         path = f"/v1/labels/{quote(assignment_id, safe='')}"
         return _parse_object(self._labeling_transport.send("PUT", path, Body.from_json(document)))
 
-    def _upload(self, path: str, body: Body) -> JsonObject:
-        return _parse_object(
-            self._upload_transport.send(
-                "POST", path, body, body.processing_seconds, may_overwrite=False
-            )
-        )
-
 
 def _parse_object(data: bytes) -> JsonObject:
-    return msgspec.json.decode(data, type=JsonObject) if data else {}
+    try:
+        return msgspec.json.decode(data, type=JsonObject) if data else {}
+    except msgspec.DecodeError as error:
+        raise UnavailableError(f"the response is not a JSON object: {data[:80]!r}") from error

@@ -49,21 +49,21 @@ def test_ingest_directory_continues_after_an_invalid_file(running_cluster, tmp_p
     assert (result["accepted_count"], result["rejected_count"]) == (150, 1)
     assert list(result["failed_files"]) == [str(tmp_path / "a-broken.parquet")]
     (tmp_path / "a-broken.parquet").unlink()
-    repeat = run_command(*arguments)
+    repeat = run_command(*arguments, expected_status=1)
     assert "0 accepted, 150 duplicate" in repeat.stdout and "row 52" in repeat.stderr
 
 
 def test_watch_uploads_each_file_once_across_a_restart(running_cluster, tmp_path):
-    log_file, state_file = tmp_path / "watch.log", tmp_path / "state.json"
+    log_file, state_file = tmp_path / "watch.log", tmp_path / "state.db"
     options = ["--watch", "--interval-seconds", 0.2, "--state-file", state_file]
     arguments = ["ingest", tmp_path, *options, *select_site(running_cluster, "site_1")]
     for seed in (6, 7):
         path = tmp_path / f"{seed}.csv"
         with start_command(*arguments, log_file=log_file) as process:
             write_frames(tmp_path / ".partial.csv", 40, seed).rename(path)
-            wait_until(
-                lambda path=path: state_file.exists() and str(path) in state_file.read_text()
-            )
+            wait_until(lambda path=path: f"{path}: 40 accepted" in log_file.read_text())
+            (tmp_path / f"{seed}-next.csv").write_text(path.read_text().splitlines(True)[0])
+            wait_until(lambda seed=seed: f"{seed}-next.csv: 0 accepted" in log_file.read_text())
         assert process.returncode == 0
     log = log_file.read_text()
     assert log.count("6.csv") == 1 and log.count("Total: 40 accepted, 0 duplicate") == 2

@@ -1,16 +1,14 @@
-"""`ingest` reads every file below its paths or names it, and none that is being written."""
+"""`ingest` reads every file below its paths, or names it."""
 
-from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from fedlabel.cli import backup, ingest
-from fedlabel.cli.input_files import TABLE_SUFFIXES, find_files
-from fedlabel.cli.uploaders import ImageUploader, TableUploader
+from fedlabel.cli import backup
+from fedlabel.cli.ingestion.images import ImageUploader
+from fedlabel.cli.input_files import IMAGE_SUFFIXES, TABLE_SUFFIXES, find_files
 from fedlabel.errors import InvalidInputError
-from fedlabel.services.web.transport import create_file_body
 from fedlabel.storage.images.frames import ImageReader
 
 
@@ -29,65 +27,12 @@ def test_dangling_link_is_an_error(tmp_path):
         find_files([tmp_path], TABLE_SUFFIXES)
 
 
-def test_watch_sends_no_file_that_changed_during_an_earlier_upload(tmp_path, monkeypatch):
-    for name in "ab":
-        (tmp_path / f"{name}.csv").write_text(f"{name}\n")
-    bodies, intervals = [], []
-
-    def upload_frames(path, on_progress):
-        bodies.append(b"".join(create_file_body(path, on_progress).open_content()))
-        if Path(path).name == "a.csv":
-            (tmp_path / "b.csv").write_text("b,8\n")
-        return {}
-
-    def finish_writing(seconds):
-        intervals.append(seconds)
-        if len(intervals) == 2:
-            (tmp_path / "b.csv").write_text("b,87.25\n")
-        if len(intervals) == 5:
-            raise KeyboardInterrupt
-
-    monkeypatch.setattr(ingest, "time", SimpleNamespace(sleep=finish_writing))
-    uploader = TableUploader(SimpleNamespace(upload_frames=upload_frames))
-    with pytest.raises(KeyboardInterrupt):
-        ingest._watch_paths(uploader, [tmp_path], 5, None)
-    assert bodies == [b"a\n", b"b,87.25\n"]
-
-
-def watch_directory(directory, monkeypatch, upload_frames, interval_count):
-    intervals = iter(range(interval_count))
-    monkeypatch.setattr(ingest, "time", SimpleNamespace(sleep=lambda _: next(intervals)))
-    uploader = TableUploader(SimpleNamespace(upload_frames=upload_frames))
-    with pytest.raises(StopIteration):
-        ingest._watch_paths(uploader, [directory], 5, None)
-    return uploader
-
-
-def test_watch_retries_a_file_that_was_unreadable(tmp_path, monkeypatch):
-    (tmp_path / "a.csv").write_text("a\n")
-    paths = []
-
-    def upload_frames(path, _):
-        paths.append(path)
-        if len(paths) < 3:
-            raise OSError("Input/output error")
-        return {"accepted_count": 1}
-
-    uploader = watch_directory(tmp_path, monkeypatch, upload_frames, 50)
-    assert (len(paths), uploader.total.accepted_count, uploader.failed_files) == (3, 1, {})
-
-
-def test_watch_sends_no_unfinished_line(tmp_path, monkeypatch):
-    (tmp_path / "a.csv").write_text("frame_id,f0\n1,54.3\n2,5")
-    bodies = set()
-
-    def upload_frames(path, _):
-        bodies.add(path.read_text())
-        return {}
-
-    uploader = watch_directory(tmp_path, monkeypatch, upload_frames, 3)
-    assert bodies == {"frame_id,f0\n1,54.3\n"}
-    assert "no line ending" in uploader.failed_files[tmp_path / "a.csv"]
+@pytest.mark.parametrize("name", ["@eaDir", "#recycle", "$RECYCLE.BIN", "~snapshot", "lost+found"])
+def test_copies_of_a_file_server_are_skipped(tmp_path, name):
+    (tmp_path / "pack" / name / "1.png").mkdir(parents=True)
+    (tmp_path / "pack" / name / "1.png/THUMB.jpg").touch()
+    (tmp_path / "pack/1.png").touch()
+    assert find_files([tmp_path], IMAGE_SUFFIXES) == [tmp_path / "pack/1.png"]
 
 
 def test_linked_image_directory_outside_the_root_is_named(tmp_path, capsys):

@@ -1,5 +1,6 @@
 """The commands of docs/images.md on rendered thermal images, with a small extractor."""
 
+import re
 import shutil
 
 import msgspec
@@ -37,8 +38,8 @@ def watch_new_images(words, directory):
     with start_command(*words, "--interval-seconds", 0.2, log_file=log_file, cwd=directory):
         wait_until(lambda: "Watching" in log_file.read_text())
         write_packs(directory / "images/site_2", 20, seed=2)
-        state_file = directory / "ingested.json"
-        wait_until(lambda: state_file.exists() and state_file.read_text().count("pack-") == 40)
+        pattern = re.compile(r"(\d+) accepted")
+        wait_until(lambda: sum(map(int, pattern.findall(log_file.read_text()))) == 40)
 
 
 @pytest.fixture(scope="module")

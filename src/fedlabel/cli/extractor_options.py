@@ -51,7 +51,10 @@ class ImageOptions(NamedTuple):
         check_feature_count(extractor.feature_count, feature_count)
         root = self.image_root or default_root
         group_root = None if self.group_by == "none" else top_directory
-        return ImageReader(extractor, self.threads or count_usable_cpus(), group_root, root)
+        directories = {(path if path.is_dir() else path.parent).absolute() for path in paths}
+        top_links = frozenset(path for path in directories if path.resolve() == top_directory)
+        thread_count = self.threads or count_usable_cpus()
+        return ImageReader(extractor, thread_count, group_root, root, top_links)
 
     def create_site_reader(self, paths: Sequence[Path], session: dict[str, Any]) -> "ImageReader":
         pinned = msgspec.convert(session.get("extractor"), ExtractorSettings | None)

@@ -1,10 +1,10 @@
 """The files that a command's PATHS argument names."""
 
 import os
-import stat
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import Literal
 
 import click
 
@@ -15,6 +15,17 @@ TABLE_SUFFIXES = (".parquet", ".csv", ".csv.gz", ".tsv")
 IMAGE_SUFFIXES = (".png", ".tif", ".tiff", ".jpg", ".jpeg", ".rjpg", ".webp", ".bmp", ".gif")
 _HIDDEN_PREFIXES = (".", "_")
 """Writers conventionally hide unfinished output behind these."""
+_SYSTEM_DIRECTORY_NAMES = frozenset(
+    {
+        "lost+found",
+        *("@eadir", "@tmp", "@sharesnap", "#recycle", "#snapshot"),  # Synology
+        *("@recycle", "@recently-snapshot", "@transcode"),  # QNAP
+        *("~snapshot", "~snapsht"),  # NetApp
+        *("$recycle.bin", "recycler", "system volume information", "dfsrprivate"),  # Windows
+        "network trash folder",  # AFP
+    }
+)
+"""In lower case. File servers keep thumbnails, snapshots and deleted copies of files in them."""
 
 paths_argument = click.argument(
     "paths", type=click.Path(exists=True, path_type=Path), nargs=-1, required=True
@@ -29,74 +40,94 @@ def _raise_error(path: Path, reason: str) -> None:
     raise InvalidInputError(f"{click.format_filename(path)}: {reason}")
 
 
-def _walk_directories(paths: Sequence[Path], on_error: ErrorHandler) -> Iterator[Path]:
-    for directory in filter(Path.is_dir, paths):
-        yield from sorted(_list_files(directory, frozenset(), on_error))
+def is_hidden_name(name: str) -> bool:
+    """Cameras name images like _DSC0001.JPG."""
+    name = name.lower()
+    prefixes = "." if name.endswith(IMAGE_SUFFIXES) else _HIDDEN_PREFIXES
+    return name.startswith(prefixes) or name in _SYSTEM_DIRECTORY_NAMES
 
 
-def _list_files(
-    directory: Path, ancestors: frozenset[Path], on_error: ErrorHandler
-) -> Iterator[Path]:
-    """Follow symbolic links, except those that lead back to one of `ancestors`."""
-    target = directory.resolve()
-    if any(ancestor.is_relative_to(target) for ancestor in ancestors):
-        return
+def classify_entry(
+    entry: os.DirEntry[str] | Path, root: Path, on_error: ErrorHandler
+) -> Literal["file", "directory"] | None:
+    """Return `None` for an entry to skip. Links are followed, unless they lead to an ancestor."""
+    if is_hidden_name(entry.name):
+        return None
     try:
-        paths = [path for path in directory.iterdir() if not _is_hidden_file(path.name)]
+        if entry.is_symlink():
+            entry.stat()  # `is_file` would not report a dangling link.
+            if entry.is_dir() and _is_cycle(Path(entry), root):
+                return None
+        return "file" if entry.is_file() else "directory" if entry.is_dir() else None
     except OSError as error:
-        _report_error(directory, error, on_error)
-        return
-    for path in paths:
-        try:
-            mode = path.stat().st_mode
-        except OSError as error:
-            _report_error(path, error, on_error)
-            continue
-        if stat.S_ISREG(mode):
-            yield path
-        elif stat.S_ISDIR(mode) and path.name != "lost+found":
-            yield from _list_files(path, ancestors | {target}, on_error)
+        report_error(Path(entry), error, on_error)
+        return None
 
 
-def _report_error(path: Path, error: OSError, on_error: ErrorHandler) -> None:
+def _is_cycle(link: Path, root: Path) -> bool:
+    target = link.resolve()
+    ancestors = (parent for parent in link.parents if parent.is_relative_to(root))
+    return any(ancestor.resolve().is_relative_to(target) for ancestor in ancestors)
+
+
+def report_error(path: Path, error: OSError, on_error: ErrorHandler) -> None:
     """A `path` that was deleted since its directory was listed is no error."""
-    if not isinstance(error, FileNotFoundError) or path.is_symlink():
+    if not isinstance(error, FileNotFoundError) or os.path.islink(path):  # noqa: PTH114
         on_error(path, f"cannot be read: {error.strerror}")
 
 
-def _is_hidden_file(name: str) -> bool:
-    """Cameras name images like _DSC0001.JPG."""
-    return name.startswith("." if name.lower().endswith(IMAGE_SUFFIXES) else _HIDDEN_PREFIXES)
+def _list_files(directory: Path, root: Path, on_error: ErrorHandler) -> Iterator[Path]:
+    try:
+        with os.scandir(directory) as iterator:
+            entries = sorted(iterator, key=lambda entry: entry.name)
+    except OSError as error:
+        report_error(directory, error, on_error)
+        return
+    for entry in entries:
+        kind = classify_entry(entry, root, on_error)
+        if kind == "file":
+            yield directory / entry.name
+        elif kind == "directory":
+            yield from _list_files(directory / entry.name, root, on_error)
 
 
 def find_files(
-    paths: Sequence[Path], suffixes: tuple[str, ...], on_error: ErrorHandler = _raise_error
+    paths: Sequence[Path],
+    suffixes: tuple[str, ...],
+    on_error: ErrorHandler = _raise_error,
+    skipped_counts: Counter[str] | None = None,
 ) -> list[Path]:
     """Return the files among `paths`, and those with one of `suffixes` below the directories."""
-    below = _walk_directories(paths, on_error)
-    found = (path for path in below if path.name.lower().endswith(suffixes))
     files = [path for path in paths if not path.is_dir()]
-    return list(dict.fromkeys([*files, *found]))
+    for directory in filter(Path.is_dir, paths):
+        for path in _list_files(directory, directory, on_error):
+            if path.name.lower().endswith(suffixes):
+                files.append(path)
+            elif skipped_counts is not None:
+                skipped_counts[path.suffix.lower()] += 1
+    return list(dict.fromkeys(files))
 
 
-def print_skipped_files(paths: Sequence[Path], suffixes: tuple[str, ...]) -> None:
-    counts = Counter(
-        click.format_filename(path.suffix.lower()) or "without a suffix"
-        for path in _walk_directories(paths, lambda path, reason: None)
-        if not path.name.lower().endswith(suffixes)
-    )
+def print_skipped_files(counts: Counter[str]) -> None:
+    """`counts` has the number of files for each suffix."""
     if counts:
-        kinds = ", ".join(f"{count:,} {suffix}" for suffix, count in counts.most_common(8))
+        kinds = ", ".join(
+            f"{count:,} {click.format_filename(suffix) or 'without a suffix'}"
+            for suffix, count in counts.most_common(8)
+        )
         print_progress(f"Skipped {counts.total():,} files of other types: {kinds}.")
 
 
 def require_files(
     paths: Sequence[Path], suffixes: tuple[str, ...], on_error: ErrorHandler = _raise_error
 ) -> list[Path]:
-    print_skipped_files(paths, suffixes)
-    if files := find_files(paths, suffixes, on_error):
+    skipped_counts = Counter[str]()
+    files = find_files(paths, suffixes, on_error, skipped_counts)
+    print_skipped_files(skipped_counts)
+    if files:
         return files
-    hint = "; give --extractor to read its images" if find_files(paths, IMAGE_SUFFIXES) else ""
+    has_images = not skipped_counts.keys().isdisjoint(IMAGE_SUFFIXES)
+    hint = "; give --extractor to read its images" if has_images else ""
     if suffixes == IMAGE_SUFFIXES:
         hint = "; convert CSV matrices and cameras' own formats to 16-bit or float TIFF"
     raise InvalidInputError(f"no {', '.join(suffixes)} file in {', '.join(map(str, paths))}{hint}")

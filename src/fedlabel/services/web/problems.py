@@ -57,6 +57,8 @@ _ERROR_CLASSES: dict[int, type[FedlabelError]] = {
 _STATUS_CODES: dict[type, int] = {value: key for key, value in _ERROR_CLASSES.items()}
 _STATUS_CODES[StaleRevisionError] = 412
 _GATEWAY_STATUS_CODES = (502, 504)
+_SIGN_IN_STATUS_CODES = (302, 303, 307, 401, 403, 407)
+"""Without a problem document, they come from a gateway and say nothing about the token."""
 
 logger = logging.getLogger(__name__)
 
@@ -98,4 +100,6 @@ def parse_error(status_code: int, body: bytes) -> FedlabelError:
         detail = msgspec.json.decode(body, type=Problem).detail
     except msgspec.DecodeError:
         detail = f"unexpected HTTP status {status_code}"
+        if status_code in _SIGN_IN_STATUS_CODES:
+            return UnavailableError(f"{detail}, as from a proxy or a gateway")
     return create_error(status_code, detail)

@@ -28,6 +28,7 @@ from fedlabel.services.web.problems import (
     StaleRevisionError,
     parse_error,
 )
+from fedlabel.storage.node.files import FileVersion, get_file_version
 
 _CHUNK_BYTES = 1 << 20
 _PARQUET_MAGIC = b"PAR1"
@@ -64,6 +65,10 @@ class Body(NamedTuple):
         return 30.0 + self.byte_count / _MIN_PROCESSED_BYTES_PER_SECOND
 
 
+class FileChangedError(InvalidInputError):
+    """Interrupts a request before its body is complete, so that no cut-off value is stored."""
+
+
 def create_file_body(
     source: str | Path | bytes,
     on_progress: Callable[[int], None] | None,
@@ -78,13 +83,21 @@ def create_file_body(
         except OSError as error:
             raise InvalidInputError(f"cannot read {source!s}: {error.strerror}") from error
 
+    def get_version(file: BinaryIO) -> FileVersion | None:
+        return None if isinstance(source, bytes) else get_file_version(file.fileno())
+
     def iterate_chunks() -> Iterator[bytes]:
-        # A file that grows during the upload must not exceed the declared Content-Length.
         footer_start, sent_count = byte_count - footer_bytes, 0
         with open_file() as file:
             for start, end in (footer_start, byte_count), (0, footer_start):
                 file.seek(start)
-                while chunk := file.read(min(_CHUNK_BYTES, end - file.tell())):
+                while file.tell() < end:
+                    chunk = file.read(min(_CHUNK_BYTES, end - file.tell()))
+                    if not chunk or get_version(file) != version:
+                        raise FileChangedError(
+                            f"{source!s} changed during its upload; send it again once it is "
+                            "complete"
+                        )
                     sent_count += len(chunk)
                     if on_progress is not None:  # It can raise to keep `chunk` from being sent.
                         on_progress(sent_count)
@@ -95,6 +108,7 @@ def create_file_body(
 
         check_group_partition(Path(source))
     with open_file() as file:
+        version = get_version(file)
         is_parquet = file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC
         byte_count = file.seek(0, io.SEEK_END)
         moves_footer = footer_first and is_parquet and byte_count >= _MIN_FOOTER_FIRST_BYTES
@@ -343,4 +357,6 @@ class ReplicaTransport:
                 raise StaleRevisionError(current_revision)
         if response.status >= 300:
             raise parse_error(response.status, response.data)
+        if response.headers.get("Content-Type", "").lower().startswith("text/html"):
+            raise UnavailableError("the response is an HTML page, as from a proxy or a gateway")
         return response.data

@@ -23,6 +23,8 @@ class ImageReader(NamedTuple):
     """Each directory below it is a group. Without it, no image has a group."""
     root_directory: Path | None
     """Ids are relative to it. Without it they are absolute, so that no two images share one."""
+    top_links: frozenset[Path] = frozenset()
+    """Absolute paths that stand for `top_directory`, also after their links are repointed."""
 
     def read_batches(
         self, paths: Sequence[Path]
@@ -70,6 +72,8 @@ class ImageReader(NamedTuple):
 
     def get_group_id(self, directory: Path) -> str | None:
         """All links are resolved, so that a directory is one privacy unit by any path."""
+        if directory.absolute() in self.top_links:
+            return None
         directory = directory.resolve()
         return None if self.top_directory in (None, directory) else self._format_id(directory)
 

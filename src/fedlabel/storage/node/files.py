@@ -15,6 +15,9 @@ from fedlabel.errors import FedlabelError, InvalidInputError
 PRIVATE_MODE = 0o600
 PUBLIC_MODE = 0o644
 
+FileVersion = tuple[int, int, int]
+"""The inode number, the modification time in nanoseconds, and the size."""
+
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
@@ -83,9 +86,9 @@ def read_toml(path: Path, value_type: type[T]) -> T:
         raise InvalidInputError(f"{path} is invalid: {error}") from error
 
 
-def get_file_version(path: Path) -> tuple[int, int, int]:
-    """Return a value that changes whenever `path` is modified or replaced."""
-    status = path.stat()
+def get_file_version(file: Path | str | int) -> FileVersion:
+    """Return a value that changes if `file` (a path or descriptor) is modified or replaced."""
+    status = os.stat(file)  # noqa: PTH116
     return status.st_ino, status.st_mtime_ns, status.st_size
 
 

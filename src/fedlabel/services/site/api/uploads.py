@@ -28,6 +28,7 @@ class UploadApi:
         upload: Annotated[SpooledBody, MAX_FRAME_FILE_BYTES],
         footer_bytes: Index = 0,
         extractor: str = "",
+        omitted_count: Index = 0,
     ) -> IngestResult:
         """Add a Parquet or CSV file of frames to the pool, and respond once they are durable.
 
@@ -36,6 +37,8 @@ class UploadApi:
         it arrives.
 
         If the federation pins an image extractor, `extractor` must repeat its settings as JSON.
+
+        The dashboard counts `omitted_count`, the invalid rows that the caller removed, as rejected.
         """
         pin = self._services.get_extractor_pin()
         if extractor or pin.declared:
@@ -49,7 +52,8 @@ class UploadApi:
         await self._services.store.verify_watermarks()
         result = await self._services.uploads.ingest_file(source, feature_names, account)
         await asyncio.gather(
-            self._counter.record_upload(result), self._services.store.verify_watermarks()
+            self._counter.record_upload(result + IngestResult(rejected_count=omitted_count)),
+            self._services.store.verify_watermarks(),
         )
         return result
 

@@ -1,0 +1,1 @@
+"""The parts of `fedlabel ingest`: uploaders, and the watcher with its index."""

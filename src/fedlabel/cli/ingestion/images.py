@@ -1,0 +1,85 @@
+"""Sends the features of image files to a site."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedlabel.cli.extractor_options import ImageOptions
+from fedlabel.cli.ingestion.uploader import Uploader
+from fedlabel.cli.input_files import IMAGE_SUFFIXES, find_common_directory
+from fedlabel.cli.output import print_progress
+from fedlabel.cli.rows import print_rejections
+from fedlabel.client import Client
+from fedlabel.storage.tables.chunk import normalize_name
+from fedlabel.storage.tables.frames import FrameBatch, IngestResult
+
+
+class ImageUploader(Uploader):
+    suffixes = IMAGE_SUFFIXES
+
+    def __init__(self, client: Client, paths: Sequence[Path], options: ImageOptions) -> None:
+        super().__init__(client)
+        session = client.get_session()
+        self._reader = options.create_site_reader(paths, session)
+        self._class_names = () if options.group_by else set(map(normalize_name, session["classes"]))
+        top_directory, served = find_common_directory(paths), session.get("image_directory")
+        if not (served and (options.image_root or top_directory.is_relative_to(served))):
+            print_progress(
+                f"Warning: experts will not see these images, because {top_directory} "
+                f"is not in the site's image directory ({served or 'not set'})."
+            )
+
+    def add_former_target(self, link: Path, target: Path) -> None:
+        if link in self._reader.top_links:
+            self._reader = self._reader._replace(top_links=self._reader.top_links | {target})
+
+    def _refuse_class_directories(self, paths: Sequence[Path]) -> list[Path]:
+        """A group cannot be changed after its upload, and a whole class would get one label."""
+        reasons = {
+            path: f"the directory {group_id!r} has the name of a class, but its images would be "
+            "one group with one label. Give --group-by none if each image shows another pack, or "
+            "--group-by directory to keep the group"
+            for path in paths
+            if normalize_name(path.parent.name) in self._class_names
+            and (group_id := self._reader.get_group_id(path.parent))
+        }
+        for reason in dict.fromkeys(reasons.values()):
+            print_progress(f"Not ingested: {reason}.")
+        self.failed_files |= reasons
+        return list(reasons)
+
+    def _warn_of_linked_directories(self, paths: Sequence[Path]) -> None:
+        root = self._reader.root_directory
+        for directory in dict.fromkeys(path.absolute().parent for path in paths):
+            target = directory.resolve()
+            if root and directory.is_relative_to(root) and not target.is_relative_to(root):
+                print_progress(
+                    f"Warning: {directory} links to {target}, which is not in {root}. Its groups "
+                    "get absolute ids, and experts will not see its images."
+                )
+
+    def upload_files(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
+        self._warn_of_linked_directories(paths)
+        if refused_paths := self._refuse_class_directories(paths):
+            yield refused_paths
+        paths, done_count = [path for path in paths if path not in self.failed_files], 0
+        for batch_paths, batch, failures in self._reader.read_batches(paths):
+            if any(map(self._has_changed, batch_paths)):
+                continue
+            for path, reason in failures.items():
+                self.record_failure(path, reason)
+            done_count += len(batch_paths)
+            if len(batch):
+                settings = self._reader.extractor.settings
+                reply = self._client.upload_frames(batch.encode_parquet(), extractor=settings)
+                name = f"{done_count:,} of {len(paths):,} images ({_describe_groups(batch)})"
+                self._record_result(name, result := msgspec.convert(reply, IngestResult))
+                print_rejections(result)
+            yield batch_paths
+
+
+def _describe_groups(batch: FrameBatch) -> str:
+    assert batch.group_ids is not None
+    group_count = len(batch.group_ids.drop_null().unique())
+    return f"{group_count:,} groups, {batch.group_ids.null_count:,} without a group"
