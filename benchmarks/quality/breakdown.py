@@ -10,13 +10,15 @@ import numpy as np
 import pyarrow.parquet as pq
 from sklearn.preprocessing import StandardScaler
 
-from benchmarks.quality.dataset import Dataset, read_features, split_rows
+from benchmarks.quality.dataset import Dataset, read_features
 from benchmarks.quality.exported_models import Transform, load_embedding, load_model
-from benchmarks.quality.reference_models import (
+from fedlabel.tools.simulation.reference import (
     Candidate,
     ReferenceModel,
     compute_whitening,
     fit_large_set,
+    sample_normal_rows,
+    split_rows,
 )
 
 STAGES = {
@@ -27,7 +29,6 @@ STAGES = {
     "fedlabel": "Training: fedlabel's last version",
 }
 _DIRECTION_COUNT = 127
-_NORMAL_SAMPLE_SIZE = 200_000
 _FULL_CANDIDATES = (
     Candidate(0.01),
     Candidate(0.1, 1, 512),
@@ -80,12 +81,11 @@ def _standardize(
 
 def _measure_full_supervision(dataset: Dataset, transform: Transform) -> float:
     """Fit the true labels of every defect and of a weighted sample of the normal units."""
-    rates = np.where(dataset.labels, 1, min(1, _NORMAL_SAMPLE_SIZE / len(dataset.labels)))
-    rows = np.flatnonzero(np.random.default_rng(0).random(len(rates)) < rates)
+    rows, weights = sample_normal_rows(dataset.labels)
     features = dataset.read_pool_features(rows, transform)
     whitening = compute_whitening(features[:: len(features) // 30_000 + 1])
     models = [
-        fit_large_set(candidate, features, dataset.labels[rows], whitening, 1 / rates[rows])
+        fit_large_set(candidate, features, dataset.labels[rows], whitening, weights)
         for candidate in _FULL_CANDIDATES
     ]
     return _evaluate_best_model(dataset, models, transform)

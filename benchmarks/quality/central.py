@@ -8,16 +8,20 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from sklearn.preprocessing import StandardScaler
 
-from benchmarks.quality.dataset import Dataset, split_rows
+from benchmarks.quality.dataset import Dataset, read_features
 from benchmarks.quality.measurement import Measurement, Point, SiteQuality
-from benchmarks.quality.reference_models import (
+from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, list_working_days
+from fedlabel.tools.simulation.reference import (
     Candidate,
     ReferenceModel,
     compute_whitening,
     fit_large_set,
+    sample_normal_rows,
+    select_class_maxima,
+    split_rows,
 )
-from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, list_working_days
 
 _MARGIN_CANDIDATES = (
     Candidate(1),
@@ -37,6 +41,7 @@ _RANDOM_CANDIDATES = (
 )
 _FULL_CANDIDATES = (
     Candidate(0.01),
+    Candidate(0.001, is_whitened=True),
     Candidate(0.1, is_whitened=True),
     Candidate(0.1, 1, 1024),
     Candidate(3, 2, 1024),
@@ -48,6 +53,22 @@ _MAX_EXACT_FIT_SIZE = 60_000
 _LARGE_FIT_CANDIDATE_COUNT = 3
 _SITE_BATCH_ROUNDS = 14, 22
 """The start and the middle of the common shift."""
+
+
+def measure_full_supervision(dataset: Dataset) -> Measurement:
+    """Fit the true labels of the pool, and take each class's AP from the best candidate."""
+    rows, weights = sample_normal_rows(dataset.labels)
+    features, labels = dataset.read_pool_features(rows), dataset.labels[rows]
+    scaler = StandardScaler(copy=False).fit(features[:: len(features) // 50_000 + 1])
+    features = scaler.transform(features)
+    test_features = scaler.transform(read_features(dataset.directory / "test.parquet"))
+    whitening = compute_whitening(features[:: len(features) // 50_000 + 1])
+    models = (fit_large_set(c, features, labels, whitening, weights) for c in _FULL_CANDIDATES)
+    precisions = select_class_maxima(
+        dataset.compute_precisions(model.predict_probabilities(test_features, dataset.class_count))
+        for model in models
+    )
+    return Measurement(dataset.compute_digest(), [Point(len(dataset.labels), 0, precisions)])
 
 
 class Baselines:
@@ -100,16 +121,6 @@ class Baselines:
             precision = max(quality.alliance_precision for quality in qualities)
             sites.append(SiteQuality(precision, best.local_precision))
         return Measurement(dataset.compute_digest(), sites=sites)
-
-    def measure_full_supervision(self) -> Measurement:
-        """Fit the true labels of the whole pool."""
-        models = (
-            fit_large_set(candidate, self._pool, self._dataset.labels, self._whitening)
-            for candidate in _FULL_CANDIDATES
-        )
-        points = [self._evaluate_model(model, len(self._pool)) for model in models]
-        best = max(points, key=lambda point: point.macro_precision)
-        return Measurement(self._dataset.compute_digest(), [best])
 
     def _sample_margins(
         self,

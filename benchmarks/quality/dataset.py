@@ -13,8 +13,10 @@ from sklearn.preprocessing import StandardScaler
 
 from benchmarks.quality.measurement import SiteQuality
 from benchmarks.quality.scenarios.staffing import apply_staffing
+from fedlabel.tools.simulation.reference import split_rows
 
 CHUNK_ROW_COUNT = 4096
+FALSE_ALARM_RATE = 0.001
 _MIN_LOCAL_POOL_COUNT = 10
 _MIN_LOCAL_TEST_COUNT = 3
 
@@ -26,10 +28,6 @@ def compute_average_precision(is_positive: np.ndarray, scores: np.ndarray) -> fl
     thresholds = np.sort(scores[is_positive])
     hit_counts = len(thresholds) - np.searchsorted(thresholds, thresholds)
     return float(np.mean(hit_counts / (len(scores) - np.searchsorted(np.sort(scores), thresholds))))
-
-
-def split_rows(matrix: np.ndarray) -> list[np.ndarray]:
-    return np.array_split(matrix, len(matrix) // CHUNK_ROW_COUNT + 1)
 
 
 def read_features(path: Path) -> np.ndarray:
@@ -45,12 +43,13 @@ class Dataset:
     A unit is represented by the first frame of its group.
     """
 
-    def __init__(self, directory: Path, staffing: str = "uneven") -> None:
+    def __init__(self, directory: Path, staffing: str = "uneven", seed: int = 0) -> None:
         self.directory = directory
         self._document = json.loads((directory / "scenario.json").read_bytes())
-        self.scenario = apply_staffing(self._document, staffing)
+        self.scenario = apply_staffing(self._document, staffing, seed)
         self.class_count = len(self.scenario["classes"])
         self._truth = pq.read_table(directory / "truth.parquet")
+        self.frame_count = len(self._truth)
         arrivals = sorted(self.scenario["arrival_schedule"], key=lambda item: item["round_index"])
         self._paths = [directory / arrival["path"] for arrival in arrivals]
         self._unit_rows, frame_ids = zip(*map(_read_units, self._paths), strict=True)
@@ -81,7 +80,8 @@ class Dataset:
     def read_frames(self, frame_ids: pa.ChunkedArray) -> np.ndarray:
         """Return the raw features of any frames, in the order of `frame_ids`."""
         features = np.zeros((len(frame_ids), self.scenario["feature_count"]), np.float32)
-        for path in self._paths:
+        imports = self.scenario.get("label_imports", ())
+        for path in *self._paths, *(self.directory / item["path"] for item in imports):
             indices = pc.index_in(pq.ParquetFile(path).read(["frame_id"])[0], frame_ids)
             features[indices.drop_null()] = read_features(path)[indices.is_valid()]
         return features
@@ -123,6 +123,16 @@ class Dataset:
         """Return the AP of each defect class, given the probabilities of the test rows."""
         return [
             compute_average_precision(self.test_labels == label, probabilities[:, label])
+            for label in range(1, self.class_count)
+        ]
+
+    def compute_recalls(self, probabilities: np.ndarray) -> list[float]:
+        """Return each defect's recall at a probability that 0.1% of the normal rows exceed."""
+        labels = self.test_labels
+        normal = probabilities[labels == 0]
+        thresholds = np.quantile(normal, 1 - FALSE_ALARM_RATE, axis=0, method="higher")
+        return [
+            float(np.mean(probabilities[labels == label, label] > thresholds[label]))
             for label in range(1, self.class_count)
         ]
 

@@ -7,7 +7,7 @@ import numpy as np
 import onnx.utils
 import onnxruntime
 
-from benchmarks.quality.dataset import split_rows
+from fedlabel.tools.simulation.reference import split_rows
 
 Transform = Callable[[np.ndarray], np.ndarray]
 

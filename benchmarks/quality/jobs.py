@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from benchmarks.quality.measurement import Job
 from benchmarks.quality.scenarios.catalog import SCENARIOS
-from benchmarks.quality.scenarios.staffing import STAFFINGS
+from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, STAFFINGS
 
 METHOD_STAFFINGS = {
     "default": STAFFINGS,
@@ -15,6 +15,7 @@ METHOD_STAFFINGS = {
     "alone": ("on-call",),
     **dict.fromkeys(("random", "full", "features"), ("any",)),
 }
+DISCOVERY_STAFFINGS = *ABSENCE_STAFFINGS, "rationed", "sittings", "on-call"
 _ALL_DAY_SCENARIOS = "wardrobe", "garments", "heating", "nonlinear", "fashion", "combined"
 
 
@@ -24,6 +25,12 @@ def is_required(job: Job) -> bool:
         return False
     if scenario.tier == "long":
         return (job.method, job.staffing) == ("default", "on-call")
+    if scenario.tier == "discovery":
+        return job.method == "full" or (
+            job.method == "default" and job.staffing in DISCOVERY_STAFFINGS
+        )
+    if job.staffing in ABSENCE_STAFFINGS:
+        return False
     if job.staffing == "all-day":
         return job.scenario in _ALL_DAY_SCENARIOS
     is_selected = {"quota": scenario.is_concentrated, "cluster": job.scenario == "wardrobe"}
@@ -31,6 +38,8 @@ def is_required(job: Job) -> bool:
 
 
 def has_breakdown(job: Job) -> bool:
+    if SCENARIOS[job.scenario].tier == "discovery":
+        return False
     return job[1:] in (("default", "on-call", 0), ("release", "uneven", 0))
 
 

@@ -24,6 +24,8 @@ class Point(msgspec.Struct, frozen=True):
     round_index: int
     precisions: list[float]
     """The average precision (AP) of each defect class."""
+    recalls: list[float] = []
+    """The recall of each defect class at 0.1% false alarms. Baselines have none."""
 
     @property
     def macro_precision(self) -> float:

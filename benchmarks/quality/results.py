@@ -15,6 +15,8 @@ from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, lis
 USEFUL_SHARE = 0.8
 MIN_CLASS_UNIT_COUNT = 300
 CLUSTER_DAY_COUNT = 3
+DETECTION_RECALL = 0.5
+EXAMPLE_DAY_COUNT = 3
 
 
 def compute_median(values: Iterable[float]) -> float:
@@ -59,6 +61,27 @@ class Runs:
             for run in self.measurements
         )
 
+    def count_days_to_detect(self, label: int, first_round: int) -> float:
+        """Return the median working days from `first_round` to a version that detects `label`."""
+
+        def count_working_days(round_index: int) -> float:
+            elapsed_days = round_index / ROUNDS_PER_DAY - np.array(self._working_days)
+            return float(elapsed_days.clip(0, 1).sum())
+
+        return compute_median(
+            next(
+                (
+                    count_working_days(point.round_index) - count_working_days(first_round)
+                    for point in run.curve
+                    if point.round_index >= first_round
+                    and point.recalls
+                    and point.recalls[label - 1] >= DETECTION_RECALL
+                ),
+                math.inf,
+            )
+            for run in self.measurements
+        )
+
     def compute_peak_fall(self) -> float:
         """Return the largest fall of the daily mean over seeds below its earlier peak."""
         days = range(1, len(self._working_days) + 1)
@@ -96,6 +119,20 @@ class ScenarioResults:
     def compute_full_ratio(self, day: int = DAY_COUNT, staffing: str = "on-call") -> float:
         full_precision = self.get_baseline("full").compute_precision()
         return self.get_runs(staffing).compute_precision(day) / full_precision
+
+    def count_days_to_detect(self, staffing: str) -> float:
+        if not (late := self.scenario.late_defect):
+            return math.nan
+        return self.get_runs(staffing).count_days_to_detect(late.label, late.round_index)
+
+    def compute_example_precision(self, staffing: str) -> float:
+        """Return the AP of the class with known examples, three working days after their import."""
+        known, runs = self.scenario.known_examples, self.get_runs(staffing)
+        if not (known and runs.measurements):
+            return math.nan
+        earlier_days = list_working_days(staffing, known.round_index // ROUNDS_PER_DAY)
+        precisions = runs.compute_class_precisions(len(earlier_days) + EXAMPLE_DAY_COUNT)
+        return float(precisions[known.label - 1])
 
     def compute_worst_class_ratio(self) -> float:
         """Return the lowest share of full supervision's AP among the classes with 300 units."""

@@ -16,19 +16,18 @@ import click
 import msgspec
 
 from benchmarks.quality.breakdown import measure_exact_stages
-from benchmarks.quality.central import Baselines
+from benchmarks.quality.central import Baselines, measure_full_supervision
 from benchmarks.quality.dataset import Dataset
 from benchmarks.quality.jobs import METHOD_STAFFINGS, has_breakdown, list_jobs
 from benchmarks.quality.measurement import Job, Measurement
 from benchmarks.quality.results import CLUSTER_DAY_COUNT
 from benchmarks.quality.scenarios.catalog import SCENARIOS, prepare_scenario
-from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, STAFFINGS
+from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, ROUNDS_PER_DAY, STAFFINGS
 from benchmarks.quality.simulated import measure_simulation
 from fedlabel.storage.node.resources import read_usable_memory_bytes
 
 BASELINES = {
     "random": Baselines.measure_random,
-    "full": Baselines.measure_full_supervision,
     "alone": Baselines.measure_sites_alone,
 }
 SIMULATION_OPTIONS = {
@@ -37,7 +36,16 @@ SIMULATION_OPTIONS = {
     "release": "--engine in-process",
     "cluster": f"--engine cluster --rounds {CLUSTER_DAY_COUNT * ROUNDS_PER_DAY}",
 }
-_STAFFING_ORDER = "any", "on-call", "uneven", "rationed", "all-day", "sittings", "on-call-17"
+_STAFFING_ORDER = (
+    "any",
+    "on-call",
+    "uneven",
+    "rationed",
+    "all-day",
+    "sittings",
+    "on-call-17",
+    *ABSENCE_STAFFINGS,
+)
 
 
 def prepare_inputs(name: str, data_directory: Path, has_baselines: bool) -> float:
@@ -45,7 +53,7 @@ def prepare_inputs(name: str, data_directory: Path, has_baselines: bool) -> floa
     dataset = Dataset(prepare_scenario(name, data_directory))
     if has_baselines:
         dataset.write_standardized_features()
-    return len(dataset.labels) * (150 + 6 * dataset.scenario["feature_count"]) / 1e9
+    return dataset.frame_count * (150 + 6 * dataset.scenario["feature_count"]) / 1e9
 
 
 def estimate_gigabytes(job: Job, pool_gigabytes: float) -> float:
@@ -64,9 +72,11 @@ def rank_job(job: Job, pool_gigabytes: float) -> tuple[int, int, float]:
 def run_job(job: Job, data_directory: Path, result_directory: Path, executable: Path) -> str:
     """Store the job's measurement, and return its duration and peak memory as text."""
     start_time = time.perf_counter()
-    dataset = Dataset(prepare_scenario(job.scenario, data_directory), job.staffing)
+    dataset = Dataset(prepare_scenario(job.scenario, data_directory), job.staffing, job.seed)
     if job.method in BASELINES:
         measurement = BASELINES[job.method](Baselines(dataset, job.seed))
+    elif job.method == "full":
+        measurement = measure_full_supervision(dataset)
     elif job.method == "features":
         measurement = Measurement(dataset.compute_digest(), stages=measure_exact_stages(dataset))
     else:
@@ -112,7 +122,7 @@ def schedule_jobs(
     "methods",
     multiple=True,
     type=click.Choice(list(METHOD_STAFFINGS)),
-    default=["default", "quota", "features", *BASELINES],
+    default=["default", "quota", "features", "full", *BASELINES],
 )
 @click.option(
     "--staffing", "staffings", multiple=True, type=click.Choice(STAFFINGS), default=STAFFINGS
@@ -122,6 +132,13 @@ def schedule_jobs(
     "release_executable",
     type=click.Path(exists=True, path_type=Path),
     help="The `fedlabel` command of version 0.2.0, for --method release.",
+)
+@click.option(
+    "--executable",
+    "own_executable",
+    type=click.Path(exists=True, path_type=Path),
+    default=Path(sys.executable).with_name("fedlabel"),
+    help="The `fedlabel` command for the other methods.",
 )
 @click.option("--unseen", "includes_unseen", is_flag=True, help="Include the unseen scenarios.")
 @click.option("--seeds", "seed_count", default=3)
@@ -139,6 +156,7 @@ def main(
     methods: tuple[str, ...],
     staffings: tuple[str, ...],
     release_executable: Path | None,
+    own_executable: Path,
     includes_unseen: bool,
     seed_count: int,
     process_count: int,
@@ -157,16 +175,15 @@ def main(
     ]
 
     def submit_job(job: Job) -> Future:
-        is_release, own = job.method == "release", Path(sys.executable).with_name("fedlabel")
-        executable = release_executable if is_release else own
+        executable = release_executable if job.method == "release" else own_executable
         return executor.submit(run_job, job, data_directory, result_directory, executable)
 
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
     context, failure_count = multiprocessing.get_context("spawn"), 0
     with ProcessPoolExecutor(process_count, context, max_tasks_per_child=1) as executor:
-        has_baselines = any(job.method in BASELINES for job in jobs)
+        baseline_names = {job.scenario for job in jobs if job.method in BASELINES}
         preparations = {
-            name: executor.submit(prepare_inputs, name, data_directory, has_baselines)
+            name: executor.submit(prepare_inputs, name, data_directory, name in baseline_names)
             for name in dict.fromkeys(job.scenario for job in jobs)
         }
         sizes = {name: future.result() for name, future in preparations.items()}

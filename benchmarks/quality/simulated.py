@@ -3,8 +3,10 @@
 import json
 import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -20,14 +22,14 @@ _LABEL_GROWTH_FACTOR = 1.15
 _MIN_LABEL_GROWTH = 200
 
 
-def measure_simulation(
-    dataset: Dataset,
-    executable: Path,
-    options: Sequence[str],
-    late_label: int | None = None,
-    has_breakdown: bool = False,
-) -> Measurement:
-    """Run `executable simulate` on links to the scenario's files, without its test set."""
+@contextmanager
+def run_simulation(
+    dataset: Dataset, executable: Path, options: Sequence[str]
+) -> Iterator[tuple[Path, dict[str, Any]]]:
+    """Run `executable simulate` on links to the scenario's files, without its test set.
+
+    Yield the temporary output directory and the command's summary.
+    """
     with tempfile.TemporaryDirectory(prefix="fedlabel-quality-") as name:
         directory, output_directory = Path(name), Path(name, "output")
         for path in dataset.directory.iterdir():
@@ -42,12 +44,23 @@ def measure_simulation(
             raise RuntimeError(
                 f"simulate exited with {process.returncode}: {process.stderr[-1500:]}"
             )
-        summary, deadline, late_precision = json.loads(process.stdout), 0, None
-        if late_label is not None:
-            late_rounds = dataset.round_indices[dataset.labels == late_label]
+        yield output_directory, json.loads(process.stdout)
+
+
+def measure_simulation(
+    dataset: Dataset,
+    executable: Path,
+    options: Sequence[str],
+    late_label: int | None = None,
+    has_breakdown: bool = False,
+) -> Measurement:
+    with run_simulation(dataset, executable, options) as (output_directory, summary):
+        deadline, late_precision = 0, None
+        late_rounds = dataset.round_indices[dataset.labels == late_label]
+        if len(late_rounds) >= LATE_DEFECT_UNIT_COUNT:
             deadline = add_working_day(dataset.scenario, late_rounds[LATE_DEFECT_UNIT_COUNT - 1])
         curve = _evaluate_versions(dataset, output_directory, deadline)
-        if late_label is not None:
+        if deadline:
             *_, point = (point for point in curve if point.round_index <= deadline)
             late_precision = point.precisions[late_label - 1]
         labels = dataset.get_labels(pq.read_table(output_directory / "labels.parquet")["frame_id"])
@@ -92,7 +105,8 @@ def _evaluate_versions(dataset: Dataset, output_directory: Path, deadline: int) 
     for row in select_versions(round_indices, label_counts, deadline):
         probabilities = load_model(output_directory / "models" / f"{versions[row]}.onnx")(features)
         precisions = dataset.compute_precisions(probabilities)
-        points.append(Point(int(label_counts[row]), int(round_indices[row]), precisions))
+        recalls = dataset.compute_recalls(probabilities)
+        points.append(Point(int(label_counts[row]), int(round_indices[row]), precisions, recalls))
     return points
 
 

@@ -1,5 +1,6 @@
 """Print the targets and the result tables as Markdown."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -7,13 +8,15 @@ from pathlib import Path
 
 import click
 
+from benchmarks.quality.jobs import DISCOVERY_STAFFINGS
 from benchmarks.quality.results import ScenarioResults, compute_median, load_results
-from benchmarks.quality.scenarios.staffing import DAY_COUNT, STAFFINGS
+from benchmarks.quality.scenarios.staffing import ABSENCE_STAFFINGS, DAY_COUNT, STAFFINGS
 from benchmarks.quality.targets import GROUPS, TARGETS, Measure, create_precision_measure
 from fedlabel.tools.simulation.charts import Series, render_chart
 
 _MEDIAN_GROUPS = ("large", "small", "embedding", "unseen")
 _DAILY_LABEL_BUDGET = 2000
+_TIER_STAFFINGS = [name for name in STAFFINGS if name not in ABSENCE_STAFFINGS]
 
 
 def create_baseline_measure(method: str, label_count: float = math.inf) -> Measure:
@@ -40,7 +43,7 @@ TABLES: dict[str, dict[str, Measure]] = {
         "Site model − alone, lowest": ScenarioResults.compute_site_model_gain,
     },
     "AP after 14 working days, by staffing": {
-        **{staffing: create_precision_measure(staffing) for staffing in STAFFINGS},
+        **{staffing: create_precision_measure(staffing) for staffing in _TIER_STAFFINGS},
         **{f"0.2.0, {name}": create_precision_measure(name, "release") for name in STAFFINGS[-2:]},
     },
     "Where AP is lost": {
@@ -90,7 +93,7 @@ def print_targets(scenarios: Sequence[ScenarioResults]) -> None:
 
 def print_staffings(scenarios: Sequence[ScenarioResults]) -> None:
     rows = []
-    for staffing in STAFFINGS:
+    for staffing in _TIER_STAFFINGS:
         members = [results for results in scenarios if results.get_runs(staffing).measurements]
         measures = [
             *(create_daily_measure(field, staffing) for field in ("label_count", "version_count")),
@@ -118,6 +121,23 @@ def print_scenarios(
             rows[f"**Median, {group}**"] = [*map(compute_median, zip(*members, strict=True))]
     cells = [[name, *map(format_value, row)] for name, row in rows.items()]
     print_table(title, ["Scenario", *columns], cells)
+
+
+def print_discovery(scenarios: Sequence[ScenarioResults]) -> None:
+    rows = []
+    for results, staffing in itertools.product(scenarios, DISCOVERY_STAFFINGS):
+        if (runs := results.get_runs(staffing)).measurements:
+            values = (
+                *(runs.compute_precision(day) for day in (3, 7, DAY_COUNT)),
+                runs.compute_class_precisions(DAY_COUNT).min(),
+                results.get_baseline("full").compute_precision(),
+                results.count_days_to_detect(staffing),
+                results.compute_example_precision(staffing),
+            )
+            name = results.name + " (unseen)" * results.scenario.is_unseen
+            rows.append([name, staffing, str(len(runs.measurements)), *map(format_value, values)])
+    header = ["Scenario", "Staffing", "Seeds", "Day 3", "Day 7", "Day 14", "Worst class", "Full"]
+    print_table("Discovery", [*header, "Days to detect", "AP from examples"], rows)
 
 
 def print_seed_counts(scenarios: Sequence[ScenarioResults]) -> None:
@@ -159,6 +179,7 @@ def main(result_directory: Path, chart: Path | None) -> None:
     except ValueError as error:
         raise click.ClickException(str(error)) from error
     print_targets(scenarios)
+    print_discovery(list(filter(GROUPS["discovery"], scenarios)))
     scenarios = [results for results in filter(GROUPS["both tiers"], scenarios) if results.runs]
     print_staffings(scenarios)
     for title, columns in TABLES.items():

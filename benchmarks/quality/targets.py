@@ -19,7 +19,7 @@ Measure = Callable[[ScenarioResults], float]
 
 GROUPS: dict[str, Callable[[ScenarioResults], bool]] = {
     "all": lambda results: True,
-    "both tiers": lambda results: results.scenario.tier != "long",
+    "both tiers": lambda results: results.scenario.tier in ("small", "large"),
     "large": lambda results: results.scenario.tier == "large",
     "small": lambda results: results.scenario.tier == "small",
     "60 days": lambda results: results.scenario.tier == "long",
@@ -27,7 +27,11 @@ GROUPS: dict[str, Callable[[ScenarioResults], bool]] = {
     "large or embedding": lambda results: GROUPS["large"](results) or GROUPS["embedding"](results),
     "unseen": lambda results: results.scenario.is_unseen,
     "concentrated": lambda results: results.scenario.is_concentrated,
-    "late defect": lambda results: results.scenario.late_defect is not None,
+    "late defect": lambda results: GROUPS["large"](results) and bool(results.scenario.late_defect),
+    "discovery": lambda results: results.scenario.tier == "discovery",
+    "clusters_22m": lambda results: results.name == "clusters_22m",
+    "new defect": lambda item: GROUPS["discovery"](item) and bool(item.scenario.late_defect),
+    "known examples": lambda results: results.scenario.known_examples is not None,
     "all-day": lambda results: is_required(Job(results.name, "default", "all-day", 0)),
     "cluster": lambda results: is_required(Job(results.name, "cluster", "on-call", 0)),
 }
@@ -117,6 +121,15 @@ _SHARED = "5. Shared model − the median site alone", _compute_shared_model_gai
 _LATE = "6. AP a working day after 300 units", _compute_late_precision
 _QUOTA = "6. Labels ÷ those of site quotas", ScenarioResults.compute_quota_ratio
 _CLUSTER = "7. AP outside the in-process range", ScenarioResults.compute_cluster_distance
+_DISCOVERY = "8. AP after 14 days, sittings", create_precision_measure("sittings")
+_DETECTION = (
+    "8. Days to detect, rationed with absences",
+    lambda item: item.count_days_to_detect("rationed+absences"),
+)
+_EXAMPLES = (
+    "8. AP three days after five examples, sittings",
+    lambda item: item.compute_example_precision("sittings"),
+)
 
 TARGETS = (
     Target(*_FULL_7, "large", "median", "≥", 0.55),
@@ -135,5 +148,9 @@ TARGETS = (
     Target(*_LATE, "late defect", "lowest", "≥", 0.5),
     Target(*_QUOTA, "concentrated", "median", "≤", 0.5),
     Target(*_CLUSTER, "cluster", "highest", "≤", 0.05),
+    Target(*_DISCOVERY, "clusters_22m", "median", "≥", 0.8),
+    Target(*_DISCOVERY, "discovery", "median", "≥", 0.6),
+    Target(*_DETECTION, "new defect", "median", "≤", 7),
+    Target(*_EXAMPLES, "known examples", "lowest", "≥", 0.5),
     Target("A unit's ε, in any staffing", _compute_max_epsilon, "all", "highest", "≤", 8),
 )

@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given, settings, strategies
 from sklearn.metrics import average_precision_score
 
+from benchmarks.absences import measure_cadence
 from benchmarks.quality.dataset import compute_average_precision
 from benchmarks.quality.measurement import Job, Measurement, Point, SiteQuality
 from benchmarks.quality.results import Runs, ScenarioResults
@@ -49,6 +50,22 @@ def test_closed_weekends_are_not_counted():
     friday, document = 4 * 48 + 20, {"sites": [{"closed_weekdays": ["sat", "sun"]}]}
     assert add_working_day(document, friday) == friday + 3 * 48
     assert add_working_day({"sites": [{}]}, friday) == friday + 48
+
+
+def test_a_defect_is_detected_by_the_first_later_version_with_half_of_its_recall():
+    friday_noon = 4 * 48 + 24
+    recalls = {0: 0.9, friday_noon + 6: 0.49, 8 * 48: 0.5, 9 * 48: 0.9}
+    run = Measurement("digest", [Point(0, index, [0], [value]) for index, value in recalls.items()])
+    assert Runs([run], "rationed+absences").count_days_to_detect(1, friday_noon) == 1.5
+    assert Runs([run], "uneven").count_days_to_detect(1, friday_noon) == 3.5
+    assert Runs([run], "uneven").count_days_to_detect(1, 10 * 48) == math.inf
+
+
+def test_gaps_between_models_omit_weekends_and_include_the_end_of_the_run():
+    # Saturday's version counts for Friday. Wednesday and the second week have none.
+    versions = np.array([0, 48 + 14, 3 * 48 + 14, 5 * 48])
+    measures = measure_cadence(versions, np.array([48 + 14, 48 + 15]), round_count=10 * 48)
+    assert list(measures.values()) == pytest.approx([3 / 7, 3, 5, 1 / (7 * 16)])
 
 
 def test_the_last_version_of_each_day_and_before_a_deadline_is_evaluated():

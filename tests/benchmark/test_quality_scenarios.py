@@ -5,11 +5,12 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 from scipy.stats import spearmanr
+from sklearn.covariance import EmpiricalCovariance
 
 from benchmarks.quality.dataset import Dataset, compute_average_precision, read_features
-from benchmarks.quality.reference_models import Candidate, ReferenceModel
 from benchmarks.quality.scenarios.catalog import SCENARIOS
 from benchmarks.quality.scenarios.embeddings import (
     EmbeddingBase,
@@ -18,6 +19,9 @@ from benchmarks.quality.scenarios.embeddings import (
 )
 from benchmarks.quality.scenarios.units import Units
 from benchmarks.quality.simulated import measure_simulation
+from fedlabel.tools.simulation.baseline import Baselines
+from fedlabel.tools.simulation.reference import Candidate, ReferenceModel
+from fedlabel.tools.simulation.scenario import load_scenario, load_test_set
 
 
 def write_dataset(directory, name, **changes):
@@ -37,7 +41,7 @@ def test_teams_are_unequal_and_do_not_follow_the_pools(scenario):
     assert abs(spearmanr(sizes, range(site_count)).statistic) < 0.35
 
 
-@pytest.mark.parametrize("tier", ["small", "large"])
+@pytest.mark.parametrize("tier", ["small", "large", "discovery"])
 def test_a_third_of_a_tier_is_unseen_and_a_third_has_time_zones(tier):
     scenarios = [scenario for scenario in SCENARIOS.values() if scenario.tier == tier]
     assert 3 * sum(item.is_unseen for item in scenarios) >= len(scenarios)
@@ -56,7 +60,8 @@ def test_augmentation_keeps_the_variance_and_uses_no_source_of_the_other_split(i
 
 
 def test_half_of_the_scenarios_of_both_tiers_are_unseen():
-    assert np.mean([item.is_unseen for item in SCENARIOS.values() if item.tier != "long"]) == 0.5
+    scenarios = [item for item in SCENARIOS.values() if item.tier in ("small", "large")]
+    assert np.mean([item.is_unseen for item in scenarios]) == 0.5
 
 
 def test_an_encoded_unit_is_used_once_and_only_in_its_own_split():
@@ -93,6 +98,39 @@ def test_concentrated_and_late_defects_arrive_where_and_when_declared(tmp_path):
     assert [len(sites) for sites in holders] == [2, 2, 2, 2, 2, 1]
     assert len(set.union(*holders[:5])) == 3
     assert dataset.round_indices[dataset.labels == 6].min() >= 144
+
+
+@pytest.mark.parametrize("name", ["faint", "attributes", "assemblies", "spectra", "gaps"])
+def test_harmless_units_outnumber_the_defects_that_are_as_far_out(name):
+    scenario, rng = SCENARIOS[name], np.random.default_rng(0)
+    generator = scenario.data(np.random.default_rng(scenario.seed))
+    labels = np.repeat(range(len(scenario.defect_rates) + 1), 50)
+    normal = [generator.draw_features(Units(np.zeros(3000, int), n, False), rng) for n in range(9)]
+    covariance = EmpiricalCovariance().fit(normal := np.concatenate(normal))
+    distances = covariance.mahalanobis(generator.draw_features(Units(labels, 0, False), rng))
+    medians = np.median(distances.reshape(-1, 50), axis=1)[1:]
+    shares = np.mean(covariance.mahalanobis(normal)[:, None] > medians, axis=0)
+    assert shares.min() > 5 * sum(scenario.defect_rates.values())
+
+
+def test_the_frames_of_a_clip_are_similar_and_form_one_unit(tmp_path):
+    dataset = write_dataset(tmp_path, "attributes", day_count=3)
+    assert len(dataset.labels) == pytest.approx(20_000, abs=10)
+    assert dataset.frame_count / len(dataset.labels) == pytest.approx(3, abs=0.1)
+    path = tmp_path / dataset.scenario["arrival_schedule"][0]["path"]
+    is_same_clip = np.diff(pq.read_table(path)["group_id"]) == 0
+    steps = np.linalg.norm(np.diff(read_features(path), axis=0), axis=1)
+    assert 0 < 2 * steps[is_same_clip].mean() < steps[~is_same_clip].mean()
+
+
+def test_full_supervision_finds_a_shift_in_a_direction_of_little_variance(tmp_path):
+    rates = {"first": 0.01, "second": 0.005}
+    dataset = write_dataset(tmp_path, "faint", defect_rates=rates, late_defect=None, day_count=1)
+    scenario = load_scenario(tmp_path)
+    baselines = Baselines(tmp_path, scenario, load_test_set(tmp_path, scenario), seed=0)
+    (point,) = baselines.compute_curves(scenario.round_count)["full"]
+    assert point.label_count == len(dataset.labels)
+    assert point.worst_average_precision > 0.95
 
 
 def test_a_gain_change_scales_only_the_later_frames_of_its_site(tmp_path):

@@ -14,6 +14,7 @@ from tests.support.commands import run_command, run_json_command, start_command
 
 CLASSES = ["normal", "<b>hot</b>"]
 SITE_NUMBERS = (3, 5, 7)
+IMPORTED_IDS = [9000, 9001, 9002]
 
 
 @pytest.fixture
@@ -27,6 +28,8 @@ def foreign_scenario(tmp_path):
     for index, site in enumerate(SITE_NUMBERS):
         frames[index::3].to_csv(tmp_path / f"{site}.csv", index=False)
     shift = {"start_hour_utc": 0, "duration_hours": 24, "expert_count": 4, "name": "unknown field"}
+    examples = frames.nlargest(3, "x").assign(frame_id=IMPORTED_IDS, y=0.5, label=CLASSES[1])
+    examples.to_csv(tmp_path / "examples.csv", index=False)
     team = {"expert_count": 4, "shifts": [shift], "hourly_label_capacity": 240}
     document = {
         "description": "an unknown field",
@@ -39,6 +42,7 @@ def foreign_scenario(tmp_path):
         "arrival_schedule": [
             {"round_index": 0, "site": n, "path": f"{n}.csv"} for n in SITE_NUMBERS
         ],
+        "label_imports": [{"round_index": 2, "site": 5, "path": "examples.csv"}],
     }
     (tmp_path / "scenario.json").write_text(json.dumps(document))
     return tmp_path
@@ -60,7 +64,9 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     assert list(labels) == ["frame_id", "site", "label", "first_model_version"]
     truth = pd.read_parquet(foreign_scenario / "truth.parquet")
     matched = labels.merge(truth, validate="1:1").merge(assignments, validate="1:1")
-    assert len(matched) == len(labels) == summary["label_count"]
+    imported = labels[labels["frame_id"].isin(IMPORTED_IDS)].dropna()
+    assert imported[["site", "label"]].values.tolist() == [[5, 1]] * 3
+    assert len(matched) + len(imported) == len(labels) == summary["label_count"]
     versions = pd.read_parquet(output / "versions.parquet").set_index("version")["round_index"]
     trained = matched.dropna()
     next_versions = versions.searchsorted(trained["round_index"], side="right") + 1

@@ -8,7 +8,7 @@ from typing import Any, Literal, NamedTuple
 
 from benchmarks.quality.scenarios.staffing import DAY_COUNT, ROUNDS_PER_DAY, Staffing
 
-Tier = Literal["small", "large", "long"]
+Tier = Literal["small", "large", "long", "discovery"]
 
 
 class LateDefect(NamedTuple):
@@ -17,6 +17,15 @@ class LateDefect(NamedTuple):
     label: int
     site: int
     round_index: int
+
+
+class KnownExamples(NamedTuple):
+    """Before round `round_index`, `site` imports `count` labeled frames that are in no pool."""
+
+    label: int
+    site: int
+    round_index: int
+    count: int = 5
 
 
 class GainChange(NamedTuple):
@@ -40,6 +49,7 @@ class BenchmarkScenario(ABC):
     is_concentrated: bool = False
     """Three random sites hold all defects, and each class occurs at two of them."""
     late_defect: LateDefect | None = None
+    known_examples: KnownExamples | None = None
     gain_change: GainChange | None = None
 
     def write_directory(self, source_directory: Path, directory: Path) -> None:

@@ -4,10 +4,15 @@ import shutil
 from pathlib import Path
 
 from benchmarks.quality.scenarios.base import BenchmarkScenario
+from benchmarks.quality.scenarios.discovery import DISCOVERY_SCENARIOS
 from benchmarks.quality.scenarios.large import LARGE_SCENARIOS
 from benchmarks.quality.scenarios.small import SMALL_SCENARIOS
 
-SCENARIOS: dict[str, BenchmarkScenario] = {**LARGE_SCENARIOS, **SMALL_SCENARIOS}
+SCENARIOS: dict[str, BenchmarkScenario] = {
+    **LARGE_SCENARIOS,
+    **SMALL_SCENARIOS,
+    **DISCOVERY_SCENARIOS,
+}
 
 
 def prepare_scenario(name: str, data_directory: Path) -> Path:

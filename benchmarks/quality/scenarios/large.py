@@ -2,7 +2,7 @@
 
 from benchmarks.quality.scenarios import geometries
 from benchmarks.quality.scenarios.base import GainChange, LateDefect
-from benchmarks.quality.scenarios.layout import Embeddings, LargeScenario
+from benchmarks.quality.scenarios.layout import Embeddings, LargeScenario, number_rates
 from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY, Staffing
 
 _THERMAL_DEFECTS = "hot_cell dead_cell loose_busbar coolant_leak hot_spot blocked_channel"
@@ -10,10 +10,6 @@ _THERMAL_DEFECTS = "hot_cell dead_cell loose_busbar coolant_leak hot_spot blocke
 
 def _name_thermal_rates(*rates: float) -> dict[str, float]:
     return dict(zip(_THERMAL_DEFECTS.split(), rates, strict=True))
-
-
-def _number_rates(*rates: float) -> dict[str, float]:
-    return {f"defect_{number}": rate for number, rate in enumerate(rates, 1)}
 
 
 LARGE_SCENARIOS = {
@@ -66,7 +62,7 @@ LARGE_SCENARIOS = {
         staffing=Staffing("three_shifts", 2.5),
         data=geometries.ManifoldGenerator,
         unit_count=6_000_000,
-        defect_rates=_number_rates(2e-3, 5e-4, 2e-4, 5e-5, 1e-5, 1e-4),
+        defect_rates=number_rates(2e-3, 5e-4, 2e-4, 5e-5, 1e-5, 1e-4),
         initial_fraction=0.1,
         late_defect=LateDefect(label=6, site=4, round_index=3 * ROUNDS_PER_DAY),
     ),
@@ -75,7 +71,7 @@ LARGE_SCENARIOS = {
         staffing=Staffing("day_shift", 2.5),
         data=geometries.HeatingCurveGenerator,
         unit_count=1_500_000,
-        defect_rates=_number_rates(5e-3, 2e-3, 1e-3, 4e-4, 2e-4, 1e-4),
+        defect_rates=number_rates(5e-3, 2e-3, 1e-3, 4e-4, 2e-4, 1e-4),
         gain_change=GainChange(factor=1.5, site=2, round_index=5 * ROUNDS_PER_DAY),
     ),
     "clusters": LargeScenario(
@@ -83,14 +79,14 @@ LARGE_SCENARIOS = {
         staffing=Staffing("time_zones", 12),
         data=geometries.ClusterGenerator,
         unit_count=3_000_000,
-        defect_rates=_number_rates(3e-3, 1e-3, 3e-4, 1e-4, 3e-5, 1e-5),
+        defect_rates=number_rates(3e-3, 1e-3, 3e-4, 1e-4, 3e-5, 1e-5),
     ),
     "histograms": LargeScenario(
         seed=109,
         staffing=Staffing("three_shifts", 5),
         data=geometries.HistogramGenerator,
         unit_count=2_000_000,
-        defect_rates=_number_rates(2e-3, 1e-3, 4e-4, 2e-4, 5e-5, 1e-5),
+        defect_rates=number_rates(2e-3, 1e-3, 4e-4, 2e-4, 5e-5, 1e-5),
         is_concentrated=True,
         is_unseen=True,
     ),
@@ -101,7 +97,7 @@ LARGE_SCENARIOS = {
         day_count=60,
         data=geometries.ManifoldGenerator,
         unit_count=1_500_000,
-        defect_rates=_number_rates(5e-3, 2e-3, 1e-3, 5e-4, 3e-4, 2e-4),
+        defect_rates=number_rates(5e-3, 2e-3, 1e-3, 5e-4, 3e-4, 2e-4),
         initial_fraction=0.2,
         gain_drift=0.1,
     ),

@@ -1,4 +1,4 @@
-"""Writes a large scenario: which site gets which units in which round. A unit is one frame."""
+"""Writes a large scenario: which site gets which units in which round."""
 
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from benchmarks.quality.scenarios.base import BenchmarkScenario, Tier
@@ -15,7 +16,10 @@ from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
 from benchmarks.quality.scenarios.units import SITE_COUNT, FeatureGenerator, Units
 
 MIN_TEST_DEFECT_COUNT = 40
-_ARRIVAL_INTERVAL = 12
+
+
+def number_rates(*rates: float) -> dict[str, float]:
+    return {f"defect_{number}": rate for number, rate in enumerate(rates, 1)}
 
 
 class Embeddings(NamedTuple):
@@ -30,10 +34,14 @@ class LargeScenario(BenchmarkScenario):
     unit_count: int
     test_unit_count: int = 200_000
     defect_rates: Mapping[str, float]
+    mean_clip_length: float = 1
+    """The mean number of a unit's frames in the pool. Only `inliers` supports more than 1."""
     pool_ratio: float = 10
     """The size of the first site's pool divided by that of the last."""
     initial_fraction: float = 0.5
     """The fraction of the units that is present before the first round."""
+    arrival_interval: int = 12
+    """The number of rounds between later arrivals."""
     gain_drift: float = 0.0
     """By the end, the sites' gains have moved linearly by -`gain_drift` to +`gain_drift`."""
 
@@ -51,10 +59,21 @@ class LargeScenario(BenchmarkScenario):
             (directory / path).parent.mkdir(parents=True, exist_ok=True)
             table = table.append_column("frame_id", [frame_count + np.arange(len(table))])
             frames = table.select(["frame_id", "features"])
+            if self.mean_clip_length > 1:
+                frames = frames.append_column("group_id", pc.add(table["unit"], frame_count))
             pq.write_table(frames, directory / path, use_dictionary=False)
             arrivals.append({"round_index": round_index, "site": site, "path": path})
             truth.append(table.select(["frame_id", "label"]))
             frame_count += len(table)
+        label_imports = []
+        if known := self.known_examples:
+            units = Units(np.full(known.count, known.label), known.site, is_test=False)
+            table = self._draw_table(generator, units, known.round_index, rng)
+            table = table.append_column("frame_id", [frame_count + np.arange(known.count)])
+            path = "known_examples.parquet"
+            pq.write_table(table.select(["frame_id", "features", "label"]), directory / path)
+            label_imports = [{"round_index": known.round_index, "site": known.site, "path": path}]
+            truth.append(table.select(["frame_id", "label"]))
         pq.write_table(pa.concat_tables(truth), directory / "truth.parquet")
         parts = self._draw_tables(generator, shares, is_test=True)
         test = pa.concat_tables(table for _, _, table in parts)
@@ -68,10 +87,11 @@ class LargeScenario(BenchmarkScenario):
             "label_error_rate": 0.02,
             "sites": [None] * SITE_COUNT,
             "arrival_schedule": arrivals,
+            "label_imports": label_imports,
         }
 
     def _list_arrival_rounds(self) -> np.ndarray:
-        return np.arange(0, self.day_count * ROUNDS_PER_DAY, _ARRIVAL_INTERVAL)
+        return np.arange(0, self.day_count * ROUNDS_PER_DAY, self.arrival_interval)
 
     def _draw_shares(self, rng: np.random.Generator) -> np.ndarray:
         """Return the share of all units for each class, arrival and site."""
@@ -103,12 +123,24 @@ class LargeScenario(BenchmarkScenario):
                 rng = np.random.default_rng([self.seed, 3 + is_test, round_index, site])
                 labels = np.repeat(np.arange(len(counts)), counts[:, arrival_index, site])
                 units = Units(rng.permutation(labels), site, is_test)
-                features = generator.draw_features(units, rng).astype(np.float32, copy=False)
-                features *= self._compute_gain(site, round_index)
-                column = pa.FixedSizeListArray.from_arrays(features.ravel(), features.shape[1])
-                sites = np.full(len(labels), site)
-                columns = {"features": column, "label": units.labels, "site": sites}
-                yield round_index, site, pa.table(columns)
+                if self.mean_clip_length > 1 and not is_test:
+                    frame_counts = rng.geometric(1 / self.mean_clip_length, len(labels))
+                    units = units._replace(frame_counts=frame_counts)
+                yield round_index, site, self._draw_table(generator, units, round_index, rng)
+
+    def _draw_table(
+        self, generator: FeatureGenerator, units: Units, round_index: int, rng: np.random.Generator
+    ) -> pa.Table:
+        features = generator.draw_features(units, rng).astype(np.float32, copy=False)
+        features *= self._compute_gain(units.site, round_index)
+        return pa.table(
+            {
+                "features": pa.FixedSizeListArray.from_arrays(features.ravel(), features.shape[1]),
+                "label": units.repeat_rows(units.labels),
+                "unit": units.repeat_rows(np.arange(len(units.labels))),
+                "site": np.full(len(features), units.site),
+            }
+        )
 
     def _draw_counts(self, shares: np.ndarray, is_test: bool) -> np.ndarray:
         rng = np.random.default_rng([self.seed, 1 + is_test])

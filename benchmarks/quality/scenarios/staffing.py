@@ -5,12 +5,15 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from fedlabel.tools.simulation.absences import add_ordinary_absences
 from fedlabel.tools.simulation.profiles import PROFILES, apply_profile, compute_team_sizes
 from fedlabel.tools.simulation.scenario import Scenario
 
 ROUNDS_PER_DAY = 48
 DAY_COUNT = 14
-STAFFINGS = "on-call", "on-call-17", "all-day", "sittings", "rationed", "uneven"
+_ABSENCES = "+absences"
+ABSENCE_STAFFINGS = tuple(name + _ABSENCES for name in ("rationed", "sittings", "on-call"))
+STAFFINGS = *ABSENCE_STAFFINGS, "on-call", "on-call-17", "all-day", "sittings", "rationed", "uneven"
 """`uneven` is a scenario's own `Staffing`. `all-day` is on call in three shifts, on every day."""
 EXPERT_COUNT = 120
 MAX_RANK_CORRELATION = 0.3
@@ -62,7 +65,8 @@ class Staffing(NamedTuple):
 
 def list_working_days(staffing: str, day_count: int) -> list[int]:
     """Return the indices of the working days among `day_count` days from a Monday."""
-    return [day for day in range(day_count) if staffing not in PROFILES or day % 7 < 5]
+    has_weekends = staffing.removesuffix(_ABSENCES) in PROFILES
+    return [day for day in range(day_count) if not has_weekends or day % 7 < 5]
 
 
 def add_working_day(document: dict[str, Any], round_index: int) -> int:
@@ -73,8 +77,11 @@ def add_working_day(document: dict[str, Any], round_index: int) -> int:
     return int(rounds[ROUNDS_PER_DAY - 1])
 
 
-def apply_staffing(document: dict[str, Any], staffing: str) -> dict[str, Any]:
+def apply_staffing(document: dict[str, Any], staffing: str, seed: int = 0) -> dict[str, Any]:
     """Return `scenario.json` with other teams, and with at least `DAY_COUNT` working days."""
+    if staffing in ABSENCE_STAFFINGS:
+        document = apply_staffing(document, staffing.removesuffix(_ABSENCES))
+        return msgspec.to_builtins(add_ordinary_absences(msgspec.convert(document, Scenario), seed))
     if staffing == "all-day":
         sites = apply_staffing(document, "on-call")["sites"]
         for site in sites:

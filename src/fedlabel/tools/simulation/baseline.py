@@ -1,7 +1,6 @@
 """The report's baselines. They have no privacy, and use every label that the experts can give."""
 
 import functools
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +9,8 @@ import pyarrow as pa
 from fedlabel.learning.calendars import compute_working_days, get_daily_capacity
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
+from fedlabel.learning.model.fill_values import replace_fill_values
+from fedlabel.learning.model.metrics import summarize_quality
 from fedlabel.learning.model.site_model import POOL_SAMPLE_COUNT, fit_site_model
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import read_frame_batches
@@ -20,6 +21,14 @@ from fedlabel.tools.simulation.curve import (
     predict_in_batches,
 )
 from fedlabel.tools.simulation.experts import LabelOracle
+from fedlabel.tools.simulation.reference import (
+    Candidate,
+    ReferenceModel,
+    compute_whitening,
+    fit_large_set,
+    sample_normal_rows,
+    select_class_maxima,
+)
 from fedlabel.tools.simulation.scenario import LabeledSet, Scenario, ScenarioSite, Truth
 
 BASELINE_TITLES = {
@@ -29,8 +38,17 @@ BASELINE_TITLES = {
 }
 _BATCH_COUNT = 18
 _EVALUATION_INTERVAL = 3
-_FULL_SAMPLE_COUNT = 6000
-_FULL_FIT_COUNT = 3
+_WHITENED_LINEAR = Candidate(0.1, is_whitened=True)
+_FULL_CANDIDATES = (
+    Candidate(0.01),
+    _WHITENED_LINEAR,
+    Candidate(1, 1),
+    Candidate(0.3, 0.5, is_whitened=True),
+)
+_FULL_SAMPLE_SIZES = 600, 3000
+"""The units of each defect, and the normal ones, in the first fit of full supervision."""
+_SCALING_SAMPLE_COUNT = 50_000
+_MAX_DEVIATIONS = 1000
 
 
 def _create_prior(scenario: Scenario) -> Classifier:
@@ -61,6 +79,11 @@ class Baselines:
                 origins.append(np.tile([arrival.site, arrival.round_index], (len(rows), 1)))
         self._features, self._frame_ids = np.concatenate(features), pa.concat_arrays(frame_ids)
         self._sites, self._rounds = np.concatenate(origins).T
+        sample = self._features[:: len(self._features) // _SCALING_SAMPLE_COUNT + 1]
+        sample = replace_fill_values(sample).astype(np.float64)
+        self._means, deviations = sample.mean(axis=0), sample.std(axis=0)
+        self._deviations = np.where(deviations > 0, deviations, 1)
+        self._whitening = compute_whitening(self._standardize(sample))
 
     def compute_curves(self, round_count: int) -> dict[str, list[CurvePoint]]:
         """Return a curve for each key of `BASELINE_TITLES` that gets any label."""
@@ -100,32 +123,59 @@ class Baselines:
             labeled_rows, is_evaluated = rows[is_labeled], number % _EVALUATION_INTERVAL == 0
             if not len(labeled_rows) or not (uses_margin or is_evaluated):
                 continue
-            predict = self._fit_model(labeled_rows, rows, self._get_expert_label)
+            predict = self._fit_model(labeled_rows, rows)
             if is_evaluated:
-                curve.append(
-                    evaluate_model(predict, self._test_set, round_index, len(labeled_rows))
-                )
+                curve.append(self._evaluate_labels(predict, labeled_rows, round_index))
             if uses_margin:
                 keys = np.diff(np.sort(predict_in_batches(predict, self._features[rows])))[:, -1]
         return curve
 
     def _supervise_fully(self, rows: np.ndarray) -> CurvePoint:
-        """Fit a sample of each class, and then add the units on which the fit errs most."""
-        labels = self._truth.get_labels(self._frame_ids.take(rows))
-        class_share = np.where(labels, 1 / (len(self._scenario.classes) - 1), 1)
-        rates = _FULL_SAMPLE_COUNT * class_share / np.bincount(labels)[labels]
-        is_used = self._rng.random(len(rows)) < rates
-        predict = self._fit_model(rows[is_used], rows, self._truth.get_label)
-        for _ in range(_FULL_FIT_COUNT - 1):
-            likelihoods = predict_in_batches(predict, self._features)[rows, labels]
-            is_used[np.argsort(likelihoods + is_used)[:_FULL_SAMPLE_COUNT]] = True
-            predict = self._fit_model(rows[is_used], rows, self._truth.get_label)
-        return evaluate_model(predict, self._test_set, 0, len(rows))
+        """Fit the true labels, and take each class's AP from the best candidate."""
+        all_labels = self._truth.get_labels(self._frame_ids.take(rows))
+        sample, weights = sample_normal_rows(all_labels)
+        features, labels = self._standardize(self._features[rows[sample]]), all_labels[sample]
+        models = (
+            fit_large_set(
+                candidate, features, labels, self._whitening, weights, *_FULL_SAMPLE_SIZES
+            )
+            for candidate in _FULL_CANDIDATES
+        )
+        precisions = select_class_maxima(
+            self._evaluate_reference(model, 0, 0).class_average_precision for model in models
+        )
+        return CurvePoint(0, len(rows), precisions, *summarize_quality(np.array(precisions)))
 
-    def _fit_model(
-        self, rows: np.ndarray, pool_rows: np.ndarray, get_label: Callable[[str], int]
-    ) -> Predictor:
-        labels = np.array([*map(get_label, self._frame_ids.take(rows).to_pylist())])
+    def _evaluate_labels(
+        self, predict: Predictor, rows: np.ndarray, round_index: int
+    ) -> CurvePoint:
+        """Return the better of `predict` and a whitened linear model of the labeled `rows`."""
+        features, labels = self._standardize(self._features[rows]), self._get_expert_labels(rows)
+        linear = ReferenceModel(_WHITENED_LINEAR, features, labels, self._whitening)
+        return max(
+            evaluate_model(predict, self._test_set, round_index, len(rows)),
+            self._evaluate_reference(linear, round_index, len(rows)),
+            key=lambda point: point.macro_average_precision,
+        )
+
+    def _evaluate_reference(
+        self, model: ReferenceModel, round_index: int, label_count: int
+    ) -> CurvePoint:
+        def predict(features: np.ndarray) -> np.ndarray:
+            class_count = len(self._scenario.classes)
+            return model.predict_probabilities(self._standardize(features), class_count)
+
+        return evaluate_model(predict, self._test_set, round_index, label_count)
+
+    def _standardize(self, features: np.ndarray) -> np.ndarray:
+        standardized = (features - self._means) / self._deviations
+        return np.asarray(standardized.clip(-_MAX_DEVIATIONS, _MAX_DEVIATIONS), np.float32)
+
+    def _get_expert_labels(self, rows: np.ndarray) -> np.ndarray:
+        return np.array([*map(self._get_expert_label, self._frame_ids.take(rows).to_pylist())])
+
+    def _fit_model(self, rows: np.ndarray, pool_rows: np.ndarray) -> Predictor:
+        labels = self._get_expert_labels(rows)
         sample = self._features[pool_rows[:: len(pool_rows) // POOL_SAMPLE_COUNT + 1]]
         model = fit_site_model(_create_prior(self._scenario), self._features[rows], labels, sample)
         return functools.partial(predict_probabilities, model)

@@ -44,6 +44,9 @@ class _SiteHandle:
     def upload_frames(self, path: Path) -> IngestResult:
         return msgspec.convert(self._operator.upload_frames(path), IngestResult)
 
+    def import_labels(self, path: Path) -> None:
+        self._operator.import_labels(path, confirm=True)
+
     def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
         self._set_time(time)
         item = self._experts[expert_index].claim_assignment(unattended=is_unattended)

@@ -94,6 +94,10 @@ class Simulation:
                         reason = result.rejections[0].reason
                         raise InvalidInputError(f"every row is invalid; the first: {reason}")
                 self._ingestion[site_index] += result
+        for arrival in self.scenario.label_imports:
+            if arrival.round_index == round_index and arrival.site == site_number:
+                with name_file_in_errors(self._directory / arrival.path) as path:
+                    engine.sites[site_index].import_labels(path)
 
     def _label_frames(
         self, engine: Engine, round_index: int, summary: RoundRow, site_index: int

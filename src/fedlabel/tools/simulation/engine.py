@@ -71,6 +71,9 @@ class SiteHandle(Protocol):
 
     def upload_frames(self, path: Path) -> IngestResult: ...
 
+    def import_labels(self, path: Path) -> None:
+        """Import a file of labeled frames that the site has not uploaded."""
+
     def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
         """Ask for a frame when the site's clock shows `time`."""
 

@@ -12,14 +12,17 @@ from msgspec.structs import replace
 
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Reply, Request
-from fedlabel.errors import FedlabelError
+from fedlabel.errors import FedlabelError, InvalidInputError
 from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.onnx_inference import THRESHOLD_KEY, add_metadata
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.site.local_fits import create_site_model, get_version_threshold
 from fedlabel.services.site.reports import PrivacyReport
+from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import IngestResult, read_frame_batches
+from fedlabel.storage.tables.labeled import read_labeled_frames
 from fedlabel.tools.simulation.engine import (
     AssignmentRow,
     Claim,
@@ -78,6 +81,17 @@ class InProcessSiteHandle:
         batches = read_frame_batches(path, self._feature_count)
         aligned = map(self._feature_order.align_batch, batches)
         return sum(map(self._site.pool.ingest, aligned), IngestResult())
+
+    def import_labels(self, path: Path) -> None:
+        classes = self._site.get_federation().classes
+        batch, labels = read_labeled_frames(path, self._feature_count, classes)
+        batch = self._feature_order.align_batch(batch)
+        group_ids = batch.group_ids.to_pylist() if batch.group_ids else [None] * len(batch)
+        rows = zip(batch.frame_ids.to_pylist(), group_ids, batch.features, strict=True)
+        frames = [Frame(hash_unit(id_, group), id_, row, group) for id_, group, row in rows]
+        if len({frame.unit for frame in frames}) < len(frames):
+            raise InvalidInputError("a simulated import needs one row for each group_id")
+        self._run(self._site.queue.import_labels(list(zip(frames, labels.tolist(), strict=True))))
 
     def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
         assignment = run_coroutine(

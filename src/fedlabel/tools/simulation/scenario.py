@@ -106,6 +106,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     """That an expert leaves a frame open for the rest of a day, and answers it on their return."""
     sites: tuple[ScenarioSite, ...]
     arrival_schedule: tuple[Arrival, ...]
+    label_imports: tuple[Arrival, ...] = ()
+    """Files with `frame_id`, `label` and features, which an operator imports."""
 
     def get_round_time(self, round_index: int) -> float:
         """Return the Unix time at which round `round_index` starts."""
@@ -173,11 +175,12 @@ def load_scenario(directory: Path) -> Scenario:
         site_numbers = [site.site for site in scenario.sites]
         if len(set(site_numbers)) != len(site_numbers):
             raise InvalidInputError(f"site numbers must be unique, not {site_numbers}")
-        for arrival in scenario.arrival_schedule:
-            if arrival.site not in site_numbers:
-                raise InvalidInputError(f"arrival_schedule names the unknown site {arrival.site}")
-            if not (directory / arrival.path).is_file():
-                raise InvalidInputError(f"arrival_schedule names the missing file {arrival.path!r}")
+        for field in "arrival_schedule", "label_imports":
+            for arrival in getattr(scenario, field):
+                if arrival.site not in site_numbers:
+                    raise InvalidInputError(f"{field} names the unknown site {arrival.site}")
+                if not (directory / arrival.path).is_file():
+                    raise InvalidInputError(f"{field} names the missing file {arrival.path!r}")
     scenario = _estimate_volumes(directory, scenario)
     if scenario.feature_names or not scenario.arrival_schedule:
         return scenario

@@ -1,18 +1,15 @@
-"""The models of the baselines: logistic regression, with or without RBF kernel features."""
+"""The models of baselines without privacy: logistic regression, with or without RBF features."""
 
-import warnings
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import softmax
-from sklearn.exceptions import ConvergenceWarning
-from sklearn.linear_model import LogisticRegression
+import scipy
 
-from benchmarks.quality.dataset import split_rows
-
-_NORMAL_SAMPLE_SIZE = 10_000
-_HARD_SAMPLE_SIZE = 20_000
 _FIT_COUNT = 3
+_MAX_ITERATION_COUNT = 300
+_CHUNK_ROW_COUNT = 4096
+_MAX_NORMAL_COUNT = 500_000
 
 
 class Candidate(NamedTuple):
@@ -22,19 +19,58 @@ class Candidate(NamedTuple):
     landmark_count: int = 256
     is_whitened: bool = False
 
-    def __str__(self) -> str:
-        kind = f"kernel gamma={self.kernel_gamma:g}" if self.kernel_gamma else "linear"
-        return f"{'whitened ' * self.is_whitened}{kind} C={self.inverse_regularization:g}"
+
+def split_rows(matrix: np.ndarray) -> list[np.ndarray]:
+    return np.array_split(matrix, len(matrix) // _CHUNK_ROW_COUNT + 1)
 
 
 def compute_whitening(features: np.ndarray) -> np.ndarray:
     """Return the matrix that gives standardized `features` unit variance in every direction."""
-    values, vectors = np.linalg.eigh(features.T @ features / len(features))
-    return vectors / np.sqrt(values + 1e-3)
+    precise = features.astype(np.float64)
+    values, vectors = np.linalg.eigh(precise.T @ precise / len(features))
+    return np.asarray(vectors / np.sqrt(values + 1e-6), np.float32)
+
+
+def sample_normal_rows(labels: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the rows of every defect and of a bounded sample of the others, and their weights."""
+    weights = np.where(labels, 1, max(1, np.count_nonzero(labels == 0) / _MAX_NORMAL_COUNT))
+    rows = np.flatnonzero(np.random.default_rng(0).random(len(labels)) * weights < 1)
+    return rows, weights[rows]
+
+
+def _fit_regression(
+    columns: np.ndarray, targets: np.ndarray, row_weights: np.ndarray, inverse_regularization: float
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the weights and biases of a multinomial regression on class indices `targets`."""
+    class_weights, rows = np.bincount(targets, row_weights), np.arange(len(targets))
+    initial = np.zeros((len(class_weights), columns.shape[1] + 1))
+    initial[:, -1] = np.log(class_weights / class_weights.sum())
+    row_weights = row_weights.astype(np.float32)
+
+    def compute_loss_and_gradient(vector: np.ndarray) -> tuple[float, np.ndarray]:
+        matrix = vector.reshape(initial.shape)
+        weights = matrix[:, :-1]
+        logits = weights.astype(np.float32) @ columns.T + matrix[:, -1:].astype(np.float32)
+        log_probabilities = scipy.special.log_softmax(logits, axis=0)
+        loss = -np.sum(row_weights * log_probabilities[targets, rows], dtype=float)
+        # The lower limit avoids subnormal floats, which are slow.
+        residuals = np.exp(log_probabilities.clip(-40))
+        residuals[targets, rows] -= 1
+        residuals *= row_weights
+        penalty_gradient = weights / inverse_regularization
+        gradient = np.column_stack([residuals @ columns + penalty_gradient, residuals.sum(axis=1)])
+        return loss + np.sum(weights * penalty_gradient) / 2, gradient.ravel()
+
+    options = {"maxiter": _MAX_ITERATION_COUNT, "gtol": 0.3, "ftol": 1e-7}
+    result = scipy.optimize.minimize(
+        compute_loss_and_gradient, initial.ravel(), jac=True, method="L-BFGS-B", options=options
+    )
+    matrix = result.x.reshape(initial.shape).astype(np.float32)
+    return matrix[:, :-1], matrix[:, -1]
 
 
 class ReferenceModel:
-    """A fitted model. With fewer than two classes in `labels`, its output is constant.
+    """A model of standardized features. With one class in `labels`, its output is constant.
 
     A kernel model keeps the linear terms and adds Nyström features. Up to half of its landmarks are
     labeled defects, spread evenly over their classes: random landmarks would miss the rare ones.
@@ -48,7 +84,7 @@ class ReferenceModel:
         whitening: np.ndarray | None = None,
         sample_weights: np.ndarray | None = None,
     ) -> None:
-        self.classes = np.unique(labels)
+        self.classes, targets = np.unique(labels, return_inverse=True)
         self._gamma = candidate.kernel_gamma / features.shape[1]
         if len(self.classes) < 2:
             return
@@ -58,19 +94,12 @@ class ReferenceModel:
             self._landmarks = features[_select_landmarks(labels, candidate.landmark_count)]
             values, vectors = np.linalg.eigh(self._compute_kernel(self._landmarks).astype(float))
             # Nyström features have at most unit norm. This scales them to the norm of `features`.
-            basis = np.float32(vectors * np.sqrt(feature_count / np.maximum(values, 1e-4)))
+            basis = (vectors * np.sqrt(feature_count / values.clip(1e-4))).astype(np.float32)
             features = np.hstack([features, self._compute_kernel(features) @ basis])
-        total_weight = len(labels) if sample_weights is None else sample_weights.sum()
-        regression = LogisticRegression(
-            C=candidate.inverse_regularization, tol=0.3 / total_weight, max_iter=300
+        row_weights = np.ones(len(labels)) if sample_weights is None else sample_weights
+        weights, self._biases = _fit_regression(
+            features, targets, row_weights, candidate.inverse_regularization
         )
-        with warnings.catch_warnings(action="ignore", category=ConvergenceWarning):
-            warnings.filterwarnings("ignore", "The number of unique classes")
-            regression.fit(features, labels, sample_weights)
-        # With two classes, scikit-learn omits the first one's row of zeros.
-        missing_rows = (len(self.classes) - len(regression.coef_), 0)
-        weights = np.pad(regression.coef_, (missing_rows, (0, 0))).astype(np.float32)
-        self._biases = np.pad(regression.intercept_, missing_rows).astype(np.float32)
         self._linear_weights = weights[:, :feature_count]
         if self._gamma:
             self._kernel_weights = weights[:, feature_count:] @ basis.T
@@ -96,7 +125,7 @@ class ReferenceModel:
         logits = self._linear_weights @ chunk.T + self._biases[:, None]
         if self._gamma:
             logits += self._kernel_weights @ self._compute_kernel(chunk).T
-        return softmax(logits, axis=0)
+        return np.asarray(scipy.special.softmax(logits, axis=0))
 
     def _transform_features(self, features: np.ndarray) -> np.ndarray:
         return features if self._whitening is None else features @ self._whitening
@@ -106,7 +135,7 @@ class ReferenceModel:
         exponents -= self._gamma * np.vecdot(self._landmarks, self._landmarks)
         exponents -= self._gamma * np.vecdot(features, features)[:, None]
         # The lower limit avoids subnormal floats, which are slow.
-        return np.exp(exponents.clip(-40, 0, out=exponents), out=exponents)
+        return np.asarray(np.exp(exponents.clip(-40, 0, out=exponents), out=exponents))
 
 
 def fit_large_set(
@@ -116,22 +145,32 @@ def fit_large_set(
     whitening: np.ndarray | None = None,
     weights: np.ndarray | float = 1,
     defect_sample_size: float = 1000,
+    normal_sample_size: int = 10_000,
 ) -> ReferenceModel:
     """Minimize an importance-sampled estimate of the loss.
 
     Each fit samples every class, and also the units on which an earlier fit was in error.
     """
-    rng, sizes = np.random.default_rng(0), np.where(labels, defect_sample_size, _NORMAL_SAMPLE_SIZE)
-    rates, model = np.minimum(sizes / np.bincount(labels)[labels], 1), None
-    for _ in range(_FIT_COUNT):
-        if model:
-            probabilities = model.predict_probabilities(features, labels.max() + 1)
-            errors = np.sqrt(1 - probabilities[np.arange(len(labels)), labels])
-            rates = np.clip(errors * _HARD_SAMPLE_SIZE / max(errors.sum(), 1), rates, 1)
+    rng, sizes = np.random.default_rng(0), np.where(labels, defect_sample_size, normal_sample_size)
+
+    def fit_sample(rates: np.ndarray) -> ReferenceModel:
         rows = np.flatnonzero(rng.random(len(labels)) < rates)
         sample_weights = (weights / rates)[rows]
-        model = ReferenceModel(candidate, features[rows], labels[rows], whitening, sample_weights)
+        return ReferenceModel(candidate, features[rows], labels[rows], whitening, sample_weights)
+
+    rates = np.minimum(sizes / np.bincount(labels)[labels], 1)
+    model = fit_sample(rates)
+    for _ in range(_FIT_COUNT - 1):
+        probabilities = model.predict_probabilities(features, labels.max() + 1)
+        errors = np.sqrt(1 - probabilities[np.arange(len(labels)), labels])
+        rates = np.clip(errors * 2 * normal_sample_size / max(errors.sum(), 1), rates, 1)
+        model = fit_sample(rates)
     return model
+
+
+def select_class_maxima(precisions: Iterable[Iterable[float]]) -> list[float]:
+    """Return each class's highest average precision among several models."""
+    return list(map(float, np.max([list(row) for row in precisions], axis=0)))
 
 
 def _select_landmarks(labels: np.ndarray, count: int) -> np.ndarray:
