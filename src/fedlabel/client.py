@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -239,11 +240,19 @@ class Client:
     # Accounts
 
     def add_account(
-        self, name: str, role: str = "expert", *, replace: bool = False, token: str | None = None
+        self,
+        name: str,
+        role: str = "expert",
+        *,
+        replace: bool = False,
+        token: str | None = None,
+        expires_at: datetime | None = None,
     ) -> str:
         """Create an account and return its token. `replace` revokes an earlier token of `name`."""
         token = token or generate_token()  # All attempts must name the same token.
         document = {"name": name, "role": role, "replace": replace, "token": token}
+        if expires_at is not None:
+            document["expires_at"] = expires_at
         return str(self._call("POST", "/v1/accounts", document)["token"])
 
     def remove_account(self, name: str) -> None:

@@ -21,6 +21,7 @@ from tests.support.api import queue_frames, send_request, upload_sample_frames
 PUBLIC = None
 OPERATOR, EXPERT = {"operator"}, {"expert"}
 READERS = {"operator", "observer"}
+CAMERA = {"camera"}
 
 # Written independently of the endpoint declarations, so that a changed declaration fails here.
 COMMON_ACCESS = {
@@ -28,7 +29,7 @@ COMMON_ACCESS = {
     "GET /health/ready": PUBLIC,
     "GET /health/nodes": PUBLIC,
     "GET /v1/models": READERS,
-    "GET /v1/session": READERS | EXPERT,
+    "GET /v1/session": READERS | EXPERT | CAMERA,
     "GET /v1/status": READERS,
     "GET /metrics": READERS,
     "GET /v1/accounts": OPERATOR,
@@ -36,7 +37,7 @@ COMMON_ACCESS = {
     "DELETE /v1/accounts/{name}": OPERATOR,
 }
 SITE_ACCESS = COMMON_ACCESS | {
-    "POST /v1/frames": OPERATOR,
+    "POST /v1/frames": OPERATOR | CAMERA,
     "POST /v1/labels": OPERATOR,
     "GET /v1/labels": OPERATOR,
     "GET /v1/assignments": OPERATOR,
@@ -103,6 +104,7 @@ def create_credentials(cluster):
             (organization, "operator", service.operator_token),
             (organization, "expert", client.add_account("matrix-expert", "expert")),
             (organization, "observer", client.add_account("matrix-observer", "observer")),
+            (organization, "camera", client.add_account("matrix-camera", "camera")),
             (None, "stored hash", hash_token(service.operator_token)),
             (None, "revoked", client.add_account("matrix-revoked", "operator")),
         ]

@@ -17,6 +17,7 @@ COMMANDS = {
     "backup": ("backup:backup", "Copy a running site's store and frames to a directory."),
     "benchmark": ("benchmark:benchmark", "Time rounds on a local cluster."),
     "certificates": ("organization:certificates", "Renew an organization's certificates."),
+    "camera": ("accounts:camera", "Add, remove or list accounts that only send frames."),
     "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
     "coordinator": ("organization:coordinator", "Set up the coordinating organization."),
     "defects": ("defects:defects", "List the groups at a site that the model suspects."),

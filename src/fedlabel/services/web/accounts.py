@@ -5,10 +5,12 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
+from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlabel.services.web.concurrency import CoalescedRead, TokenBucket, run_periodically
+from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.problems import UnauthorizedError
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY, UNREAD_COPIES_PREFIX, AccountTable
+from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.config import InitialToken, TokenRole, generate_token, hash_token
 from fedlabel.storage.store.interface import ABSENT, Store
 
@@ -38,7 +40,9 @@ class AccountRegistry:
         copies: Sequence[TableExchange] = (),
         key_id: str = "",
         node_name: str = "",
+        clock: Clock = time.time,
     ) -> None:
+        self._clock = clock
         self._node_name = node_name
         self._unread_copies_key = UNREAD_COPIES_PREFIX + key_id
         self._has_unread_copies = True
@@ -68,10 +72,17 @@ class AccountRegistry:
             # Under steady traffic the cache never expires, so no request waits for the store.
             self._refresh.start_read()
         account = self._get_cached_account(token_hash)
+        if self._has_expired(account):
+            raise UnauthorizedError(
+                f"the token of {account.name!r} expired at {convert_time(account.expires_at)}"
+            )
         if account.name not in self._request_buckets:
             self._request_buckets[account.name] = TokenBucket(REQUESTS_PER_SECOND, "requests")
         self._request_buckets[account.name].take_token()
         return account
+
+    def _has_expired(self, account: Account) -> bool:
+        return account.expires_at is not None and account.expires_at <= self._clock()
 
     async def confirm_account(self, account: Account, allows_cache: bool = False) -> int:
         """Return a revision of `ACCOUNTS_KEY` at which `account` is valid. A write compares it."""
@@ -90,11 +101,18 @@ class AccountRegistry:
         return table.list_accounts(self._initial_accounts)
 
     async def add_account(
-        self, name: str, role: TokenRole, replace: bool, token: str | None = None
+        self,
+        name: str,
+        role: TokenRole,
+        replace: bool,
+        token: str | None = None,
+        expires_at: float | None = None,
     ) -> str:
         """Create an account and return its token. `replace` revokes the old token of `name`."""
         token = token or generate_token()
-        new_account = Account(name, role, hash_token(token))
+        new_account = Account(name, role, hash_token(token), expires_at)
+        if self._has_expired(new_account):
+            raise InvalidInputError(f"expires_at {convert_time(expires_at)} is in the past")
 
         is_repeat = False
 
@@ -106,6 +124,10 @@ class AccountRegistry:
                 raise ConflictError(f"account {name!r} exists; use replace to issue a new token")
             if any(account.token_hash == new_account.token_hash for account in others):
                 raise ConflictError("token belongs to another account")
+            if not is_repeat and any(
+                item.token_hash == new_account.token_hash for item in accounts
+            ):
+                raise ConflictError("another role or expires_at needs a new token")
             if len(others) >= MAX_ACCOUNT_COUNT:
                 raise ConflictError(f"the limit of {MAX_ACCOUNT_COUNT} accounts has been reached")
             return [*others, new_account]
@@ -179,8 +201,11 @@ class AccountRegistry:
             accounts = update(previous)
             if any(account.token_hash in table.revoked_hashes for account in accounts):
                 raise ConflictError("token has been revoked; generate a new one")
-            if not any(account.role == "operator" for account in accounts):
-                raise ConflictError("the last operator cannot be removed; add another one first")
+            if not any(item.role == "operator" and item.expires_at is None for item in accounts):
+                raise ConflictError(
+                    "the last operator whose token never expires cannot be removed; "
+                    "add another one first"
+                )
             has_revoked |= not set(previous) <= set(accounts)
             table = _record_changes(table, previous, accounts)
             writes = {ACCOUNTS_KEY: codec.encode(table)}

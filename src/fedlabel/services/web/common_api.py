@@ -1,6 +1,7 @@
 """The endpoints that site servers and coordinators both have."""
 
 from collections.abc import Awaitable, Callable, Sequence
+from datetime import datetime
 from typing import Annotated
 
 import msgspec
@@ -8,10 +9,12 @@ import msgspec
 from fedlabel.core.federation import ExtractorSettings, Federation
 from fedlabel.services.web.accounts import Account, AccountRegistry, TableExchange
 from fedlabel.services.web.concurrency import CoalescedRead
-from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, PUBLIC, Page, endpoint
+from fedlabel.services.web.documents import convert_time
+from fedlabel.services.web.endpoints import ANY_ACCOUNT, CAMERA, OPERATOR, PUBLIC, Page, endpoint
 from fedlabel.services.web.fencing import get_request_fence
 from fedlabel.services.web.node_health import NodeHealth, list_node_warnings, probe_nodes
 from fedlabel.storage.node.accounts import AccountFile
+from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig, TokenRole
 from fedlabel.storage.store.interface import Store
 
@@ -38,13 +41,14 @@ class Session(msgspec.Struct, frozen=True, omit_defaults=True):
     feature_count: int
     extractor: ExtractorSettings | None = None
     image_directory: str | None = None
-    """Only for an operator."""
+    """Only for an operator or a camera, whose frame ids are relative to it."""
     feature_names: tuple[str, ...] = ()
 
 
-class AccountItem(msgspec.Struct, frozen=True):
+class AccountItem(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     role: TokenRole
+    expires_at: datetime | None = None
 
 
 class AccountRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,9 +56,10 @@ class AccountRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: TokenRole = "expert"
     replace: bool = False
     token: Annotated[str, msgspec.Meta(pattern=r"^fedlabel_[A-Za-z0-9_-]{43}$(?!\n)")] | None = None
+    expires_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
 
 
-class IssuedToken(AccountItem, frozen=True):
+class IssuedToken(AccountItem, frozen=True, kw_only=True):
     token: str
 
 
@@ -71,7 +76,12 @@ class CommonApi:
     ) -> None:
         copies = [AccountFile(config).exchange_table, *account_copies]
         self.accounts = AccountRegistry(
-            store, config.initial_tokens, copies, config.key_id, config.name
+            store,
+            config.initial_tokens,
+            copies,
+            config.key_id,
+            config.name,
+            create_clock(config.clock_file),
         )
         self._config = config
         self._get_federation = get_federation
@@ -105,7 +115,7 @@ class CommonApi:
         """Describe the caller and the labeling task."""
         federation = self._get_federation()
         site = self._config.site
-        directory = self._config.image_directory if account.role in OPERATOR else None
+        directory = self._config.image_directory if account.role in CAMERA else None
         return Session(
             account.name,
             account.role,
@@ -119,9 +129,12 @@ class CommonApi:
 
     @endpoint("GET", "/v1/accounts", OPERATOR)
     async def list_accounts(self) -> Page[AccountItem]:
-        """List the accounts whose tokens are valid."""
+        """List the accounts whose tokens are not revoked."""
         accounts = await self.accounts.list_accounts()
-        return Page([AccountItem(account.name, account.role) for account in accounts], None)
+        items = [
+            AccountItem(item.name, item.role, convert_time(item.expires_at)) for item in accounts
+        ]
+        return Page(items, None)
 
     @endpoint("POST", "/v1/accounts", OPERATOR)
     async def add_account(self, body: AccountRequest) -> IssuedToken:
@@ -130,8 +143,11 @@ class CommonApi:
         With `replace`, an existing account gets a new token and the old one is revoked. A caller
         that must survive a lost reply sends its own `token`, made of 256 random bits.
         """
-        token = await self.accounts.add_account(body.name, body.role, body.replace, body.token)
-        return IssuedToken(body.name, body.role, token)
+        expires_at = body.expires_at.timestamp() if body.expires_at else None
+        token = await self.accounts.add_account(
+            body.name, body.role, body.replace, body.token, expires_at
+        )
+        return IssuedToken(body.name, body.role, body.expires_at, token=token)
 
     @endpoint("DELETE", "/v1/accounts/{name}", OPERATOR)
     async def remove_account(self, name: AccountName) -> None:

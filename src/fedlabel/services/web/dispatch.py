@@ -56,7 +56,7 @@ async def _authorize_request(
     if account.role not in route.roles:
         raise ForbiddenError(
             f"{route.method} {route.path} needs the token of an {route.roles[0]}, "
-            f"but {account.name!r} is an {account.role}"
+            f"but {account.name!r} has the role {account.role}"
         )
     return account
 

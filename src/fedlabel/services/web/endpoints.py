@@ -21,7 +21,9 @@ PUBLIC: tuple[TokenRole, ...] = ()
 OPERATOR: tuple[TokenRole, ...] = ("operator",)
 EXPERT: tuple[TokenRole, ...] = ("expert",)
 OBSERVER: tuple[TokenRole, ...] = ("operator", "observer")
-ANY_ACCOUNT = OBSERVER + EXPERT
+CAMERA: tuple[TokenRole, ...] = ("operator", "camera")
+STAFF = OBSERVER + EXPERT
+ANY_ACCOUNT: tuple[TokenRole, ...] = (*STAFF, "camera")
 
 MAX_PAGE_SIZE = 1000
 

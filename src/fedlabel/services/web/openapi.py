@@ -86,7 +86,7 @@ def create_openapi_document(title: str, endpoints: Sequence[Endpoint]) -> JsonOb
         operations = paths.setdefault(endpoint.route.path, {})
         operations[endpoint.route.method.lower()] = _describe_operation(endpoint, get_schema)
     security_schemes = {
-        role: {"type": "http", "scheme": "bearer", "description": f"The token of an {role}."}
+        role: {"type": "http", "scheme": "bearer", "description": f"A token with the role {role}."}
         for endpoint in endpoints
         for role in endpoint.route.roles
     }

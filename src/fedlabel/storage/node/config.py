@@ -11,7 +11,7 @@ import msgspec
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.node.files import read_toml, write_toml
 
-TokenRole = Literal["operator", "expert", "observer"]
+TokenRole = Literal["operator", "expert", "observer", "camera"]
 
 
 class Role(StrEnum):
@@ -66,12 +66,14 @@ class TlsFiles(_Config, frozen=True):
     """The private key and the certificate in one PEM file, so that renewal is one rename."""
 
 
-class InitialToken(_Config, frozen=True):
+class InitialToken(_Config, frozen=True, omit_defaults=True):
     """A client credential that exists from the first start."""
 
     name: str
     role: TokenRole
     token_hash: str
+    expires_at: float | None = None
+    """In Unix time."""
 
 
 class NodeConfig(_Config, frozen=True):

@@ -17,7 +17,7 @@ from fedlabel.services.site.cancellation import (
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.site.state import SiteState
 from fedlabel.services.web.documents import Schedule
-from fedlabel.services.web.endpoints import ANY_ACCOUNT, OPERATOR, Index, endpoint
+from fedlabel.services.web.endpoints import OPERATOR, STAFF, Index, endpoint
 from fedlabel.services.web.outlook import Outlook
 
 _EXPOSURE = (
@@ -84,7 +84,7 @@ def _describe_cancellation(first_round_index: int, pick_count: int, weight: floa
 
 
 class QueueApi(SiteApi):
-    @endpoint("GET", "/v1/queue", ANY_ACCOUNT)
+    @endpoint("GET", "/v1/queue", STAFF)
     async def get_queue(self) -> QueueStatus:
         """Tell how many frames are queued, or why none is and when more can come."""
         # Idle labeling pages poll this endpoint, so it must not count the whole label history.

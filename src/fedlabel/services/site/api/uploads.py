@@ -8,7 +8,7 @@ from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.upload_totals import UploadCounter
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
-from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
+from fedlabel.services.web.endpoints import CAMERA, Index, endpoint
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.storage.tables.partial_file import PartialFile, check_parquet_start
 
@@ -21,7 +21,7 @@ class UploadApi:
         self._counter = UploadCounter(services.store, services.clock)
 
     # An upload overwrites nothing, and the upload process confirms the account in each commit.
-    @endpoint("POST", "/v1/frames", OPERATOR, admits_small_uploads=True, write_policy=None)
+    @endpoint("POST", "/v1/frames", CAMERA, admits_small_uploads=True, write_policy=None)
     async def upload_frames(
         self,
         account: Account,
