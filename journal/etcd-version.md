@@ -66,3 +66,21 @@ own etcd, and so must every new machine once Debian replaces the package, until 
 etcd's upgrade guides require 3.5.32 before 3.6, and 3.6.11 before 3.7. We had checked only the series.
 
 conda-forge was checked as a source that keeps old builds. Its newest etcd is 3.4.16, which is refused.
+
+## Two fixes that we cannot install (January 2027)
+
+We looked for 3.5.37 or later. Debian's testing and unstable suites have 3.5.30, Debian 13 has 3.5.16, and the
+backports and experimental suites have none. conda-forge ends at 3.4.16. We had no access to etcd's own
+archives, and do not pin a file that we have not run. So the pin stays. `FEDLABEL_ETCD` accepts any later 3.5.
+
+| Upstream bug | Fixed in | On 3.5.30 |
+|---|---|---|
+| The directory of a received snapshot is not synced (PR 22472) | 3.5.35 | After a power loss, the log can name a snapshot whose database is missing. etcd then exits, and the member replaces itself from the other two. A test builds that state. |
+| Raft streams have no timeout (PR 23081) | 3.5.37 | **Open as STALL-57.** A paused peer still counts as active after 15 s. A silently dropped connection is noticed only by TCP keepalive, which by upstream's account takes minutes. The same test passes on 3.4.16, which predates the bug. |
+| The rename that adopts a snapshot is not synced (issue 22498) | Not in the changelog of 3.5 | Not reproduced. By upstream's account, a power loss just then leaves an old database that looks current. The comparison of hashes at each start would replace that member, but it can answer reads until then. |
+
+Rejected for STALL-57, and not built: restarting an etcd that has no leader while its peers' supervisors answer.
+A restart passes through admission, which without a quorum waits for all three members. With one member
+down, a stall of minutes would become one that needs the operator.
+
+The tests are in `tests/store/test_upstream_bugs.py`.
