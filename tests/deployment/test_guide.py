@@ -327,6 +327,7 @@ def kill_nodes(trial):
     wait_for_new_rounds(trial)
 
 
+@pytest.mark.exclusive
 @pytest.mark.timeout(1200)
 def test_deployment_guide(trial):
     set_up_federation(trial)

@@ -11,9 +11,11 @@ from pathlib import Path
 
 import pytest
 
+from fedlabel.core.federation import TimingSettings
+from fedlabel.operations.cluster.local import LocalCluster
+
 pytestmark = [
     pytest.mark.skipif(sys.platform != "linux", reason="fault runs need Linux"),
-    pytest.mark.exclusive,
     pytest.mark.timeout(1200),
 ]
 
@@ -28,13 +30,14 @@ EXPECTED_VIOLATIONS = {
 }
 
 
-def run_command(directory, kinds, **environment):
+def run_command(directory, kinds, options=("--experts=24", "--max-hold-factor=0"), **environment):
     command = [Path(sys.executable).with_name("fedlabel"), "faults", "run", "--json"]
-    command += ["--experts=24", "--max-hold-factor=0", f"--directory={directory}"]
+    command += [*options, f"--directory={directory}"]
     command += [f"--kind={kind}" for kind in kinds]
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
+@pytest.mark.exclusive
 def test_faults_under_load_violate_no_promise(tmp_path):
     kinds = ["kill-everything", "pause-site-server", "lost-replies", "old-store-disk-restart"]
     kinds += ["add-class", "restore-empty-store"]
@@ -46,6 +49,20 @@ def test_faults_under_load_violate_no_promise(tmp_path):
     assert all(counts[name] for name in ("labels", "uploads", "model_reads", "resent_messages"))
 
 
+@pytest.mark.exclusive
+def test_faults_with_the_default_holds_and_budget_violate_no_promise(tmp_path):
+    kinds = ["kill-site-server", "pause-store", "kill-coordinator"]
+    result = run_command(tmp_path, kinds, options=())
+    assert result.returncode == 0, result.stdout + result.stderr
+    federation = LocalCluster(tmp_path).federation
+    assert federation.daily_label_budget == 600
+    assert federation.timing == TimingSettings(round_seconds=federation.timing.round_seconds)
+    counts = json.loads(result.stdout)["counts"]
+    assert counts["faults"] == len(kinds)
+    assert all(counts[name] for name in ("labels", "uploads", "model_reads", "timed_batches"))
+
+
+@pytest.mark.exclusive
 def test_a_bug_against_each_promise_is_detected(tmp_path):
     result = run_command(
         tmp_path,

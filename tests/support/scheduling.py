@@ -142,6 +142,9 @@ def pytest_xdist_make_scheduler(config, log):
 
 def pytest_configure(config):
     if (worker := getattr(config, "workerinput", None)) and sys.platform == "linux":
+        # Linux divides CPU time between sessions, and each node has its own. In one shared
+        # session, all workers together would get the share of a single node.
+        os.setsid()
         os.sched_setaffinity(0, get_cpu_set(worker["workerid"], worker["workercount"]))
 
 
