@@ -14,7 +14,7 @@ from tests.support import scheduling
 from tests.support.commands import REPOSITORY
 
 MOCK_CPUS = """
-import os
+import os, shutil, types
 
 os.sched_getaffinity = lambda _: set(range({cpu_count}))
 os.sched_setaffinity = lambda _, cpus: os.environ.update(CPU_SET=repr(cpus))
@@ -22,6 +22,8 @@ os.sched_setaffinity = lambda _, cpus: os.environ.update(CPU_SET=repr(cpus))
 from fedlabel.storage.node import resources
 
 resources.count_usable_cpus = lambda: {cpu_count}
+resources.read_usable_memory_bytes = lambda: 12e9
+shutil.disk_usage = lambda _: types.SimpleNamespace(free=50e9)
 """
 RECORDING_MODULE = """
 import json, os, time
@@ -54,9 +56,10 @@ def test_every_test_runs_once_and_none_beside_an_exclusive_one(
     for index, (test_count, marker) in enumerate(modules):
         source = RECORDING_MODULE.format(test_count=test_count, marker=marker)
         (tmp_path / f"test_{index}.py").write_text(source)
-    options = "-n4", "--dist=loadgroup", "--no-loadscope-reorder"
+    options = "-nauto", "--dist=loadgroup", "--no-loadscope-reorder"
     result = run_pytest(tmp_path, "-pmock_cpus", f"-p{scheduling.__name__}", *options)
     assert result.returncode == 0, result.stdout + result.stderr
+    assert f"{min(cpu_count, 4)} workers [" in result.stdout
     records = list(map(json.loads, (tmp_path / "records.jsonl").read_text().splitlines()))
     assert len(records) == 12 + exclusive_count
     assert len({cpu_set for cpu_set, *_ in records}) == max(1, cpu_count // 4)

@@ -130,6 +130,7 @@ def pytest_addoption(parser):
     )
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_xdist_auto_num_workers():
     disk_bytes = shutil.disk_usage(tempfile.gettempdir()).free
     memory_bytes = resources.read_usable_memory_bytes()
