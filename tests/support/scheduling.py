@@ -5,15 +5,18 @@ An `exclusive` test has its set to itself. These tests start first, and the othe
 longest to the shortest. See journal/ci-parallelism.md.
 """
 
+import contextlib
 import json
 import math
 import os
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
+import psutil
 import pytest
 from xdist.scheduler import LoadGroupScheduling
 
@@ -142,11 +145,21 @@ def pytest_xdist_make_scheduler(config, log):
 
 
 def pytest_configure(config):
-    if (worker := getattr(config, "workerinput", None)) and sys.platform == "linux":
+    if not (worker := getattr(config, "workerinput", None)):
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+    elif sys.platform == "linux":
         # Linux divides CPU time between sessions, and each node has its own. In one shared
         # session, all workers together would get the share of a single node.
         os.setsid()
         os.sched_setaffinity(0, get_cpu_set(worker["workerid"], worker["workercount"]))
+
+
+def pytest_keyboard_interrupt(excinfo):
+    """The terminal's Ctrl-C does not reach the sessions of the workers and their commands."""
+    if excinfo.type is KeyboardInterrupt:  # pytest raises a subclass for --maxfail.
+        for process in psutil.Process().children():
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGINT)
 
 
 @pytest.hookimpl(wrapper=True)
