@@ -254,6 +254,7 @@ class Scanner:
                 elif not any(_run_task(task, 0) for _ in range(SMALL_DIRECTORY_CHUNK_COUNT)):
                     self._listings[directory.path] = task
             last_id = directories[-1].directory_id
+            self._index.commit()
 
     def _continue_listings(self, elapsed_seconds: float) -> None:
         listing_count = len(self._listings)

@@ -17,6 +17,7 @@ _ANY_NUMBER = re.compile(
     rf"[+\-\u2212]?([.,]?\d[\d.,{_GROUP_SEPARATORS}]*(e[+-]?\d+)?|nan|inf(inity)?)", re.IGNORECASE
 )
 _AMBIGUOUS_NUMBER = re.compile("[-+\u2212]?[1-9][0-9]{0,2}([.,])[0-9]{3}")
+_PLAIN_DECIMAL = re.compile(r"-?\d+\.(\d{4,}|\d{1,2})")
 _OTHER_MARK = {".": ",", ",": "."}
 _NUMBERS_BY_MARK = {
     mark: re.compile(
@@ -53,6 +54,9 @@ def detect_number_format(cells: Iterable[tuple[int, str]], delimiter: str) -> Nu
     votes = {".": 0, ",": 0}
     ambiguous_cells, has_grouping = [], False
     for line, cell in cells:
+        if _PLAIN_DECIMAL.fullmatch(cell):  # The usual case, which needs none of the other tests.
+            votes["."] += 1
+            continue
         text = cell.strip()
         if not re.search("[.,]", text) or not is_number(text):
             continue
@@ -81,8 +85,10 @@ def detect_number_format(cells: Iterable[tuple[int, str]], delimiter: str) -> Nu
 
 def check_decimal_mark(name: str, cells: Iterable[str], number_format: NumberFormat) -> None:
     """Raise if the column `name` has another decimal mark than the file, and would be misread."""
-    texts = [text for text in map(str.strip, cells) if is_number(text)]
-    mark = number_format.decimal_mark
+    mark, texts = number_format.decimal_mark, list(map(str.strip, cells))
+    if _OTHER_MARK[mark] not in "".join(texts):
+        return
+    texts = list(filter(is_number, texts))
     own_count, other_count = (
         sum(
             item in text and not _NUMBERS_BY_MARK[_OTHER_MARK[item]].fullmatch(text)
@@ -100,10 +106,11 @@ def check_decimal_mark(name: str, cells: Iterable[str], number_format: NumberFor
 
 def detect_notation(cells: Iterable[str], mark: str) -> Notation:
     """Classify the sample `cells` of one column, in a file with the decimal `mark`."""
-    texts = list(filter(_NUMBERS_BY_MARK[mark].fullmatch, map(str.strip, cells)))
+    texts, is_valid = list(map(str.strip, cells)), _NUMBERS_BY_MARK[mark].fullmatch
+    grouped_texts = (text for text in texts if _OTHER_MARK[mark] in text)
     return Notation(
-        any(mark in text for text in texts),
-        any(_OTHER_MARK[mark] in text and not _AMBIGUOUS_NUMBER.fullmatch(text) for text in texts),
+        any(mark in text and is_valid(text) for text in texts),
+        any(is_valid(text) and not _AMBIGUOUS_NUMBER.fullmatch(text) for text in grouped_texts),
     )
 
 
