@@ -6,10 +6,32 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from fedlabel.services.site.slot_queue import (
+    SLOT_PREFIX,
+    TURNS_KEY,
+    Slot,
+    decode_turns,
+    write_slots,
+)
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.interface import iterate_items
+
+
+async def queue_assignments(store, assignments, frame_seconds=0.0, claim_allowance=10**9):
+    """Store `assignments`, and append a slot for each queued one. `None` stands for a blank."""
+    await create_assignments(store, list(filter(None, assignments)))
+    keys = [item.key async for item in iterate_items(store, SLOT_PREFIX)]
+    keys.append(decode_turns(await store.get(TURNS_KEY)).last_slot_key)
+    last_index = max((int(key.split("/")[-2]) for key in keys if key), default=-1)
+    slots = [
+        Slot(item.assignment_id if item else "", claim_allowance, frame_seconds)
+        for item in assignments
+        if item is None or item.state == "queued"
+    ]
+    await write_slots(store, last_index + 1, slots)
 
 
 def queue_frames(cluster, site_name, frame_ids, **frame_fields):
@@ -26,7 +48,7 @@ def queue_frames(cluster, site_name, frame_ids, **frame_fields):
     async def store_assignments():
         config = cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site_name)[0]]
         async with open_store(config) as store:
-            await create_assignments(store, assignments)
+            await queue_assignments(store, assignments)
 
     # Playwright's synchronous API runs an event loop in the calling thread.
     with ThreadPoolExecutor(1) as executor:

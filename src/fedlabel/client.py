@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
-from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.errors import EarlyClaimError, InvalidInputError, UnavailableError
 from fedlabel.services.web.transport import Body, ReplicaTransport, create_file_body
 from fedlabel.storage.node.config import generate_token
 
@@ -20,6 +20,8 @@ Source = str | Path | bytes
 _IMPORT_SECONDS = 240.0
 """The time of an import follows its rows, and a small file can have the maximum of 50,000."""
 _LONG_POLL_SECONDS = 2.0
+_MAX_TURN_WAIT_SECONDS = 5.0
+"""Other experts may take the last slots meanwhile."""
 _LABELING_FAILOVER_SECONDS = 1.5
 """A lost host refuses no connection. An expert waits this long for it, as on the labeling page."""
 
@@ -117,10 +119,19 @@ class Client:
             self._upload_transport.send("POST", path, body, wait_seconds, may_overwrite=replace)
         )
 
-    def claim_assignment(self, *, unattended: bool = False) -> JsonObject | None:
-        """Return the expert's open assignment, or a new one, or `None` if the queue is empty."""
-        path = "/v1/claims?unattended=true" if unattended else "/v1/claims"
-        return _parse_object(self._labeling_transport.send("POST", path)) or None
+    def claim_assignment(self, *, wait: bool = True) -> JsonObject | None:
+        """Return the expert's open assignment, or a new one, or `None` if the queue is empty.
+
+        It waits for the expert's turn, and through blanks. Without `wait`, it raises
+        `fedlabel.errors.EarlyClaimError` instead.
+        """
+        while True:
+            try:
+                return _parse_object(self._labeling_transport.send("POST", "/v1/claims")) or None
+            except EarlyClaimError as error:
+                if not wait:
+                    raise
+                time.sleep(min(error.turn_seconds, _MAX_TURN_WAIT_SECONDS))
 
     def save_label(
         self, assignment_id: str, label: str | None, *, replace: bool = False

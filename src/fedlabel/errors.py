@@ -29,5 +29,13 @@ class UnavailableError(FedlabelError):
     """A dependency did not answer. The outcome is unknown and a retry is safe (HTTP 503)."""
 
 
+class EarlyClaimError(UnavailableError):
+    """The expert's next turn is in `turn_seconds` (HTTP 503 with `Retry-After`)."""
+
+    def __init__(self, turn_seconds: float) -> None:
+        super().__init__(f"the next frame can be claimed in {turn_seconds:.1f} s")
+        self.turn_seconds = turn_seconds
+
+
 class FormatError(FedlabelError):
     """Stored or received bytes are corrupt, or have an unsupported format version."""

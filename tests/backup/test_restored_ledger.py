@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import FinalQuery
+from fedlabel.core.mechanisms.draw import FinalQuery
 from fedlabel.core.mechanisms.sums import BOUND_SCALE, LabelQuery
 from fedlabel.core.messages import Snapshot, StepRequest, SyncRequest
 from fedlabel.errors import UnavailableError

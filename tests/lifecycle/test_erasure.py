@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import update_assignments
@@ -86,7 +86,7 @@ def test_deleted_lists_of_erased_groups_are_written_again(running_cluster, tmp_p
 async def test_open_round_stores_no_redacted_pick_again():
     alliance = create_alliance()
     site = alliance.sites["a"]
-    alliance.cut_off("b", ReservationQuery)
+    alliance.cut_off("b", DrawQuery)
     (await alliance.start_blocked_round()).cancel()
     frame = site.participant.log.state.picks[0]
     await redact_frames(site.store, {frame.unit})

@@ -6,6 +6,7 @@ import math
 import msgspec
 import numpy as np
 import pytest
+from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -24,7 +25,6 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     update_assignments,
 )
-from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
 from fedlabel.services.site.corrections import Correction, classify_training, correct_label
 from fedlabel.services.site.label_sums import read_features
 from fedlabel.services.site.labeling import LabelingQueue

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from msgspec.structs import replace
 
 from fedlabel.core.accounting import Purpose, compute_budgets
@@ -11,7 +12,6 @@ from fedlabel.core.entries import Commit
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.errors import ConflictError
-from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.storage.pool.interface import Frame
 from tests.support.protocol import (

@@ -11,7 +11,7 @@ from fedlabel.core.batches import Batch
 from fedlabel.core.entries import Abort, Commit, Entry, Opening, QueryGroup, Step
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import ConfirmationQuery, ReservationQuery
+from fedlabel.core.mechanisms.draw import ConfirmationQuery, DrawQuery
 from fedlabel.core.mechanisms.sums import CountQuery, HistogramQuery, LabelQuery, Tails
 from fedlabel.core.messages import Proposal, Reply, Snapshot, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError
@@ -95,7 +95,7 @@ def opens(query_type):
 
 
 def is_late(state, request):
-    return state.batch.is_late and has_query(request, ReservationQuery)
+    return state.batch.is_late and has_query(request, DrawQuery)
 
 
 DEVIATIONS = {
@@ -109,7 +109,7 @@ DEVIATIONS = {
         lambda r: change_federation(r, members=tuple(map(create_member, "axy"))),
     ),
     "previous round is still open": (
-        plans(ReservationQuery),
+        plans(DrawQuery),
         lambda r: SyncRequest(r.versions, r.proposal.entry.previous_digest, [], Opening(9, False)),
     ),
     "does not extend": (plans(LabelQuery), lambda r: change_entry(r, previous_digest=bytes(32))),
@@ -132,10 +132,10 @@ DEVIATIONS = {
         plans(LabelQuery),
         lambda r: set_query(r, ConfirmationQuery()),
     ),
-    "too little noise": (plans(ReservationQuery), lambda r: change_query(r, noise_level=0)),
-    "noise_level -1 is out": (plans(ReservationQuery), lambda r: change_query(r, noise_level=-1)),
+    "too little noise": (plans(DrawQuery), lambda r: change_query(r, noise_level=0)),
+    "noise_level -1 is out": (plans(DrawQuery), lambda r: change_query(r, noise_level=-1)),
     "tails must have": (
-        plans(ReservationQuery),
+        plans(DrawQuery),
         lambda r: change_query(r, tails=Tails(np.zeros(2), np.zeros(1))),
     ),
     "rho nan": (plans(LabelQuery), lambda r: change_query(r, rho=float("nan"))),
@@ -168,7 +168,7 @@ DEVIATIONS = {
         lambda r: change_query(r, first_retained_version=10**6),
     ),
     "follow from the public state": (
-        plans(ReservationQuery),
+        plans(DrawQuery),
         lambda r: change_query(r, tails=Tails(np.zeros(1, np.float32), np.ones(1))),
     ),
     "the public state": (plans(LabelQuery), lambda r: change_group(r, lambda items: items[::-1])),

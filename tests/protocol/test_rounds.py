@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery, SampleQuery
 from fedlabel.core.validation import compute_majority_time
 from fedlabel.learning import planner
@@ -60,7 +60,7 @@ async def test_first_version_follows_the_first_admitted_uploads():
     assert (summary.model_version, summary.releases_picks) == (1, True)
 
 
-@pytest.mark.parametrize("query_type", [None, BarrierQuery, ReservationQuery])
+@pytest.mark.parametrize("query_type", [None, BarrierQuery, DrawQuery])
 async def test_aborted_round_publishes_nothing_and_loses_no_label_or_pick(query_type):
     alliance = create_alliance()
     site = alliance.sites["a"]
@@ -187,7 +187,7 @@ async def test_step_that_the_sites_cannot_reproduce_can_be_aborted(monkeypatch):
 async def test_reservation_that_waits_past_midnight_releases_nothing():
     alliance = create_alliance(is_scheduled=True)
     alliance.time = MIDNIGHT - 1800
-    alliance.cut_off("b", ReservationQuery)
+    alliance.cut_off("b", DrawQuery)
     blocked_round = await alliance.start_blocked_round()
     alliance.time, alliance.intercept = MIDNIGHT + 3600, None
     assert not (await blocked_round).releases_picks
@@ -198,11 +198,11 @@ async def test_reservation_that_waits_past_midnight_releases_nothing():
 async def test_picks_that_were_reserved_before_midnight_stay_candidates():
     alliance = create_alliance(is_scheduled=True)
     site, alliance.time = alliance.sites["a"], MIDNIGHT - 1800
-    alliance.cut_off("b", ReservationQuery)
+    alliance.cut_off("b", DrawQuery)
     blocked_round = await alliance.start_blocked_round()
     alliance.time, alliance.intercept = MIDNIGHT + 3600, None
     await blocked_round
-    (reserved,) = list_contributions(await read_site_records(site), ReservationQuery)
+    (reserved,) = list_contributions(await read_site_records(site), DrawQuery)
     units, state = set(reserved.units.tolist()), site.participant.log.state
     assert units.isdisjoint(state.ledger.list_excluded_units(state.public).tolist())
     for _ in range(12):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.batches import Batch, Budget, Release
 from fedlabel.core.federation import WEEKDAYS, Federation, Member, Shift
-from fedlabel.core.mechanisms.reservation import Forecast
+from fedlabel.core.mechanisms.draw import Forecast
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning import batching, capacity
 from fedlabel.learning.cadence import find_rota, forecast_cadence

@@ -5,6 +5,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from msgspec.structs import replace
 
 from fedlabel.core.accounting import Purpose, compute_budgets
@@ -22,7 +23,6 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     update_assignments,
 )
-from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.erasure import _create_tombstone
 from fedlabel.services.site.labeling import LabelingQueue

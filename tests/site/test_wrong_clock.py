@@ -1,10 +1,10 @@
 """One site server's clock is a year ahead, while another one serves the rounds."""
 
+from fedlabel.services.site.progress import create_release_writes, read_progress
 from msgspec.structs import replace
 
 from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.services.site.progress import create_release_writes, read_progress
 from tests.support.protocol import create_alliance
 
 CLOCK_ERROR_SECONDS = 365 * SECONDS_PER_DAY

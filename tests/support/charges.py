@@ -4,7 +4,6 @@ import asyncio
 from collections import Counter, defaultdict
 
 from fedlabel.core.accounting import Purpose, compute_budgets, compute_epsilon
-from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.services.site.ledger_replication import create_replica
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.tools.audit.site import audit_site
@@ -44,14 +43,10 @@ class RecordObserver:
         records, privacy = self.answers[site.name], self._alliance.federation.privacy
         assert len({record.proposal.digest for record in records}) == len(records)
         spent, budgets = Counter(dict(earlier_charges)), compute_budgets(privacy)
-        for query, paid in (pair for record in records for pair in record.list_paid_queries()):
-            if not isinstance(query, ReservationQuery):
-                spent.update(dict(zip(paid.units.tolist(), paid.charges.tolist(), strict=True)))
+        for _, paid in (pair for record in records for pair in record.list_paid_queries()):
+            spent.update(dict(zip(paid.units.tolist(), paid.charges.tolist(), strict=True)))
         max_charge = max(spent.values(), default=0)
-        assert (
-            max_charge
-            <= sum(budgets.values()) - budgets[Purpose.STATISTICS] - budgets[Purpose.BUDGET]
-        )
+        assert max_charge <= sum(budgets.values()) - budgets[Purpose.STATISTICS]
         ledger = (await site.participant.log.refresh()).ledger
         remaining_charges = (ledger.labels.limits - ledger.labels.charges).tolist()
         for unit, remaining in zip(ledger.labels.units.tolist(), remaining_charges, strict=True):

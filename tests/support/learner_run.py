@@ -10,12 +10,19 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core import codec
-from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core import codec, validation
+from fedlabel.core import state as state_module
+from fedlabel.core.accounting import FULL_WEIGHT, charge_to_rho
 from fedlabel.core.entries import Opening, Step, list_queries
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation, PrivacySettings, TimingSettings
 from fedlabel.core.ledger import Contribution
-from fedlabel.core.mechanisms.reservation import ConfirmationQuery, FinalQuery
+from fedlabel.core.mechanisms.draw import (
+    MAX_SLOT_COUNT,
+    ConfirmationQuery,
+    DrawQuery,
+    FinalQuery,
+    SiteSlots,
+)
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.validation import validate_entry
@@ -63,8 +70,8 @@ class LearnerRun:
         self.is_labeled = np.zeros(row_count, bool)
         self.round_steps = []
         """The queries of each learner step of the last round."""
-        self.forecast = None
-        """That of the last round's picks, if it released any."""
+        self.draw = None
+        """The last round's `DrawQuery`, if it had one."""
         frame_ids = TextColumn.from_strings(list(map(str, range(row_count))))
         self._units = hash_text(frame_ids, Domain.FRAME_ID)
         self._features_by_unit = {}
@@ -118,23 +125,24 @@ class LearnerRun:
         """
         batch = self.site.public.batch
         is_closed = batch.is_closed or is_training_round
-        self.replace_public_fields(batch=replace(batch, is_closed=is_closed))
+        self.replace_public_fields(batch=replace(batch, is_closed=is_closed, sites={}))
         rows = range(self._pool_size, len(self.features) if pool_size is None else pool_size)
         if rows:
             self._pool.ingest(create_batch(self.features[rows], rows))
             self._pool_size = rows.stop
         limits = limits if isinstance(limits, PickLimits) else PickLimits(limits)
         with (
-            patch.object(batching, "compute_pick_limits", lambda *_: limits),
-            patch.object(batching, "plan_deadline", lambda *_: self._time),
-            patch.object(type(batch), "find_due_test", lambda *_: None),
+            patch.object(planner, "_plan_draw", lambda state: _create_plan(state, limits)),
+            patch.object(planner, "_MIN_PLANNED_SHARE", 0),
+            patch.object(validation, "_validate_draw", lambda *_: None),
+            patch.object(state_module, "_open_round", _open_round_without_barrier),
             # A site only logs a learner's exception, and leaves out the unit.
             patch.object(isolation._logger, "error", _raise_logged_error),
         ):
             # A manual round admits the uploads at once.
             opening = Opening(self.site.public.round_index + 1, not rows, self.federation)
             picks = asyncio.run(self._run_steps(opening, max_step_count))
-        assert not self.forecast or self.forecast.pick_count <= limits.max_count
+        assert not self.draw or self.draw.pick_count <= limits.max_count
         self._time += round(days * SECONDS_PER_DAY)
         picked_rows = np.array([int(frame.frame_id) for frame in picks], int)
         self.save_labels(picked_rows)
@@ -144,7 +152,7 @@ class LearnerRun:
         return planner.plan_entry(self.site.public, self._time, total, opening)
 
     async def _run_steps(self, opening, max_step_count):
-        self.round_steps, self.forecast = [], None
+        self.round_steps, self.draw = [], None
         entry, step_count = self.plan_entry(np.zeros(0, np.int64), opening), 0
         while isinstance(entry.action, Step):
             query, total = entry.action.query, await self._append_entry(entry)
@@ -156,12 +164,12 @@ class LearnerRun:
             noise = sum(query.draw_noise(self._noise, self.federation) for _ in SITE_NAMES)
             entry, step_count = self.plan_entry(total + noise, None), step_count + 1
         picks, has_trained = self.site.picks, self.site.public.get_round().has_label_step
-        self.forecast = validate_entry(self.site.public, entry).get_round().released
+        self.draw = validate_entry(self.site.public, entry).get_round().draw
         await self._append_entry(entry)
         if has_trained:
             self._is_published |= self._is_pending
             self._is_pending[:] = False
-        return picks if self.forecast else []
+        return picks if self.draw else []
 
     async def _append_entry(self, entry):
         """Apply `entry` to the site, and return the exact sum of its step."""
@@ -184,18 +192,35 @@ class LearnerRun:
     async def _compute_sum(self, state, query):
         if isinstance(query, ConfirmationQuery):
             return ExactSum(np.zeros(0, np.int64))
+        if isinstance(query, DrawQuery):
+            return await self._reader.draw_slots(state, query, self._noise)
         if not isinstance(query, LabelQuery):
             return await self._reader.compute_sum(state, query)
         rows = np.flatnonzero(self._is_pending & (not state.public.get_round().has_label_step))
         rows = rows[np.argsort(self._units[rows])]
         new_labels = state.ledger.create_labels(
-            state.public, self._units[rows], self.labels[rows], ~self._is_published[rows]
+            state.public,
+            self._units[rows],
+            self.labels[rows],
+            ~self._is_published[rows],
+            np.full(len(rows), FULL_WEIGHT),
         )
         labels = state.ledger.labels.add_labels(new_labels)
         keys = zip(labels.units.tolist(), labels.labels.tolist(), strict=True)
         features = {key: self._features_by_unit[key[0]] for key in keys}
         vector, paid, _ = sum_labels(state.public, query, labels, features)
         return ExactSum(vector, replace(paid, new_labels=new_labels))
+
+
+def _create_plan(state, limits):
+    """Return a draw without padding, in which site "a" has slots for all picks."""
+    slots = SiteSlots(MAX_SLOT_COUNT, 10**9, 10**9)
+    plan = batching.DrawPlan("none", {"a": slots}, limits.max_count, limits.class_limit)
+    return plan if limits.max_count else None
+
+
+def _open_round_without_barrier(state, opening, open_round=state_module._open_round):
+    return replace(open_round(state, opening), batch=state.batch)
 
 
 def _raise_logged_error(message, *arguments):

@@ -1,13 +1,13 @@
 """A small in-process alliance for tests of the round protocol."""
 
 import asyncio
+import contextlib
+import itertools
 
 from fedlabel.core.entries import list_queries
 from fedlabel.core.federation import Federation, Member, Shift, TimingSettings
 from fedlabel.core.messages import StepRequest
-from fedlabel.errors import UnavailableError
-from fedlabel.learning.calendars import compute_slot_seconds
-from fedlabel.services.site.progress import compute_max_idle_count
+from fedlabel.errors import EarlyClaimError, UnavailableError
 from fedlabel.services.site.state import open_site_log
 from fedlabel.tools.simulation.in_process import InProcessAlliance, derive_masking_key
 from tests.support.pools import create_batch, draw_features
@@ -55,16 +55,9 @@ class InterceptedAlliance(InProcessAlliance):
         return summary
 
     async def finish_queues(self, site_names=None):
-        """Label and then poll at each site, in the last round's period. Return the labels."""
-        labeled = {}
-        for name in site_names or self.driver.log.state.federation.site_names:
-            site = self.sites[name]
-            labeled[name] = await label_queue(site)
-            member = self.driver.log.state.federation.get_member(name)
-            poll_count = self.is_scheduled * compute_max_idle_count(self.federation.privacy)
-            for slot in range(-poll_count if member.has_experts else 0, 0):
-                await site.queue.claim("expert", self.time + slot * compute_slot_seconds(member))
-        return labeled
+        """Take all slots of each site, in the last round's period. Return the labels."""
+        names = site_names or self.driver.log.state.federation.site_names
+        return {name: await label_queue(self.sites[name]) for name in names}
 
 
 def includes_query(step_query, query_type):
@@ -106,12 +99,19 @@ def upload_frames(site, frame_count, seed):
         site.pool.ingest(create_batch(draw_features(frame_count, FEATURE_COUNT, seed), frame_ids))
 
 
-async def label_queue(site):
-    """Label every queued frame as a simulated expert, and return the assignments."""
-    labeled = []
-    while assignment := await site.queue.claim("expert"):
-        label = int(assignment.frame.features[0] > 1)
-        labeled.append(await site.queue.save_label(assignment.assignment_id, "expert", label))
+async def label_queue(site, max_turn_count=None):
+    """Take slots as simulated experts, and return the labeled assignments.
+
+    Each turn has another expert, so all fit at the time of the site's last round.
+    """
+    labeled, public = [], site.participant.log.state.public
+    for index in itertools.islice(itertools.count(), max_turn_count):
+        expert = f"expert-{index}" if public.batch.is_timed else "expert"
+        with contextlib.suppress(EarlyClaimError):
+            if not (assignment := await site.queue.claim(expert, public.time)):
+                break
+            label = int(assignment.frame.features[0] > 1)
+            labeled.append(await site.queue.save_label(assignment.assignment_id, expert, label))
     return labeled
 
 

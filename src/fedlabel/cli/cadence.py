@@ -1,10 +1,9 @@
 """The text with which commands describe a federation's cadence."""
 
 from fedlabel.core.federation import Federation, Member, Shift
-from fedlabel.learning.cadence import Cadence, find_rota
-from fedlabel.learning.calendars import get_daily_capacity
+from fedlabel.learning.cadence import Cadence
 
-_GOOD_BUDGET_SHARE = 0.9
+_GOOD_BUDGET_SHARE = 0.85
 _GOOD_MODELS_PER_DAY = 15
 
 
@@ -12,7 +11,8 @@ def describe_cadence(cadence: Cadence) -> str:
     return (
         f"{cadence.models_per_day:.1f} models a working day, "
         f"at most {cadence.longest_gap_hours:g} hours apart, "
-        f"with {cadence.budget_share:.0%} of the label budget"
+        f"with {cadence.budget_share:.0%} of the label budget "
+        f"({cadence.pick_share:.0%} at full weight)"
     )
 
 
@@ -34,28 +34,21 @@ def list_improvements(federation: Federation, cadence: Cadence) -> list[str]:
         if not site.has_experts
     ]
     if names := [site.name for site in staffed if not site.shifts]:
-        advice.append(f"declare the shifts of {', '.join(names)}; without them a batch takes a day")
+        advice.append(
+            f"declare the shifts of {', '.join(names)}; without them frames are drawn at night"
+        )
     if names := [site.name for site in staffed if not site.monthly_frame_count]:
         advice.append(
             f"declare monthly_frame_count of {', '.join(names)}; a site with more than the mean "
-            "volume makes batches late"
+            "volume has too few slots for its picks"
         )
-    for site in staffed:
-        if not (rota := find_rota(federation, site)):
-            advice.append(f"{site.name} has too many picks to finish them in every round")
-        elif get_daily_capacity(site) < get_daily_capacity(rota) or (
-            site.hourly_label_capacity or 0
-        ) < (rota.hourly_label_capacity or 0):
-            advice.append(
-                f"for a model in every round, {site.name} needs experts on duty who start within "
-                f"10 minutes, with hourly_label_capacity = {rota.hourly_label_capacity} and "
-                f"daily_label_capacity = {rota.daily_label_capacity} or more"
-            )
     if cadence.models_per_day < _GOOD_MODELS_PER_DAY:
         advice.append(
-            "a round can publish a model only in hours that the shifts of all sites cover"
+            "for a model in every round, all sites need common shifts with two experts on duty "
+            "who start within 10 minutes, and hourly_label_capacity = 240 or more"
         )
-    if cadence.budget_share < _GOOD_BUDGET_SHARE and cadence.limiting_site:
+    is_team_small = cadence.pick_share < cadence.budget_share < _GOOD_BUDGET_SHARE
+    if is_team_small and cadence.limiting_site:
         advice.append(f"{cadence.limiting_site} has the least labeling time for its share of picks")
     if cadence.longest_admission_days == 7 > federation.timing.admission_days:
         advice.append("the sites' closed days differ, so new frames enter the pool once a week")

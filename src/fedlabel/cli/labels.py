@@ -47,6 +47,12 @@ def import_labels(client: Client, file: Path, replace: bool, confirm: bool) -> N
             f" Skipped {skipped_count:,} rows, because their frame or group already has its one "
             "label. A directory of images is a group, unless `ingest` had --group-by none."
         )
+    if drawn_count := result.get("skipped_count"):
+        text += (
+            f"\nSkipped {drawn_count:,} groups that a round has drawn and no expert has claimed, "
+            f"such as that of frame_id {result['skipped_frame_ids'][0]!r}. Experts will label "
+            "those that are queued, and the others have spent their privacy budget."
+        )
     if untrainable_count := result.get("untrainable_count"):
         text += (
             f"\nNo model will learn from {untrainable_count:,} of the replaced labels, because "

@@ -106,6 +106,12 @@ site = click.Group("site")
     help="The labels of one hour, if experts on duty start within 10 minutes (public).",
 )
 @click.option(
+    "--frame-seconds",
+    type=float,
+    show_default="60, or twice a frame's time on call",
+    help="The time between an expert's claims. It should cover labeling a defect (public).",
+)
+@click.option(
     "--shift",
     "shifts",
     type=_parse_shift,

@@ -22,7 +22,7 @@ def list_claims(client: Client) -> None:
 @click.option("--confirm", is_flag=True, help="Accept what the cancellation exposes.")
 @client_options()
 def cancel_picks(client: Client, confirm: bool) -> None:
-    """Permanently cancel the unanswered picks, so that the alliance stops waiting for them."""
+    """Permanently cancel the unanswered picks. Each unclaimed one becomes a blank."""
     preview = client.preview_cancellation()
     print_progress(preview["exposure"])
     if not confirm:

@@ -18,29 +18,29 @@ NOISE_STD = 2**24
 MAX_STEP_CHARGE = 2**59
 """With `MAX_UNIT_COUNT` contributions of this charge, a sum and its noise still fit in int64."""
 MAX_UNIT_COUNT = 2**33
-BUDGET_DELTA_SHARE = 0.15
-BARRIER_DELTA_SHARE = 0.05
+SLOT_DELTA_SHARE = 0.2
 """The rest of delta covers the conversion from Renyi DP."""
+FULL_WEIGHT = 1024
+"""A label adds its weight times an integer vector, and pays as if it had this weight."""
+MAX_FILLER_WEIGHT = FULL_WEIGHT // 8
 
 _CHARGE_PER_RHO = 2 * NOISE_STD**2
 _ORDERS = 1 + np.geomspace(1e-2, 1e5, 2000)
 
 
 class Purpose(enum.StrEnum):
-    """Each purpose has its own budget. Only a label may use what its unit has left of `TAILS`."""
+    """Each purpose has its own budget. `SLOTS` also covers a unit's effect on other labels."""
 
     STATISTICS = "statistics"
     TAILS = "tails"
-    BUDGET = "budget"
-    BARRIER = "barrier"
+    SLOTS = "slots"
     TRAINING = "training"
 
 
 BUDGET_PERCENTAGES = {
     Purpose.STATISTICS: 12,
-    Purpose.TAILS: 22,
-    Purpose.BUDGET: 4,
-    Purpose.BARRIER: 5,
+    Purpose.TAILS: 11,
+    Purpose.SLOTS: 20,
     Purpose.TRAINING: 57,
 }
 
@@ -57,7 +57,7 @@ def charge_to_rho(charge: int) -> float:
 @functools.cache
 def _compute_epsilon_offsets(settings: PrivacySettings) -> np.ndarray:
     """Return epsilon minus the Renyi divergence at each order (Canonne, Kamath, Steinke 2020)."""
-    delta = settings.delta * (1 - BUDGET_DELTA_SHARE - BARRIER_DELTA_SHARE)
+    delta = settings.delta * (1 - SLOT_DELTA_SHARE)
     offsets: np.ndarray = np.log1p(-1 / _ORDERS) - np.log(delta * _ORDERS) / (_ORDERS - 1)
     return offsets
 

@@ -6,12 +6,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import astuple, force_setattr, replace
 
+from fedlabel.core.accounting import FULL_WEIGHT
+
 
 class _Table(msgspec.Struct, frozen=True):
     """One row for each unit, sorted by unit."""
 
     units: np.ndarray = np.zeros(0, np.uint64)
-    charges: np.ndarray = np.zeros(0, np.int64)
 
     def find_rows(self, units: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Return the position of each of `units`, and whether it has a row there."""
@@ -31,18 +32,31 @@ class _Table(msgspec.Struct, frozen=True):
         pairs = zip(astuple(self), astuple(new.select_rows(~is_found)), strict=True)
         return type(self)(*(np.insert(old, rows[~is_found], added) for old, added in pairs))
 
+    def select_rows(self, mask: np.ndarray) -> Self:
+        return self if mask.all() else type(self)(*(column[mask] for column in astuple(self)))
+
+
+class ReducedWeights(_Table, frozen=True):
+    """The drawn units whose label lacks the full weight. A discarded unit has the weight 0."""
+
+    weights: np.ndarray = np.zeros(0, np.int16)
+
+    def get_weights(self, units: np.ndarray) -> np.ndarray:
+        return np.asarray(FULL_WEIGHT - self.get_values(FULL_WEIGHT - self.weights, units))
+
+
+class _Accounts(_Table, frozen=True):
+    charges: np.ndarray = np.zeros(0, np.int64)
+
     def add_charges(self, units: np.ndarray, charges: np.ndarray) -> Self:
         """Each of `units` must have a row."""
         totals = self.charges.copy()
         np.add.at(totals, self.find_rows(units)[0], charges)
         return replace(self, charges=totals)
 
-    def select_rows(self, mask: np.ndarray) -> Self:
-        return self if mask.all() else type(self)(*(column[mask] for column in astuple(self)))
 
-
-class UnitAccounts(_Table, frozen=True):
-    """The units that were assigned, or that paid for `Purpose.TAILS`."""
+class UnitAccounts(_Accounts, frozen=True):
+    """The units that were drawn, or that paid for `Purpose.TAILS`."""
 
     is_assigned: np.ndarray = np.zeros(0, np.bool_)
     round_indexes: np.ndarray = np.zeros(0, np.int64)
@@ -57,7 +71,7 @@ class UnitAccounts(_Table, frozen=True):
         return table.add_charges(units, charges)
 
 
-class LabelAccounts(_Table, frozen=True):
+class LabelAccounts(_Accounts, frozen=True):
     """Labels that training still uses. `charges` covers training alone."""
 
     limits: np.ndarray = np.zeros(0, np.int64)
@@ -66,13 +80,17 @@ class LabelAccounts(_Table, frozen=True):
     """The model version that the label, or its last correction, entered."""
     correction_counts: np.ndarray = np.zeros(0, np.int64)
     """The corrections up to the label, which identify its frame. Earlier releases stored none."""
+    weights: np.ndarray = np.zeros(0, np.int16)
+    """Out of `FULL_WEIGHT`, which is the default."""
 
     def __post_init__(self) -> None:
         if not len(self.correction_counts):
             force_setattr(self, "correction_counts", np.zeros(len(self.units), np.int64))
+        if not len(self.weights):
+            force_setattr(self, "weights", np.full(len(self.units), FULL_WEIGHT, np.int16))
 
     def add_labels(self, new: "LabelAccounts") -> "LabelAccounts":
-        """A corrected label keeps its charge and its limit."""
+        """A corrected label keeps its charge, its limit and its weight."""
         table = self.add_rows(new)
         rows, _ = table.find_rows(new.units)
         table.labels[rows], table.versions[rows] = new.labels, new.versions

@@ -3,92 +3,47 @@
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
-from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import Forecast
+from fedlabel.core.day_counter import DayCounter
+from fedlabel.core.mechanisms.draw import DrawQuery, Padding, SiteSlots
 
-_MAX_EARLY_SECONDS = 60
-"""A round that starts this much before a test's time runs it, so that jitter costs no round."""
 _RETAINED_DAY_COUNT = 400
-_REPEAT_BATCH_COUNT = 3
-"""Lateness is repeated if fewer punctual batches lie between."""
-_RECOVERY_BATCH_COUNT = 12
-_RECOVERY_SECONDS = 7 * SECONDS_PER_DAY
-_MAX_DOUBLING_COUNT = 6
-
-
-class Release(msgspec.Struct, frozen=True):
-    time: int
-    forecast: Forecast
 
 
 class Batch(msgspec.Struct, frozen=True):
-    """Picks whose labels enter the sums together. The first round trains, as if one had closed."""
+    """Slots whose labels enter the sums together. The first round trains, as if one had closed."""
 
     first_round_index: int = 0
     opened_at: int = 0
-    deadline: int = 0
-    """The time of the first test."""
-    next_test_time: int = 0
+    empty_until: int = 0
+    """If the batch has no slots by then, it closes, so that imports and late answers train."""
     is_timed: bool = False
     is_closed: bool = True
-    is_late: bool = False
-    releases: tuple[Release, ...] = ()
-    tested_release_count: int = 0
-    failed_test_count: int = 0
-    doubling_count: int = 0
-    """How often repeated lateness has doubled the working time of a batch."""
-    punctual_count: int = _REPEAT_BATCH_COUNT
-    punctual_seconds: int = 0
-    """Both cover the batches since the last late one, or since `doubling_count` last fell."""
+    failed_test_time: int = 0
+    """The last test at which some site had not finished, or 0."""
+    sites: dict[str, SiteSlots] = {}
+    """Those of the batch's draw. Manual rounds can add up several draws."""
+    padding: Padding = "none"
+    drawn_at: int = 0
+    draw_round_index: int = -1
+    pick_count: float = 0.0
+    """The expected picks of all sites."""
 
     @property
-    def untested_releases(self) -> tuple[Release, ...]:
-        return self.releases[self.tested_release_count :]
+    def max_slot_count(self) -> int:
+        return max((site.slot_count for site in self.sites.values()), default=0)
 
-    @property
-    def release_id(self) -> int:
-        """Unique for the latest release, since each release takes a round."""
-        return self.first_round_index + len(self.releases) - 1
-
-    @property
-    def follows_late_batch(self) -> bool:
-        return self.punctual_count < _REPEAT_BATCH_COUNT
-
-    def count_next_doublings(self, time: int) -> int:
-        """Return the `doubling_count` of the batch that follows this closed one at `time`."""
-        if self.failed_test_count:
-            count = self.doubling_count + self.follows_late_batch * min(2, self.failed_test_count)
-            return min(count, _MAX_DOUBLING_COUNT)
-        has_recovered = self.punctual_count + 1 >= _RECOVERY_BATCH_COUNT
-        has_recovered |= self.punctual_seconds + time - self.opened_at >= _RECOVERY_SECONDS
-        return max(0, self.doubling_count - has_recovered)
-
-    def create_next(self, round_index: int, time: int, deadline: int, is_timed: bool) -> "Batch":
-        count = self.count_next_doublings(time)
-        batch = Batch(round_index, time, deadline, deadline, is_timed, False, doubling_count=count)
-        if self.failed_test_count or count < self.doubling_count:
-            return replace(batch, punctual_count=0)
-        seconds = min(self.punctual_seconds + time - self.opened_at, _RECOVERY_SECONDS)
-        return replace(batch, punctual_count=self.punctual_count + 1, punctual_seconds=seconds)
-
-    def find_due_test(
-        self, time: int, is_round_timed: bool, timing: TimingSettings
-    ) -> BarrierQuery | None:
-        """Return the only test that a round at `time` may run."""
-        if not (self.is_timed and is_round_timed):
-            return BarrierQuery(time, is_timed=False)
-        is_due = time + min(_MAX_EARLY_SECONDS, timing.round_seconds // 2) >= self.next_test_time
-        return BarrierQuery(self.next_test_time, is_timed=True) if is_due else None
-
-    def apply_test(self, test: BarrierQuery, total: int, next_test_time: int) -> "Batch":
+    def add_draw(self, query: DrawQuery, round_index: int, time: int) -> "Batch":
+        sites = dict(self.sites)
+        for name, site in query.sites.items():
+            earlier_count = sites[name].slot_count if name in sites else 0
+            sites[name] = replace(site, slot_count=site.slot_count + earlier_count)
         return replace(
             self,
-            is_closed=not total,
-            is_late=bool(total),
-            next_test_time=next_test_time,
-            tested_release_count=len(self.releases),
-            failed_test_count=self.failed_test_count + (test.is_timed and bool(total)),
+            sites=sites,
+            padding=query.padding,
+            drawn_at=time,
+            draw_round_index=round_index,
+            pick_count=self.pick_count + query.pick_count,
         )
 
     def shift_times(self, seconds: int) -> "Batch":
@@ -96,41 +51,75 @@ class Batch(msgspec.Struct, frozen=True):
         return replace(
             self,
             opened_at=self.opened_at + seconds,
-            deadline=self.deadline + seconds,
-            next_test_time=self.next_test_time + seconds,
-            releases=tuple(replace(item, time=item.time + seconds) for item in self.releases),
+            empty_until=self.empty_until + seconds,
+            failed_test_time=self.failed_test_time and self.failed_test_time + seconds,
+            drawn_at=self.drawn_at and self.drawn_at + seconds,
         )
 
 
-class OpenedCount(msgspec.Struct, frozen=True):
-    forecast: Forecast
-    noise_level: int
-    total: int
-    is_released: bool
+class SiteBudget(msgspec.Struct, frozen=True):
+    """Public upper bounds on one site's frames in a budget period."""
+
+    backlog_count: int = 0
+    """Those that were still queued when the period started."""
+    drawn_count: int = 0
+    claim_count: int = 0
+    """Those that the experts can claim, of both kinds."""
 
 
 class Budget(msgspec.Struct, frozen=True):
-    """A period in which the sites count their picks. Each UTC day starts a new one."""
+    """A period in which frames count against the daily budget. Each change of day starts one."""
 
     period_index: int = 0
-    day: int = 0
-    carried_bound: int = 0
-    """An upper bound on the day's picks before this period."""
-    upper_bound: int = 0
-    """The same for all of the day's picks."""
-    spent_charge: int = 0
-    """What the first pick of the period has paid for counts."""
-    last_count: OpenedCount | None = None
-    refusal_count: int = 0
-    """Reservations since the last release."""
-    day_bounds: tuple[tuple[int, int], ...] = ()
-    """The `upper_bound` of earlier periods' days, to which a corrected clock may return."""
+    drawn: DayCounter = DayCounter()
+    """An upper bound on the frames that the day's draws have queued at all sites."""
+    sites: dict[str, SiteBudget] = {}
+    """A site that leaves keeps its entry."""
+    draw_count: int = 0
+    pick_count: float = 0.0
+    frame_estimate: float = 0.0
+    """The expected picks of the period, and its expected frames with the fillers."""
 
-    def start_period(self, day: int) -> "Budget":
-        """Picks under a clock that was ahead count against that day and against the true one."""
-        bounds = dict(self.day_bounds)
-        bound = bounds.pop(day, 0) + (self.upper_bound if day <= self.day else 0)
-        if day != self.day:
-            bounds[self.day] = self.upper_bound
-        day_bounds = tuple(sorted(bounds.items())[-_RETAINED_DAY_COUNT:])
-        return Budget(self.period_index + 1, day, bound, bound, day_bounds=day_bounds)
+    @property
+    def day(self) -> int:
+        return self.drawn.day
+
+    def get_site(self, name: str) -> SiteBudget:
+        return self.sites.get(name, SiteBudget())
+
+    def compute_claim_bound(self, allowances: dict[str, int]) -> int:
+        """Bound the day's claims at all sites, if those of `allowances` may reach that many."""
+        counts = {name: site.claim_count for name, site in self.sites.items()}
+        counts |= {name: max(count, counts.get(name, 0)) for name, count in allowances.items()}
+        return self.drawn.carried_count + sum(counts.values())
+
+    def start_period(
+        self, day: int, open_slots: dict[str, SiteSlots], is_jump: bool = False
+    ) -> "Budget":
+        sites = {}
+        for name, site in open_slots.items():
+            count = min(site.slot_count, site.claim_allowance)
+            # Slots beyond one allowance belong to the following days.
+            is_spread = site.filler_weight > 0 and site.slot_count > count
+            sites[name] = SiteBudget(count, count * is_spread, count)
+        drawn = self.drawn.move_to_day(day, is_jump, _RETAINED_DAY_COUNT)
+        drawn = drawn.add_count(sum(site.drawn_count for site in sites.values()))
+        return Budget(self.period_index + 1, drawn, sites)
+
+    def add_draw(self, query: DrawQuery) -> "Budget":
+        sites, added_count = dict(self.sites), 0
+        for name, slots in query.sites.items():
+            old = self.get_site(name)
+            count = max(0, min(slots.slot_count, slots.draw_allowance - old.drawn_count))
+            claim_count = min(slots.claim_allowance, old.claim_count + slots.slot_count)
+            sites[name] = SiteBudget(old.backlog_count, old.drawn_count + count, claim_count)
+            added_count += count
+        frame_count = added_count if query.padding == "fillers" else query.pick_count
+        return Budget(
+            self.period_index,
+            self.drawn.add_count(added_count),
+            sites,
+            self.draw_count + 1,
+            self.pick_count + query.pick_count,
+            self.frame_estimate + frame_count,
+        )

@@ -13,7 +13,7 @@ from fedlabel.core.accounting import MAX_STEP_CHARGE, NOISE_STD
 
 _EXACT_ROW_COUNT = 2**23
 """Entries are below 2^30, so a float64 sum of this many rows is exact."""
-_CLIP_MARGINS = (0.9995, 0.995, 0.95, 0.5, 0.0)
+_CLIP_MARGINS = (0.9995, 0.995, 0.98, 0.95, 0.5, 0.0)
 """Fractions of the maximum norm, tried in order until a row's rounded vector is affordable."""
 
 

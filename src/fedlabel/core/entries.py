@@ -8,7 +8,7 @@ import numpy as np
 
 from fedlabel.core.federation import Federation
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import FinalQuery
+from fedlabel.core.mechanisms.draw import FinalQuery
 from fedlabel.core.mechanisms.sums import MAX_VECTOR_LENGTH, LabelQuery, LearnerQuery
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
@@ -56,11 +56,8 @@ class Step(msgspec.Struct, frozen=True, tag="step"):
     """The plan of one private sum."""
 
     query: StepQuery
-    next_deadline: int = 0
-    """The next test of the barrier, if this step is a test or the last of its round.
-
-    With 0, an open batch keeps its time.
-    """
+    empty_until: int = 0
+    """In the last step of a training round: `Batch.empty_until` of the next batch."""
 
 
 class Commit(msgspec.Struct, frozen=True, tag="commit"):
@@ -81,11 +78,9 @@ class Opening(msgspec.Struct, frozen=True):
     is_scheduled: bool
     federation: Federation | None = None
     """The federation file, if it has changed."""
-    starts_budget_period: bool = False
-    """For a restored site, which no longer knows its picks of the current period."""
 
     def is_timed(self, federation: Federation) -> bool:
-        """Return whether the round has deadlines and timing protection."""
+        """Return whether the round has paced slots and timing protection."""
         return self.is_scheduled or not federation.timing.manual_rounds
 
 
@@ -101,4 +96,4 @@ class Entry(msgspec.Struct, frozen=True):
     """The opened sum of the previous step; empty if there is none."""
     learner_changes: dict[str, np.ndarray] = {}
     opening: Opening | None = None
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4

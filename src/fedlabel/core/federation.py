@@ -74,12 +74,16 @@ class Member(_Settings, frozen=True):
     """The approximate volume. The default is the mean of the sites that declare one."""
     hourly_label_capacity: int | None = None
     """The labels of one hour of the shifts, if experts start within 10 minutes of a release."""
+    frame_seconds: float | None = None
+    """The time between an expert's claims. It should cover the labeling of a defect."""
 
     def __post_init__(self) -> None:
         _check_range("expert_count", self.expert_count, 0, 100_000)
         _check_range("daily_label_capacity", self.daily_label_capacity or 0, 0, 1e9)
         if self.hourly_label_capacity is not None:
             _check_range("hourly_label_capacity", self.hourly_label_capacity, 1, 1e9)
+        if self.frame_seconds is not None:
+            _check_range("frame_seconds", self.frame_seconds, 0.001, 3600)
         _check_range("monthly_frame_count", self.monthly_frame_count or 0, 0, 1e12)
         _check_range("the number of shifts", len(self.shifts), 0, 200)
 
@@ -114,7 +118,7 @@ class TimingSettings(_Settings, frozen=True):
 
     round_seconds: int = 1800
     manual_rounds: bool = False
-    """Rounds run on request, with no deadlines and no timing protection. For trials only."""
+    """Rounds run on request, with no padded slots and no timing protection. For trials only."""
     admission_days: int = 1
     """Uploads enter the pool together, at intervals of at least this many UTC days."""
     scoring_deadline_seconds: float = 60.0
@@ -178,7 +182,7 @@ class Federation(_Settings, frozen=True):
     """The model's inputs, for files with named columns. They can be set later, but not changed."""
     daily_label_budget: int = 2000
     max_exclusive_share: float = 0.01
-    """Every site has time for its usual share of a batch, plus at least this share of it."""
+    """Every site has slots for its usual share of a batch, plus at least this share of it."""
     strategy: str = "default"
     learner: str = "default"
     # "site-quota" is the baseline of published federated methods. Its local top-k is outside the

@@ -7,14 +7,27 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.accounting import Purpose, compute_budgets
-from fedlabel.core.accounts import LabelAccounts, PinnedSequences, UnitAccounts
+from fedlabel.core.accounting import FULL_WEIGHT, Purpose, compute_budgets
+from fedlabel.core.accounts import LabelAccounts, PinnedSequences, ReducedWeights, UnitAccounts
 from fedlabel.core.entries import Query
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.slots import DayCounts
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery
 from fedlabel.core.state import PublicState
+
+
+class Draw(msgspec.Struct, frozen=True):
+    """A site's result of a `DrawQuery`. With its commit, all `units` leave the pool for good."""
+
+    units: np.ndarray = np.zeros(0, np.uint64)
+    weights: np.ndarray = np.zeros(0, np.int16)
+    """0 for a unit without a slot."""
+    slot_rows: np.ndarray = np.zeros(0, np.int32)
+    """For each slot in order, its row of `units`, or -1 for a blank."""
+    period_index: int = -1
+    day_counts: DayCounts = DayCounts()
+    """Of that budget period, with this draw."""
+    is_padded: bool = False
 
 
 class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -23,8 +36,7 @@ class Contribution(msgspec.Struct, frozen=True, omit_defaults=True):
     units: np.ndarray = np.zeros(0, np.uint64)
     charges: np.ndarray = np.zeros(0, np.int64)
     new_labels: LabelAccounts | None = None
-    wait_slot_count: float | None = None
-    is_finished: bool = False
+    draw: Draw | None = None
     parts: tuple["Contribution", ...] = ()
     """For a `QueryGroup`, which has no other field: that of each query."""
 
@@ -51,13 +63,12 @@ class Ledger(msgspec.Struct, frozen=True):
     units: UnitAccounts = UnitAccounts()
     labels: LabelAccounts = LabelAccounts()
     imported_units: np.ndarray = np.zeros(0, np.uint64)
-    reserved: Contribution = Contribution()
-    """The picks of the open round."""
-    assigned_count: tuple[int, int] = (-1, 0)
-    """The index of a budget period, and the picks released in it."""
-    wait_slot_count: tuple[int, float] = (-1, 0.0)
-    """A `Batch.release_id`, and the barrier's noise for it."""
-    has_passed_test: bool = False
+    reduced_weights: ReducedWeights = ReducedWeights()
+    """Its rows never expire, because a label file can bring any unit back."""
+    pending_draw: Draw | None = None
+    """That of the open round."""
+    day_counts: tuple[int, DayCounts] = (-1, DayCounts())
+    """With the index of their budget period."""
     max_charges: dict[Purpose, int] = {}
     """For each purpose, an upper bound on what any unit has ever spent."""
 
@@ -76,7 +87,7 @@ class Ledger(msgspec.Struct, frozen=True):
         return max(first_sequence, self.retired_sequence + 1), last_sequence
 
     def list_excluded_units(self, public: PublicState) -> np.ndarray:
-        """Return the units that have or await a label, or that cannot prepay a reservation."""
+        """Return the units that were drawn or imported, or that cannot pay for a slot."""
         is_overdrawn = self.units.charges > self._get_tail_budget(public)
         excluded_units = self.units.units[self.units.is_assigned | is_overdrawn]
         return np.union1d(excluded_units, self.imported_units)
@@ -89,45 +100,29 @@ class Ledger(msgspec.Struct, frozen=True):
         round_index, charge = self.lost_tail_charge
         return charge if np.any(public.cohorts.round_indexes <= round_index) else 0
 
-    def get_assigned_count(self, public: PublicState) -> int:
-        period_index, count = self.assigned_count
-        return count if period_index == public.budget.period_index else 0
-
-    def get_wait(self, public: PublicState) -> float | None:
-        release_id, slot_count = self.wait_slot_count
-        return slot_count if release_id == public.batch.release_id else None
+    def get_day_counts(self, public: PublicState) -> DayCounts:
+        period_index, counts = self.day_counts
+        return counts if period_index == public.budget.period_index else DayCounts()
 
     def create_labels(
-        self, public: PublicState, units: np.ndarray, labels: np.ndarray, is_unused: np.ndarray
+        self,
+        public: PublicState,
+        units: np.ndarray,
+        labels: np.ndarray,
+        is_unused: np.ndarray,
+        max_weights: np.ndarray,
     ) -> LabelAccounts:
         """Return new accounts for the sorted `units`.
 
-        A pick is in no later tail, so it may spend the rest of its tail budget. A unit that has
-        been trained on before, and so is not `is_unused`, gets no new budget.
+        All have the same limit, because one drawn unit can change the weight of another. A unit
+        that has been trained on before, and so is not `is_unused`, gets no new budget.
         """
-        is_assigned = self.units.get_values(self.units.is_assigned, units)
-        limits = is_assigned * self.compute_remaining_tail_charges(public, units)
-        limits += _get_budget(public, Purpose.TRAINING)
-        is_unused = is_unused & ~np.isin(units, self.imported_units)
+        weights = np.minimum(self.reduced_weights.get_weights(units), max_weights).astype(np.int16)
+        is_unused = is_unused & ~np.isin(units, self.imported_units) & (weights > 0)
         zeros = np.zeros(len(units), np.int64)
+        limits = is_unused * _get_budget(public, Purpose.TRAINING)
         versions = zeros + public.lineage.version + 1
-        return LabelAccounts(units, zeros, is_unused * limits, labels, versions)
-
-    def share_training_budget(
-        self, public: PublicState, labels: LabelAccounts, batches: np.ndarray, divisors: np.ndarray
-    ) -> LabelAccounts:
-        """Charge the labels of cancelled `batches` (else -1) for a change of their set.
-
-        A label with a positive divisor keeps that fraction of the norm that the training budget
-        allows. The others add up to half of that norm, so any two sets differ by at most the
-        budget, and one that comes after the batch's first sum gets nothing.
-        """
-        budget = _get_budget(public, Purpose.TRAINING)
-        is_shared = (batches >= public.batch.first_round_index) & (divisors == 0)
-        is_shared &= not self.labels.find_rows(labels.units[is_shared])[1].any()
-        shares = is_shared * (budget // max(1, 2 * int(is_shared.sum())) ** 2)
-        shares += (divisors > 0) * (budget // np.maximum(1, divisors) ** 2)
-        return replace(labels, charges=(batches >= 0) * np.maximum(0, labels.limits - shares))
+        return LabelAccounts(units, zeros, limits, labels, versions, weights=weights)
 
     def admit_uploads(self, public: PublicState, sequence: int) -> "Ledger":
         """If the round that has just opened has a cohort, pin the uploads up to `sequence`."""
@@ -151,47 +146,42 @@ class Ledger(msgspec.Struct, frozen=True):
             labels = self.labels.add_labels(paid.new_labels) if paid.new_labels else self.labels
             ledger = self.set_labels(public, labels.add_charges(paid.units, paid.charges))
             return ledger._exclude_imports(paid.new_labels.units) if paid.new_labels else ledger
-        if isinstance(query, BarrierQuery) and paid.wait_slot_count is not None:
-            wait = public.batch.release_id, paid.wait_slot_count
-            return replace(self, wait_slot_count=wait, has_passed_test=paid.is_finished)
-        if not isinstance(query, ReservationQuery):
-            return self._charge_tails(public, paid)
-        charge = public.budget.spent_charge + query.compute_charge(public.get_federation())
-        is_charged = bool(self.get_assigned_count(public) or len(paid.units))
-        return replace(self, reserved=paid).raise_max_charge(Purpose.BUDGET, charge * is_charged)
-
-    def refuse_picks(self, public: PublicState) -> "Ledger":
-        """Return the reserved picks to the pool.
-
-        A refused pick pays for its count from its tail budget, which keeps its count budget whole
-        for a later day. If it overdraws, it is never picked again, so its unused count budget
-        covers the excess.
-        """
-        return replace(self, reserved=Contribution())._charge_tails(public, self.reserved)
+        if paid.draw:
+            return replace(self, pending_draw=paid.draw)
+        return self._charge_tails(public, paid)
 
     def close_round(self, public: PublicState, is_committed: bool) -> "Ledger":
-        current, picks = public.get_round(), self.reserved
-        ledger = replace(self, reserved=Contribution())
-        if is_committed and public.batch.is_closed:
-            version = max(current.first_retained_version, self.first_retained_version)
-            labels = self.labels.select_rows(self.labels.versions >= current.first_retained_version)
-            ledger = replace(ledger, labels=labels, first_retained_version=version)
-        if not (current.released and len(picks.units)):
-            return replace(ledger, reserved=picks).refuse_picks(public)
-        count = self.get_assigned_count(public) + len(picks.units)
-        # A pick may be labeled after the lost charge has expired, so its row keeps a copy.
-        charges = np.full_like(picks.charges, self.get_lost_tail_charge(public))
-        units = self.units.add_step(public.round_index, picks.units, charges, True)
-        ledger = replace(ledger, units=units, assigned_count=(public.budget.period_index, count))
-        return ledger.raise_max_charge(Purpose.BARRIER, _get_budget(public, Purpose.BARRIER))
+        """An aborted draw has shown nothing, so its units stay in the pool for free."""
+        if not is_committed:
+            return replace(self, pending_draw=None)
+        ledger, current = self.commit_draw(public), public.get_round()
+        if not public.batch.is_closed:
+            return ledger
+        version = max(current.first_retained_version, self.first_retained_version)
+        labels = self.labels.select_rows(self.labels.versions >= current.first_retained_version)
+        return replace(ledger, labels=labels, first_retained_version=version)
+
+    def commit_draw(self, public: PublicState) -> "Ledger":
+        if (draw := self.pending_draw) is None:
+            return self
+        order, zeros = draw.units.argsort(), np.zeros(len(draw.units), np.int64)
+        drawn = ReducedWeights(draw.units[order], draw.weights[order])
+        reduced = drawn.select_rows(drawn.weights < FULL_WEIGHT)
+        ledger = replace(
+            self,
+            units=self.units.add_step(public.round_index, draw.units, zeros, is_assigned=True),
+            reduced_weights=self.reduced_weights.add_rows(reduced),
+            pending_draw=None,
+            day_counts=(draw.period_index, draw.day_counts),
+        )
+        # A drawn unit also pays for what the labels that it promotes or displaces may spend.
+        for purpose in (Purpose.SLOTS, Purpose.TRAINING) if draw.is_padded and len(zeros) else ():
+            ledger = ledger.raise_max_charge(purpose, _get_budget(public, purpose))
+        return ledger
 
     def set_labels(self, public: PublicState, labels: LabelAccounts) -> "Ledger":
-        """What a label spends beyond the training budget is reported under `Purpose.TAILS`."""
-        budget = _get_budget(public, Purpose.TRAINING)
-        unspent = (labels.limits - labels.charges)[labels.charges > budget]
-        tail_charge = (_get_budget(public, Purpose.TAILS) - unspent).max(initial=0)
-        ledger = replace(self, labels=labels).raise_max_charge(Purpose.TAILS, tail_charge)
-        return ledger.raise_max_charge(Purpose.TRAINING, min(budget, labels.charges.max(initial=0)))
+        charge = min(_get_budget(public, Purpose.TRAINING), labels.charges.max(initial=0))
+        return replace(self, labels=labels).raise_max_charge(Purpose.TRAINING, charge)
 
     def raise_max_charge(self, purpose: Purpose, charge: int) -> "Ledger":
         if charge <= self.max_charges.get(purpose, 0):

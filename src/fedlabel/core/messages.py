@@ -16,7 +16,7 @@ from fedlabel.core.entries import Entry, Opening
 from fedlabel.core.refusals import Refusal
 from fedlabel.core.state import PublicState
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 Status = Literal["ok", "behind", "restored", "unavailable", "failed"] | Refusal
 

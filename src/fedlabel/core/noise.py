@@ -10,7 +10,6 @@ from typing import Protocol
 import numpy as np
 
 from fedlabel.core.accounting import NOISE_STD
-from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
 
 _REFILL_BATCH_SIZE = 512
 _MIN_RESERVOIR_SIZE = 4096
@@ -23,9 +22,6 @@ class NoiseSource(Protocol):
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
         """Return `count` int64 values of variance at least NOISE_STD^2 / `honest_site_count`."""
 
-    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
-        """Return a non-negative share; see `fedlabel.core.one_sided_noise`."""
-
     def draw_uniform(self) -> int:
         """Return a uniformly distributed int64."""
 
@@ -36,17 +32,14 @@ def compute_share_std(honest_site_count: int) -> int:
 
 
 @functools.cache
-def _create_sampler(scale: float, *, is_gaussian: bool) -> Callable[[int], np.ndarray]:
-    """Return OpenDP's exact discrete Gaussian or discrete Laplace sampler."""
+def _create_sampler(scale: float) -> Callable[[int], np.ndarray]:
+    """Return OpenDP's exact discrete Gaussian sampler."""
     # Imported here because only site servers need it, and the import takes 0.3 s.
     from opendp import domains, measurements, metrics, mod
 
     mod.enable_features("contrib")
     domain = domains.vector_domain(domains.atom_domain(T="i64"))
-    if is_gaussian:
-        add_noise = measurements.make_gaussian(domain, metrics.l2_distance(T="i64"), float(scale))
-    else:
-        add_noise = measurements.make_laplace(domain, metrics.l1_distance(T="i64"), scale)
+    add_noise = measurements.make_gaussian(domain, metrics.l2_distance(T="i64"), float(scale))
     return lambda count: np.array(add_noise(np.zeros(count, np.int64)), np.int64)
 
 
@@ -107,19 +100,9 @@ class ExactNoise:
     def _get_reservoir(self, honest_site_count: int) -> _Reservoir:
         with self._lock:
             if honest_site_count not in self._reservoirs:
-                sampler = _create_sampler(compute_share_std(honest_site_count), is_gaussian=True)
+                sampler = _create_sampler(compute_share_std(honest_site_count))
                 self._reservoirs[honest_site_count] = _Reservoir(sampler)
         return self._reservoirs[honest_site_count]
-
-    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
-        # A discrete Laplace variable conditioned on being non-negative is geometric.
-        scale = 1 / math.log1p(1 / compute_geometric_mean(noise_level, honest_site_count))
-        draw_laplace = _create_sampler(scale, is_gaussian=False)
-        draw_count = count_geometric_draws(noise_level, honest_site_count)
-        draws: list[int] = []
-        while len(draws) < draw_count:
-            draws.extend(int(value) for value in draw_laplace(3 * draw_count) if value >= 0)
-        return sum(draws[:draw_count])
 
     def draw_uniform(self) -> int:
         return secrets.randbits(64) - 2**63

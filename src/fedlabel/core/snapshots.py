@@ -113,7 +113,7 @@ def verify_upgrade(own: PublicState, state: PublicState, local: Federation) -> N
     has_barrier = not batch.is_closed and (batch.is_timed or is_manual)
     require(
         (has_barrier and own.next_index > 0 if state.lineage.version else batch == Batch())
-        and budget.carried_bound >= own.budget.carried_bound * (budget.day <= own.budget.day)
+        and budget.drawn.count >= own.budget.drawn.count * (budget.day <= own.budget.day)
         and (own.next_index > 0 or not state.learner),
         "the migrated state lacks the barrier or today's picks, or has a model without sums",
         "diverged_log",
@@ -142,7 +142,7 @@ def _verify_unsigned_state(own: PublicState, state: PublicState, local: Federati
         and state.round_index >= own.round_index
         and state.lineage.version >= own.lineage.version
         and np.all(np.diff(np.append(cohorts.round_indexes, state.round_index + 1)) > 0)
-        and min(cohorts.charges.min(initial=0), state.budget.spent_charge) >= 0,
+        and cohorts.charges.min(initial=0) >= 0,
         "the snapshot is inside a round, precedes this site's log, or has invalid charges",
         "diverged_log",
     )

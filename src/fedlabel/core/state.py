@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.accounting import Purpose, compute_budgets
-from fedlabel.core.batches import Batch, Budget, OpenedCount, Release
+from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.cohorts import Cohorts
 from fedlabel.core.entries import (
     Abort,
@@ -23,7 +23,7 @@ from fedlabel.core.entries import (
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.lineage import Lineage
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import Forecast, ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, HistogramQuery, LabelQuery
 from fedlabel.errors import ConflictError
 
@@ -47,9 +47,9 @@ class Round(msgspec.Struct, frozen=True):
     learner_query_count: int = 0
     has_label_step: bool = False
     first_retained_version: int = 0
-    next_deadline: int = 0
-    released: Forecast | None = None
-    """Set once the round's reservation has been opened within the budget."""
+    empty_until: int = 0
+    draw: DrawQuery | None = None
+    """Set once all sites have stored their slots."""
 
 
 class PublicState(msgspec.Struct, frozen=True, dict=True):
@@ -124,11 +124,6 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
         is_calendar_used = self.assigned_estimate > 0
         return federation.find_next_admission_period(period) if is_calendar_used else period + 1
 
-    def create_batch(self, deadline: int) -> Batch:
-        """Return the empty batch that the open round would start."""
-        current = self.get_round()
-        return self.batch.create_next(self.round_index, current.time, deadline, current.is_timed)
-
     def revert_learner(self, replaced: _ReplacedArrays) -> dict[str, np.ndarray]:
         arrays = self.learner | replaced
         return {name: array for name, array in arrays.items() if array is not None}
@@ -155,9 +150,9 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
 
 def apply_results(state: PublicState, entry: Entry) -> PublicState:
     """Apply everything in `entry` that precedes its action."""
-    day, elapsed_seconds = entry.time // SECONDS_PER_DAY, entry.time - (state.time or entry.time)
+    elapsed_seconds = entry.time - (state.time or entry.time)
     if state.pending_query and not isinstance(entry.action, Abort):
-        state = _apply_total(state, state.pending_query, entry.total, day)
+        state = _apply_total(state, state.pending_query, entry.total)
     replaced = {name: state.learner.get(name) for name in entry.learner_changes}
     if isinstance(entry.action, Abort):
         state = replace(state, learner=state.revert_learner(state.unconfirmed_arrays))
@@ -170,7 +165,7 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
         unconfirmed_arrays=replaced,
         published_arrays=replaced | state.published_arrays,
         batch=state.batch.shift_times(elapsed_seconds) if elapsed_seconds < 0 else state.batch,
-        budget=state.budget if day == state.budget.day else state.budget.start_period(day),
+        budget=_move_budget(state, entry.time),
     )
     if entry.opening is None:
         return state
@@ -188,31 +183,38 @@ def apply_action(state: PublicState, entry: Entry, digest: bytes) -> PublicState
     return replace(state, next_index=entry.index + 1, head_digest=digest)
 
 
-def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray, day: int) -> PublicState:
-    current, federation, budget = state.get_round(), state.get_federation(), state.budget
+def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray) -> PublicState:
+    current = state.get_round()
     if isinstance(query, LearnerStepQuery):
         current = replace(current, learner_query_count=current.learner_query_count + 1)
+    elif isinstance(query, BarrierQuery) and total.item():
+        state = replace(state, batch=replace(state.batch, failed_test_time=query.test_time))
     elif isinstance(query, BarrierQuery):
-        batch = state.batch.apply_test(query, total.item(), current.next_deadline)
-        state = replace(state, batch=batch)
-    elif isinstance(query, ReservationQuery):
-        bound = total.item() + budget.carried_bound
-        is_released = day == budget.day and bound <= federation.daily_label_budget
-        count = OpenedCount(query.forecast, query.noise_level, bound, is_released)
-        budget = replace(budget, last_count=count, refusal_count=budget.refusal_count + 1)
-        if is_released:
-            budget = replace(budget, upper_bound=bound, refusal_count=0)
-            current = replace(current, released=query.forecast)
-    return replace(state, round=current, budget=budget)
+        state = replace(state, batch=replace(state.batch, is_closed=True))
+    elif isinstance(query, DrawQuery):
+        current = replace(current, draw=query)
+        state = replace(state, budget=state.budget.add_draw(query))
+    return replace(state, round=current)
+
+
+def _move_budget(state: PublicState, time: int) -> Budget:
+    if (day := time // SECONDS_PER_DAY) == state.budget.day:
+        return state.budget
+    batch = Batch() if state.batch.is_closed else state.batch
+    if state.round and state.round.draw:
+        batch = batch.add_draw(state.round.draw, state.round_index, state.time)
+    period = state.federation.timing.round_seconds if state.federation else 0
+    return state.budget.start_period(day, batch.sites, time - state.time > 2 * period + 300)
 
 
 def _open_round(state: PublicState, opening: Opening) -> PublicState:
     federation, leaving_sites = state.resolve_roster(opening)
     timing, batch, cohorts = federation.timing, state.batch, state.cohorts
-    is_timed = opening.is_timed(federation)
-    due_test = None if batch.is_closed else batch.find_due_test(state.time, is_timed, timing)
-    if due_test and not batch.releases:
-        batch, due_test = replace(batch, is_closed=True), None
+    is_timed, due_test = opening.is_timed(federation), None
+    if batch.sites and not batch.is_closed:
+        due_test = BarrierQuery(state.time, is_timed and batch.is_timed)
+    elif leaving_sites or not (is_timed and batch.is_timed and state.time < batch.empty_until):
+        batch = replace(batch, is_closed=True)
     period = timing.get_admission_period(state.time)
     admits_all = not (is_timed and len(cohorts.ages))
     admits_all |= not (opening.is_scheduled or state.assigned_estimate)
@@ -222,9 +224,6 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
         cohorts = cohorts.add_round(opening.round_index, state.age_seconds, lifetime_seconds)
     has_site_left = set((state.federation or federation).site_names) - set(federation.site_names)
     departures = dict.fromkeys(sorted(has_site_left), state.next_index)
-    if has_site_left or opening.starts_budget_period:
-        # A site that has left or was restored no longer reports its picks.
-        state = replace(state, budget=state.budget.start_period(state.budget.day))
     return replace(
         state,
         federation_file=opening.federation or state.federation_file,
@@ -242,7 +241,7 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
 
 
 def _apply_step(state: PublicState, step: Step) -> PublicState:
-    current = replace(state.get_round(), due_test=None, next_deadline=step.next_deadline)
+    current = replace(state.get_round(), due_test=None, empty_until=step.empty_until)
     state = replace(state, round=current, pending_query=step.query)
     return functools.reduce(charge_query, list_queries(step.query), state)
 
@@ -260,9 +259,6 @@ def charge_query(state: PublicState, query: Query) -> PublicState:
         charge, decay = query.compute_bounds()
         state = replace(state, round=current, label_charge_bound=state.label_charge_bound + charge)
         state = replace(state, label_decay_bound=state.label_decay_bound + decay)
-    elif isinstance(query, ReservationQuery):
-        charge = state.budget.spent_charge + query.compute_charge(state.get_federation())
-        state = replace(state, budget=replace(state.budget, spent_charge=charge))
     return state
 
 
@@ -270,13 +266,11 @@ def _commit_round(state: PublicState) -> PublicState:
     current, batch = state.get_round(), state.batch
     lineage = state.lineage.add_round(state.round_index, state.get_federation().site_names)
     if current.has_label_step:
-        batch = state.create_batch(current.next_deadline)
+        batch = Batch(state.round_index, current.time, current.empty_until, current.is_timed, False)
         lineage = replace(lineage, version=lineage.version + 1, published_at=state.time)
         state = replace(state, published_lineage=lineage, published_arrays={})
         state = replace(state, departed_sites=state.leaving_sites)
-    elif time := current.next_deadline:
-        batch = replace(batch, deadline=min(batch.deadline, time), next_test_time=time)
-    if forecast := current.released:
-        batch = replace(batch, releases=(*batch.releases, Release(current.time, forecast)))
-        state = replace(state, assigned_estimate=state.assigned_estimate + forecast.pick_count)
+    if draw := current.draw:
+        batch = batch.add_draw(draw, state.round_index, state.time)
+        state = replace(state, assigned_estimate=state.assigned_estimate + draw.pick_count)
     return replace(state, round=None, batch=batch, lineage=lineage)

@@ -4,7 +4,6 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.entries import (
     Abort,
     Commit,
@@ -14,10 +13,10 @@ from fedlabel.core.entries import (
     Step,
     list_queries,
 )
-from fedlabel.core.federation import SECONDS_PER_DAY, Federation
+from fedlabel.core.federation import Federation
 from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import FinalQuery, ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery, FinalQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.refusals import require
@@ -111,7 +110,7 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     require(is_vector, f"the sum must have {length} values", "invalid_sum")
     if isinstance(action, Abort) or isinstance(query, LearnerStepQuery):
         require(entry.time == previous.time, "this entry cannot change the time", "invalid_time")
-    if not (isinstance(action, Abort) or _is_repeated_reservation(previous, entry)):
+    if not isinstance(action, Abort):
         is_final = isinstance(query, FinalQuery)
         require(isinstance(action, Commit) == is_final, "only a commit follows a final query")
     if not isinstance(action, Step):
@@ -123,33 +122,37 @@ def validate_entry(previous: PublicState, entry: Entry) -> PublicState:
     return current
 
 
-def _is_repeated_reservation(previous: PublicState, entry: Entry) -> bool:
-    """A count of another day releases nothing, so a second reservation may follow it."""
-    return (
-        isinstance(previous.pending_query, ReservationQuery)
-        and entry.time // SECONDS_PER_DAY != previous.budget.day
-        and isinstance(entry.action, Step)
-        and isinstance(entry.action.query, ReservationQuery)
-    )
-
-
 def _validate_step(state: PublicState, step: Step) -> None:
-    query, current, federation = step.query, state.get_round(), state.get_federation()
+    query, current = step.query, state.get_round()
     query.validate()
     test = query if isinstance(query, BarrierQuery) else None
-    require(test == current.due_test, "the barrier is tested at its public times, and at no others")
+    require(test == current.due_test, "a round tests the barrier first, at its own time, or never")
     require(current.learner_query_count < MAX_LEARNER_QUERY_COUNT, "the round has too many queries")
     if any(isinstance(item, LabelQuery) for item in list_queries(query)):
         require(state.batch.is_closed, "no sum may read labels while the batch is open")
     if isinstance(query, FinalQuery) and state.batch.is_closed:
-        is_deferred = state.can_defer_training and not isinstance(query, ReservationQuery)
+        is_deferred = state.can_defer_training and not isinstance(query, DrawQuery)
         require(current.has_label_step or is_deferred, "a version must include the saved labels")
-    if isinstance(query, ReservationQuery):
-        charge = state.budget.spent_charge + query.compute_charge(federation)
-        require(
-            charge <= compute_budgets(federation.privacy)[Purpose.BUDGET],
-            f"noise_level {query.noise_level} leaves too little noise for the day's allowance",
-        )
+    if isinstance(query, DrawQuery):
+        _validate_draw(state, query)
+
+
+def _validate_draw(state: PublicState, query: DrawQuery) -> None:
+    """Each site enforces its own allowances, so this check of their sum gives P2."""
+    budget, federation, is_timed = state.budget, state.get_federation(), state.get_round().is_timed
+    require(query.day == budget.day, f"day {query.day} is not the budget's day {budget.day}")
+    require((query.padding != "none") == is_timed, "only manual rounds have unpadded slots")
+    has_open_slots = state.batch.sites and not state.batch.is_closed
+    require(not (is_timed and has_open_slots), "the open batch already has slots")
+    allowances = {name: site.claim_allowance for name, site in query.sites.items()}
+    require(
+        budget.compute_claim_bound(allowances) <= federation.daily_label_budget,
+        f"the allowances {allowances} exceed daily_label_budget",
+    )
+    for name, site in query.sites.items():
+        drawn_count = budget.get_site(name).drawn_count
+        has_room = not drawn_count or drawn_count + site.slot_count <= site.draw_allowance
+        require(has_room or query.padding != "fillers", f"site {name!r} has no allowance left")
 
 
 def verify_replies(

@@ -4,23 +4,19 @@ import datetime
 import functools
 import importlib.resources
 import zoneinfo
-from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
-from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member
+from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member, TimingSettings
 from fedlabel.errors import InvalidInputError
 
 DEFAULT_LABELS_PER_EXPERT = 40
-OPEN_PAGE_COUNT = 2
-"""The experts who are assumed to be on duty, or to leave the labeling page open."""
+_ON_DUTY_COUNT = 2
 UNDECLARED_SHIFT_SECONDS = 8 * 3600
-_SHORT_SLOT_SECONDS = 30.0
-"""The mean time for a frame. It keeps the wait of a fast site within one round."""
-_PACE_MARGIN = 1.1
-_LONG_SLOT_SECONDS = 120.0
-"""Other sites have long batches, so a slot can cover nearly every answer."""
+_DEFECT_SECONDS = 60.0
+_DEFECT_TIME_FACTOR = 2
+"""A defect is assumed to take twice the mean time of a frame."""
+_MIN_ROUND_TURN_COUNT = 10
 
 
 @functools.lru_cache(maxsize=64)
@@ -82,46 +78,32 @@ def compute_staffed_seconds(member: Member) -> int:
     return 60 * int(is_staffed.sum(axis=1).max()) or UNDECLARED_SHIFT_SECONDS
 
 
-def compute_frame_seconds(member: Member) -> float:
-    """Return the mean time between two labels of the whole team, while it has frames."""
-    if member.hourly_label_capacity:
-        return 3600 / member.hourly_label_capacity
-    return compute_staffed_seconds(member) / max(1, get_daily_capacity(member))
-
-
-@functools.lru_cache(maxsize=64)
-def count_present_experts(member: Member) -> float:
+def count_on_duty_experts(member: Member) -> float:
     """Return the experts who label at the same time."""
     if member.hourly_label_capacity:
-        shift_count = max((shift.expert_count for shift in member.shifts), default=OPEN_PAGE_COUNT)
-        return min(OPEN_PAGE_COUNT, member.expert_count, shift_count)
+        shift_count = max((shift.expert_count for shift in member.shifts), default=_ON_DUTY_COUNT)
+        return min(_ON_DUTY_COUNT, member.expert_count, shift_count)
     hours = compute_staffed_seconds(member) / 3600
     return _compute_expert_hours(member) / hours if member.shifts else member.expert_count
 
 
-def compute_paced_slot_seconds(member: Member) -> float:
-    """Return the slot of experts who take all of the declared time for each frame."""
-    seconds = count_present_experts(member) * compute_frame_seconds(member)
-    return seconds if member.hourly_label_capacity else _PACE_MARGIN * seconds
+@functools.lru_cache(maxsize=256)
+def get_frame_seconds(member: Member, timing: TimingSettings) -> float:
+    """Return the time between an expert's claims. The default allows the declared daily total."""
+    if member.frame_seconds:
+        return member.frame_seconds
+    expert_count = count_on_duty_experts(member)
+    seconds = expert_count * compute_staffed_seconds(member) / get_daily_capacity(member)
+    seconds = min(_DEFECT_SECONDS, seconds / _DEFECT_TIME_FACTOR)
+    if member.hourly_label_capacity:
+        seconds = _DEFECT_TIME_FACTOR * expert_count * 3600 / member.hourly_label_capacity
+    return min(seconds, timing.round_seconds / _MIN_ROUND_TURN_COUNT)
 
 
-def _has_short_slots(member: Member) -> bool:
-    is_fast = compute_paced_slot_seconds(member) < 2 * _LONG_SLOT_SECONDS
-    return bool(member.hourly_label_capacity or is_fast)
-
-
-def compute_slot_seconds(member: Member) -> float:
-    """Return the barrier's unit of time: what a frame takes one expert, by the declared speed."""
-    frame_seconds = compute_frame_seconds(member)
-    seconds = max(_LONG_SLOT_SECONDS, frame_seconds)
-    if _has_short_slots(member):
-        seconds = max(_SHORT_SLOT_SECONDS, OPEN_PAGE_COUNT * frame_seconds)
-    return min(seconds, member.expert_count * frame_seconds)
-
-
-def get_overrun_allowance(member: Member) -> tuple[float, float]:
-    """Return the slots that cover answers longer than a slot: for a release, and for each pick."""
-    return (18, 0.5) if _has_short_slots(member) else (8, 0)
+def compute_daily_slot_count(member: Member, timing: TimingSettings) -> float:
+    """Return the slots that the team takes in a full working day."""
+    expert_seconds = count_on_duty_experts(member) * compute_staffed_seconds(member)
+    return min(get_daily_capacity(member), expert_seconds / get_frame_seconds(member, timing))
 
 
 def compute_working_days(member: Member, start_time: float, end_times: np.ndarray) -> np.ndarray:
@@ -142,40 +124,6 @@ def compute_working_days(member: Member, start_time: float, end_times: np.ndarra
     whole_days, fractions = np.divmod(working_days + 1e-9, 1)
     shift_fractions = 1 - (1 - fractions) * SECONDS_PER_DAY / UNDECLARED_SHIFT_SECONDS
     return np.asarray(whole_days + np.maximum(0, shift_fractions))
-
-
-@functools.lru_cache(maxsize=512)
-def count_due_experts(member: Member, start_time: float, end_time: float) -> int:
-    """Return the experts of all shifts that overlap a period of at most 24 hours."""
-    day = int(start_time // SECONDS_PER_DAY)
-    count = sum(
-        weight * _compute_expert_hours(member) * 3600 / seconds
-        for offset in range(-2, 3)
-        for start, seconds, weight in _list_periods(member, day + offset)
-        if start_time - seconds < start < end_time
-    )
-    return min(round(count), member.expert_count) if member.shifts else member.expert_count
-
-
-def list_shift_intervals(member: Member, time: float) -> list[tuple[float, float]]:
-    """Return the start and the duration of each shift in the week from `time`, closed or not."""
-    calendar, day = replace(member, closed_dates=()), int(time // SECONDS_PER_DAY)
-    periods = (_list_periods(calendar, day + offset) for offset in range(len(WEEKDAYS)))
-    return [(start, seconds) for own in periods for start, seconds, _ in own]
-
-
-def find_day_start(intervals: Sequence[tuple[float, float]]) -> int:
-    """Return the UTC time of day in the middle of the longest gap between daily `intervals`.
-
-    Each is a start and a duration. Without a gap, it is the start of the least overlapped one.
-    """
-    if not intervals:
-        return 0
-    starts, durations = np.unique(np.array(intervals) % [SECONDS_PER_DAY, np.inf], axis=0).T
-    distances = SECONDS_PER_DAY - (starts - starts[:, None]) % SECONDS_PER_DAY
-    gaps = (distances - durations).min(axis=1)
-    index = gaps.argmax()
-    return int(starts[index] - max(0, gaps[index]) / 2) % SECONDS_PER_DAY
 
 
 def _compute_expert_hours(member: Member) -> float:

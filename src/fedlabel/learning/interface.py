@@ -5,8 +5,9 @@ each site repeats every transition and plan, and compares the result within a fl
 tolerance. So they must not depend on eigenvector signs, on ties or on unseeded randomness.
 """
 
+import math
 from collections.abc import Mapping
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 
@@ -27,7 +28,7 @@ class LearnerSettings(NamedTuple):
     tail_rho: float
     """The same for `TailQuery`."""
     training_rho: float
-    """The same for `LabelQuery`. A label also gets what its unit has left of `tail_rho`."""
+    """The same for `LabelQuery`."""
     noise_std: float
     """Of an opened sum, with the noise of all sites: sqrt(sites / honest sites)."""
     unit_lifetime_days: float = 30.0
@@ -37,23 +38,15 @@ class LearnerSettings(NamedTuple):
 
 
 class PickLimits(NamedTuple):
-    """What the daily budget and the sites' calendars allow this round to add to the batch."""
+    """What the daily budget and the sites' slots allow this round to pick."""
 
     max_count: int = 0
-    site_capacities: np.ndarray = np.full(1, np.inf)
-    """The expected number of further picks that each site can safely finish by the deadline."""
-    site_shares: np.ndarray = np.zeros(1)
-    """Each site's usual share of the picks."""
-    day_share: float = 1 / 48
-    """The part of a working day's picks that this release stands for."""
+    class_limit: float = math.inf
+    """Each site has slots for this many picks of one defect class, beside its usual share."""
 
     def compute_exclusive_limit(self, pick_count: float) -> float:
-        """Return the expected number of `pick_count` picks that may be of any one defect class.
-
-        It is 0 for additions to a late batch, which may only explore.
-        """
-        spare_counts = np.maximum(0, self.site_capacities - self.site_shares * pick_count)
-        return float(min(pick_count, (spare_counts / (1.000001 - self.site_shares)).min()))
+        """Return the expected number of `pick_count` picks that may be of any one defect class."""
+        return min(pick_count, self.class_limit)
 
 
 class RoundContext(NamedTuple):
@@ -76,7 +69,7 @@ class RoundContext(NamedTuple):
     version: int
     """The model version that the current or next training round publishes."""
     new_label_estimate: float
-    """In a training round, the expected size of the closed batch, without imports."""
+    """In a training round, the expected picks of the closed batch, without fillers and imports."""
     assigned_estimate: float
     """The expected number of all picks that earlier rounds have released."""
     pick_limits: PickLimits
@@ -164,3 +157,14 @@ class Learner(Protocol):
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray: ...
 
     def export_classifier(self, state: LearnerState) -> Classifier: ...
+
+
+@runtime_checkable
+class FillerLearner(Protocol):
+    """A learner that also chooses the fillers. For any other, all units of the tails are alike."""
+
+    def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        """Return weights of at most 1, which should be low for units that may be of a known class.
+
+        If a site has too many picks, those with the highest weight for their probability go first.
+        """

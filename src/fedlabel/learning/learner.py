@@ -54,7 +54,7 @@ MIN_POOL_COUNT = 500
 class DefaultLearner:
     """Implements `fedlabel.learning.interface.Learner`."""
 
-    version = 5
+    version = 6
 
     def __init__(self, settings: LearnerSettings) -> None:
         parameters = parse_hyperparameters(settings.options)
@@ -157,6 +157,9 @@ class DefaultLearner:
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
         return self._selector.compute_probabilities(state, batch)
+
+    def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        return self._selector.compute_filler_weights(state, batch)
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_section(state, Components)

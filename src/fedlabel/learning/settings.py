@@ -8,11 +8,11 @@ from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import PROTOCOL_VERSION, Versions
 from fedlabel.core.state import PublicState
+from fedlabel.learning.batching import validate_daily_budget
 from fedlabel.learning.calendars import validate_calendar
 from fedlabel.learning.interface import Learner, LearnerSettings
 from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.learning.pacing import validate_daily_budget
 
 
 def compute_learner_settings(federation: Federation) -> LearnerSettings:

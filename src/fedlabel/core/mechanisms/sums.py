@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from fedlabel.core.accounting import MAX_STEP_CHARGE, charge_to_rho, rho_to_charge
+from fedlabel.core.accounting import FULL_WEIGHT, MAX_STEP_CHARGE, charge_to_rho, rho_to_charge
 from fedlabel.core.contribution import OuterProduct, sum_contributions
 from fedlabel.core.federation import Federation
 from fedlabel.core.noise import NoiseSource
@@ -135,10 +135,17 @@ class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
         require(0 < self.max_share <= 0.99 or self.max_share == 1, "max_share is out of range")
 
     def compute_vector(
-        self, blocks: Sequence[OuterProduct], remaining_charges: np.ndarray
+        self,
+        blocks: Sequence[OuterProduct],
+        remaining_charges: np.ndarray,
+        weight: int = FULL_WEIGHT,
     ) -> tuple[np.ndarray, np.ndarray]:
+        """A label's vector and charge do not depend on its `weight`, which only scales the sum."""
         limits = (remaining_charges * self.max_share).astype(np.int64)
-        return super().compute_vector(blocks, np.minimum(remaining_charges, limits))
+        limits = np.minimum(np.minimum(remaining_charges, limits), self.charge)
+        coarse = [OuterProduct(left, right / FULL_WEIGHT) for left, right in blocks]
+        vector, charges = sum_contributions(coarse, limits // FULL_WEIGHT**2)
+        return vector * weight, charges * FULL_WEIGHT**2
 
     def compute_bounds(self) -> tuple[int, int]:
         """Bound either a label's charge, or the fall of the logarithm of what it has left."""

@@ -106,6 +106,11 @@ def compute_probabilities(
     return np.asarray(np.minimum(_compute_availability(remaining_rho, settings) * total, 1))
 
 
+def compute_filler_weights(groups: Groups, scores: list[np.ndarray]) -> np.ndarray:
+    """Fillers are further units of group 0, which makes up for what the others lack."""
+    return _compute_weights(scores[0][:, 0] - groups.thresholds[0])
+
+
 def _estimate_group_size(counts: np.ndarray, stds: np.ndarray) -> tuple[float, float]:
     """Return a lower bound on a group's units, exact at threshold 0, and its standard deviation."""
     weights = (OFFSETS <= 0) / stds**2

@@ -37,10 +37,6 @@ MAX_CALIBRATION_COUNT = 4
 MAX_UNRESOLVED_COUNT = 45
 MAX_UNRESOLVED_SHARE = 0.4
 """The calibration is repeated while more picks have an imprecise threshold."""
-MIN_COUNT_SHARE = 0.6
-"""While a class is being learned, a release shrinks this far if that raises the class limit."""
-LABEL_RATE_RANGE = (12, 30)
-"""A young component is being learned at half the rate that the low limit allows, within these."""
 MIN_REMAINING_UNIT_COUNT = 60
 """Five times the noise of a calibration. A pool with fewer units counts as used up."""
 _RAMP_START_SHARE = 0.3
@@ -169,7 +165,7 @@ class Selector:
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
     ) -> LearnerState:
         selection, pool = read_section(state, Selection), read_section(state, PoolSummary)
-        count = self._choose_pick_count(read_section(state, Components), context)
+        count = self._choose_pick_count(context)
         admission_index = context.admission_round_index
         class_limit = context.pick_limits.compute_exclusive_limit(count)
         if isinstance(query, HistogramQuery):
@@ -223,12 +219,20 @@ class Selector:
         return PickPlan(sample.tails, count, sample.counts, min(count, selection.class_limit))
 
     def compute_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        groups, scores = self._score_picks(state, batch)
+        return calibration.compute_probabilities(
+            groups, self._settings, scores, batch.remaining_rho
+        )
+
+    def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
+        return calibration.compute_filler_weights(*self._score_picks(state, batch))
+
+    def _score_picks(
+        self, state: LearnerState, batch: UnitBatch
+    ) -> tuple[Groups, list[np.ndarray]]:
         selection = read_section(state, Selection)
         model = _read_model(state)._replace(components=selection.components)
-        scores = self._score_units(state, model, batch)
-        return calibration.compute_probabilities(
-            selection.groups, self._settings, scores, batch.remaining_rho
-        )
+        return selection.groups, self._score_units(state, model, batch)
 
     def _score_units(
         self, state: LearnerState, model: PublicModel, batch: UnitBatch
@@ -238,20 +242,10 @@ class Selector:
         model = model._replace(pick_rates=np.zeros(0), strata_index=0)
         return self._score_cache.score_units(model, batch.features, rates)
 
-    def _choose_pick_count(self, components: Components, context: RoundContext) -> float:
-        limits, parameters = context.pick_limits, self._parameters
-        ramp_days = parameters.ramp_days
+    def _choose_pick_count(self, context: RoundContext) -> float:
+        ramp_days = self._parameters.ramp_days
         share = _RAMP_START_SHARE + context.age_days / ramp_days if ramp_days else 1
-        counts = limits.max_count * min(share, 1) * np.linspace(1, MIN_COUNT_SHARE, 21)
-        class_limits = np.array([limits.compute_exclusive_limit(count) for count in counts])
-        is_young = components.label_counts < parameters.sufficient_label_count
-        allowed_rate = parameters.epoch_label_count * class_limits[0] / counts[0]
-        min_rate = np.clip(allowed_rate / 2, *LABEL_RATE_RANGE)
-        is_learning = np.any(is_young & (components.label_rates > min_rate))
-        if context.age_days < self._settings.unit_lifetime_days:
-            class_counts = np.bincount(components.classes, components.label_counts)[1:]
-            is_learning |= class_counts.min() < parameters.sufficient_label_count
-        return float(counts[np.argmax(class_limits >= 0.95 * is_learning * class_limits.max())])
+        return float(context.pick_limits.max_count * min(share, 1))
 
 
 def is_pool_used_up(state: LearnerState) -> bool:

@@ -123,7 +123,7 @@ def compute_label_vectors(
     class_error_rate = error_rate / (settings.class_count - 1)
     targets = is_nearest * np.where(is_own, 1, -class_error_rate / (1 - class_error_rate))
 
-    usual_rho = (settings.training_rho + settings.tail_rho / 2) * np.exp(-np.outer(ages, rates))
+    usual_rho = settings.training_rho * np.exp(-np.outer(ages, rates))
     rho = np.where(is_own, batch.remaining_rho[:, None], usual_rho) * -np.expm1(-rates * step_size)
     log_weights = np.minimum(parameters.easy_positive_logit - logits, 0)
     shortfalls = np.maximum(parameters.min_positive_projection - projections, 0)

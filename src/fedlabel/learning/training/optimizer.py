@@ -97,7 +97,7 @@ class Optimizer:
     def plan_query(self, schedule: Schedule) -> LabelQuery:
         """Sites derive the step size from `max_share`."""
         share = 1 - (1 - SURGE_SHARE) * math.exp(-MAX_RATE * schedule.step_size)
-        rho = self.settings.training_rho + self.settings.tail_rho
+        rho = self.settings.training_rho
         return LabelQuery("labels", rho, 0, schedule.version + 1 - len(schedule.ages), share)
 
     def compute_vectors(

@@ -31,7 +31,6 @@ VERSION_VECTOR_KEY = "restore/version_vector"
 _MERGED_PREFIXES = (
     "models/",
     "labeling/published/",
-    "labeling/cancellations/",
     *REGISTRY_PREFIXES,
 )
 """Records that are valid with either copy's log."""

@@ -256,7 +256,8 @@ class StagedRestore:
         new = [item for item in answers if item.label in class_indexes and not item.was_published]
         units = np.array([item.frame.unit for item in new], np.uint64)
         classes = np.array([item.label for item in new], np.int64)
-        accounts = state.ledger.create_labels(public, units, classes, np.ones(len(new), np.bool_))
+        is_unused, weights = np.ones(len(new), np.bool_), np.array([item.weight for item in new])
+        accounts = state.ledger.create_labels(public, units, classes, is_unused, weights)
         accounts = accounts.select_rows(~state.ledger.labels.find_rows(units)[1])
         if is_uncertain := has_lost_label_steps(state.ledger, start):
             accounts = charge_lost_steps(accounts, get_label_bounds(start), public)

@@ -3,15 +3,13 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.accounting import BUDGET_DELTA_SHARE, Purpose, compute_budgets
+from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.accounts import LabelAccounts, UnitAccounts
-from fedlabel.core.batches import Batch, Budget, Release
+from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.cohorts import Cohorts
 from fedlabel.core.ledger import Ledger
-from fedlabel.core.mechanisms.reservation import Forecast
 from fedlabel.core.mechanisms.sums import BOUND_SCALE
 from fedlabel.core.state import PublicState, Round
-from fedlabel.learning.batching import plan_deadline
 from fedlabel.operations.migration.format_1_ledger import OldSiteState
 from fedlabel.operations.migration.format_1_public import OldPublicState
 from fedlabel.operations.migration.old_log import OldLog, decode_value

@@ -235,7 +235,7 @@ class RoundDriver:
             log_length=state.next_index,
             model_version=state.lineage.version or None,
             budget_day=state.budget.day or None,
-            budget_upper_bound=state.budget.upper_bound,
+            budget_upper_bound=state.budget.drawn.count,
             is_federation_pending=state.federation_file not in (None, self._get_federation()),
             leaving_sites=state.leaving_sites,
             batch=describe_batch(state),
@@ -316,7 +316,6 @@ class RoundDriver:
         stored: StoredRound,
         state: PublicState,
         last: Proposal | None,
-        starts_period: bool = False,
     ) -> Proposal | None:
         """Return `None` if the round is aborted before its first entry."""
         summary, opening, replies = stored.current.summary, None, None
@@ -330,7 +329,6 @@ class RoundDriver:
                 summary.round_index,
                 summary.is_scheduled,
                 desired if is_new else None,
-                starts_period,
             )
             with _catch_planning_errors():
                 federation, _ = state.resolve_roster(opening)
@@ -343,8 +341,6 @@ class RoundDriver:
             replies = await self._run_exchange(stored, state, federation.site_names, request)
         if replies is None:
             return Proposal(codec.encode(planner.plan_abort(state)))
-        if opening and not starts_period and any(item.restore_id for item in replies.values()):
-            return await self._plan_next_entry(stored, state, last, starts_period=True)
         total = open_sum(reply.vector for reply in replies.values())
         time = compute_entry_time(state, [reply.time for reply in replies.values()])
         with _catch_planning_errors():

@@ -1,7 +1,6 @@
 """Round summaries in the alliance store: which round is running, and how earlier ones ended."""
 
 from collections.abc import Callable
-from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -58,11 +57,8 @@ def summarize_round(
             "version. Saved labels wait for it."
         )
     elif not (is_aborted or is_published):
-        reason = "not every site has finished its queue" if batch.is_late else "none was due"
+        reason = "not every site has finished its queue" if batch.sites else "none was due"
         note = f"No model was published, because {reason}."
-        if batch.is_timed and batch.next_test_time > ended.time:
-            test_time = datetime.fromtimestamp(batch.next_test_time, UTC)
-            note += f" The next one can come at {test_time:%Y-%m-%d %H:%M} UTC."
     if not is_aborted and (gap_days := count_expiry_gap_days(ended)):
         note = (
             f"No frames were picked: a gap of {gap_days} days between rounds has expired the pools "
@@ -74,10 +70,10 @@ def summarize_round(
         state="aborted" if is_aborted else "committed",
         finished_at=ended.time,
         model_version=ended.lineage.version if is_published else None,
-        releases_picks=len(batch.releases) > len(previous.batch.releases) * (not is_published),
+        releases_picks=batch.draw_round_index == ended.round_index,
         is_pool_used_up=is_pool_used_up(ended.learner),
         budget_day=ended.budget.day,
-        budget_upper_bound=ended.budget.upper_bound,
+        budget_upper_bound=ended.budget.drawn.count,
         note=note,
     )
 

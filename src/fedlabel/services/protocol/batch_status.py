@@ -1,51 +1,46 @@
 """The public state of the batch and the budget, as coordinators and sites show it."""
 
-import math
 from datetime import UTC, date, datetime
 
 import msgspec
 
-from fedlabel.core.batches import Budget
-from fedlabel.core.federation import SECONDS_PER_DAY, Federation
-from fedlabel.core.one_sided_noise import compute_noise_mean, compute_noise_variance
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
-from fedlabel.learning import pacing
+from fedlabel.learning import batching
+
+_LATE_SLOWDOWN = 1.5
+"""A batch is late once it has taken this many times the teams' declared time."""
 
 
 class BatchStatus(msgspec.Struct, frozen=True):
     first_round_index: int
     opened_at: datetime
     deadline: datetime | None
-    """`None` with manual rounds, each of which tests the barrier."""
+    """When the batch closes if every team works as declared. `None` with manual rounds."""
     next_test_at: datetime | None
     is_late: bool
-    """A test of the barrier has found that some site has not finished."""
+    """Some site had not finished at a test well after `deadline`, or in a manual round."""
     pick_estimate: int
+    slot_count: int
+    """Of all sites. With fillers, each slot is a frame."""
     budget_day: date
     assigned_estimate: int
     assigned_range: tuple[int, int]
-    """The day's assignments, within two standard deviations and the certain upper bound."""
+    """Certain bounds on the day's assignments."""
     is_budget_spent: bool
     clock_jump_seconds: int | None
     """Set if the time went back, or ahead by over two days, between the last two rounds."""
 
 
-def compute_assigned_range(budget: Budget, federation: Federation) -> tuple[int, int]:
-    """Return a 95% range of the day's assignments, from the last noisy count alone.
-
-    The pacing filter's own range is narrower, but it trusts the plans, which overshoot in a nearly
-    empty pool. See journal/dashboards.md.
-    """
-    if (count := budget.last_count) is None:
-        return 0, budget.upper_bound
-    center = count.total - compute_noise_mean(count.noise_level, federation)
-    margin = 2 * math.sqrt(compute_noise_variance(count.noise_level, federation))
-    high = min(budget.upper_bound, math.ceil(max(0, center) + margin))
-    # A refused count includes its unreleased picks, whose number may be well above the plan.
-    refused_count = 0 if count.is_released else 2 * count.forecast.pick_count
-    low = math.floor(center - margin - refused_count - budget.carried_bound)
-    return min(max(0, low), high), high
+def is_batch_late(state: PublicState) -> bool:
+    batch = state.batch
+    if batch.is_closed or not batch.failed_test_time:
+        return False
+    if not batch.is_timed:
+        return True
+    federation = state.get_federation()
+    return batch.failed_test_time >= batching.forecast_end_time(federation, batch, _LATE_SLOWDOWN)
 
 
 def describe_batch(state: PublicState) -> BatchStatus | None:
@@ -53,20 +48,27 @@ def describe_batch(state: PublicState) -> BatchStatus | None:
     if not state.lineage.version:
         return None
     batch, budget, federation = state.batch, state.budget, state.get_federation()
-    low, high = compute_assigned_range(budget, federation)
-    mean, _ = pacing.estimate_assigned_count(budget, federation)
-    jump_seconds = state.clock_jump_seconds
+    jump_seconds, period = state.clock_jump_seconds, federation.timing.round_seconds
     is_usual = -MAX_CLOCK_SKEW_SECONDS <= jump_seconds <= 2 * SECONDS_PER_DAY
+    deadline = next_test_at = None
+    if batch.is_timed:
+        deadline = datetime.fromtimestamp(batching.forecast_end_time(federation, batch), UTC)
+        test_time = max(
+            (state.time // period + 1) * period, 0 if batch.sites else batch.empty_until
+        )
+        next_test_at = datetime.fromtimestamp(test_time, UTC)
+    plan = batching.plan_draw(federation, budget, state.time, batch.is_timed, is_scheduled=False)
     return BatchStatus(
         first_round_index=batch.first_round_index,
         opened_at=datetime.fromtimestamp(batch.opened_at, UTC),
-        deadline=datetime.fromtimestamp(batch.deadline, UTC) if batch.is_timed else None,
-        next_test_at=datetime.fromtimestamp(batch.next_test_time, UTC) if batch.is_timed else None,
-        is_late=batch.is_late and not batch.is_closed,
-        pick_estimate=round(sum(release.forecast.pick_count for release in batch.releases)),
+        deadline=deadline,
+        next_test_at=next_test_at,
+        is_late=is_batch_late(state),
+        pick_estimate=round(batch.pick_count),
+        slot_count=sum(site.slot_count for site in batch.sites.values()),
         budget_day=datetime.fromtimestamp(budget.day * SECONDS_PER_DAY, UTC).date(),
-        assigned_estimate=min(max(low, round(mean)), high),
-        assigned_range=(low, high),
-        is_budget_spent=not pacing.compute_available_count(budget, federation),
+        assigned_estimate=min(round(budget.frame_estimate), budget.drawn.count),
+        assigned_range=(0, budget.drawn.count),
+        is_budget_spent=plan is None,
         clock_jump_seconds=None if is_usual else jump_seconds,
     )

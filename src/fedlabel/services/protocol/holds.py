@@ -7,11 +7,10 @@ from types import UnionType
 
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
 from fedlabel.core.messages import Request
 from fedlabel.core.state import PublicState
-from fedlabel.learning.capacity import MAX_UNPLANNED_WIDTH_FACTOR, compute_width_factor
 
 MAX_BACKOFF_FACTOR = 8
 MAX_COMMIT_LABEL_COUNT = 500
@@ -26,12 +25,16 @@ _QUERY_SECONDS: dict[type | UnionType, float] = {
     LabelQuery: 0.15,
     CohortQuery: 0.25,
     TailQuery: 0.4,
-    ReservationQuery: 0.1,
+    DrawQuery: 0.5,
 }
 """Added for each query of a step. They suffice for a site that holds all of the query's units."""
+_READ_FEATURE_COUNT = 192
+"""Above it, the times for labels and for the pool grow in proportion."""
+_MAX_UNPLANNED_WIDTH_FACTOR = 3
+"""A label file has at most 256 MiB, however wide its rows are."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
 _PICK_SECONDS = 0.002
-"""For each expected pick that a commit queues, or whose label a step reads."""
+"""For each slot of the largest site that a commit queues, or whose label a step reads."""
 _VALUE_SECONDS = 1e-5
 """For each value of the opened sum and of the reply."""
 _MIN_UNSCALED_ROUND_SECONDS = 60
@@ -44,7 +47,7 @@ _LABEL_SUM_SECONDS = 3.0
 _RESCAN_SECONDS = 1.0
 """For each step that reads the pool, whose prefetch an erasure or an upload may have voided."""
 _MAX_UNPLANNED_BACKOFF_FACTOR = 2
-"""Picks that come 90 s later than `get_release_delay` plans make a batch of 30 minutes late."""
+"""Longer holds would leave experts on call too little of a round for their slots."""
 _PROGRESS_MARGIN_SECONDS = 10.0
 
 
@@ -66,7 +69,7 @@ def list_request_queries(request: Request) -> list[Query]:
 
 
 def _reads_pool(queries: list[Query]) -> bool:
-    return any(isinstance(query, CohortQuery | TailQuery | ReservationQuery) for query in queries)
+    return any(isinstance(query, CohortQuery | TailQuery | DrawQuery) for query in queries)
 
 
 def _compute_query_seconds(state: PublicState, query: Query) -> float:
@@ -97,19 +100,19 @@ def get_reply_interval(
     if timing.manual_rounds or not seconds:
         return seconds
     federation = state.federation or (request.opening.federation if request.opening else None)
-    width_factor = compute_width_factor(federation) if federation else 1
-    forecasts = [release.forecast for release in state.batch.releases]
-    if ends_round and state.round and state.round.released:  # The commit is not yet applied.
-        forecasts.append(state.round.released)
-    forecasts = forecasts if reads_labels else forecasts[-1:] * ends_round
+    width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
+    # The commit may or may not have been applied.
+    draw = state.round.draw or state.pending_query if state.round else None
+    slots = draw if isinstance(draw, DrawQuery) else state.batch
+    slot_count = slots.max_slot_count * (reads_labels or ends_round)
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
     planned_seconds = (
         (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
         + width_factor * sum(_compute_query_seconds(state, query) for query in queries)
-        + _PICK_SECONDS * sum(forecast.pick_count for forecast in forecasts)
+        + _PICK_SECONDS * slot_count
         + _VALUE_SECONDS * sum(lengths)
     )
-    unplanned_seconds = min(width_factor, MAX_UNPLANNED_WIDTH_FACTOR) * (
+    unplanned_seconds = min(width_factor, _MAX_UNPLANNED_WIDTH_FACTOR) * (
         reads_labels * (_LABEL_SUM_SECONDS + is_first_label_step * _LABEL_READ_SECONDS)
         + reads_pool * _RESCAN_SECONDS
         + ends_round * MAX_COMMIT_LABEL_COUNT * _PICK_SECONDS

@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.archive import ARCHIVED_PREFIX
@@ -119,6 +120,8 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     """The import that last changed the record, or 0 if that import was rolled back."""
     replaced_at: float = 0.0
     """The Unix time of the expert's last replacement. A restore keeps the later copy."""
+    weight: int = FULL_WEIGHT
+    """In the shared model. A filler has less."""
 
     @property
     def was_published(self) -> bool:
@@ -485,6 +488,31 @@ async def create_assignments(store: Store, assignments: Sequence[Assignment]) ->
     return await update_assignments(
         store, list(by_id), lambda assignment_id, old: None if old else by_id[assignment_id]
     )
+
+
+async def list_indexed_ids(store: Store, prefix: str) -> list[str]:
+    return [codec.decode(item.value, str) async for item in iterate_items(store, prefix)]
+
+
+async def list_unanswered_ids(store: Store) -> list[str]:
+    """A claim moves a pick from the first index to the second, so this order misses none."""
+    queued_ids = await list_indexed_ids(store, QUEUE_PREFIX)
+    return list(dict.fromkeys(queued_ids + await list_indexed_ids(store, CLAIM_PREFIX)))
+
+
+async def cancel_unanswered_picks(store: Store, last_round_index: float = math.inf) -> int:
+    """Cancel the queued and claimed picks up to a round for good, and return their number."""
+
+    def cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
+        if (
+            old
+            and old.state in ("queued", "claimed")
+            and (old.round_index or 0) <= last_round_index
+        ):
+            return replace(old, state="cancelled")
+        return None
+
+    return await update_assignments(store, await list_unanswered_ids(store), cancel_assignment)
 
 
 async def count_states(store: Store) -> LabelingCounts:

@@ -1,7 +1,7 @@
 """An operator's changes to saved answers. A corrected label enters the next training round."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -29,7 +29,6 @@ from fedlabel.services.site.assignments import (
     resolve_imports,
     select_cutoff_labels,
 )
-from fedlabel.services.site.cancellation import find_cancelled_batches, find_norm_divisors
 from fedlabel.services.site.preparation import find_preparation_revision
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_unit
@@ -53,24 +52,13 @@ class Correction(NamedTuple):
     """The frame of the group that shows `label`. The default is the stored one."""
 
 
-async def classify_training(
-    store: Store, assignments: Sequence[Assignment], accounts: LabelAccounts
-) -> list[Training]:
-    """Return how much of its training budget each unit has left for a new label."""
-    batches = await find_cancelled_batches(store, assignments)
-    divisors = await find_norm_divisors(store, assignments, batches)
-    return [
-        _classify_unit(item, accounts, "full" if batch < 0 else "partial" if divisor else "none")
-        for item, batch, divisor in zip(assignments, batches, divisors, strict=True)
-    ]
-
-
-def _classify_unit(assignment: Assignment, accounts: LabelAccounts, initial: Training) -> Training:
+def classify_training(assignment: Assignment, accounts: LabelAccounts) -> Training:
+    """Return how much of its training budget the unit has left for a new label."""
     if assignment.is_retired or not len(assignment.frame.features):
         return "none"
     (row,), (is_active,) = accounts.find_rows(np.array([assignment.frame.unit], np.uint64))
     if not is_active:
-        return "none" if assignment.was_published else initial
+        return "none" if assignment.was_published else "full"
     has_budget = accounts.charges[row] < (1 - _MIN_USEFUL_SHARE) * accounts.limits[row]
     return "partial" if has_budget else "none"
 

@@ -6,13 +6,12 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core import codec
 from fedlabel.core.entries import Abort, QueryGroup, Step, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
-from fedlabel.core.mechanisms.barrier import BarrierQuery, draw_wait
-from fedlabel.core.mechanisms.reservation import ConfirmationQuery
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.draw import ConfirmationQuery, DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.noise import NoiseSource
@@ -23,17 +22,16 @@ from fedlabel.core.validation import validate_entry, verify_replies
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import get_learner
+from fedlabel.services.site.assignments import QUEUE_PREFIX
 from fedlabel.services.site.label_sums import LabelReader
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
 from fedlabel.services.site.preparation import RoundPreparer
-from fedlabel.services.site.progress import read_progress
 from fedlabel.services.site.records import EntryRecord, SiteRecord
+from fedlabel.services.site.slot_queue import has_taken_all_slots, needs_turns
 from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
 from fedlabel.storage.pool.interface import Pool
-from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog
-
-_DRAWN_WAIT_KEY = "labeling/drawn_waits"
 
 
 @dataclass(frozen=True)
@@ -120,37 +118,17 @@ class RecordBuilder:
             return ExactSum(np.zeros(0, np.int64))
         if isinstance(query, LabelQuery):
             return await self.label_reader.compute_sum(state, query)
-        if not isinstance(query, BarrierQuery):
-            return await self.pool_reader.compute_sum(state, query)
-        wait, noise = await self.read_or_draw_wait(state), self._identity.noise
-        progress = await read_progress(
-            self._store,
-            state.public,
-            self._identity.name,
-            query,
-            import_revision=state.import_revision,
-        )
-        vector = query.compute_vector(progress, wait, noise)
-        return ExactSum(vector, Contribution(wait_slot_count=wait, is_finished=not vector.any()))
+        if isinstance(query, DrawQuery):
+            return await self.pool_reader.draw_slots(state, query, self._identity.noise)
+        if isinstance(query, BarrierQuery):
+            is_finished = await self.is_batch_finished(state, query)
+            return ExactSum(query.compute_vector(is_finished, self._identity.noise))
+        return await self.pool_reader.compute_sum(state, query)
 
-    async def read_or_draw_wait(self, state: SiteState) -> float:
-        """Return the latest release's only wait. A cancellation may need it before any test."""
-        if (wait := state.ledger.get_wait(state.public)) is not None:
-            return wait
-        batch, privacy = state.public.batch, state.public.get_federation().privacy
-        while True:
-            item = await self._store.get(_DRAWN_WAIT_KEY)
-            waits = dict(codec.decode(item.value, list[tuple[int, float]])) if item else {}
-            if batch.release_id in waits:
-                return waits[batch.release_id]
-            wait = draw_wait(self._identity.noise, privacy, len(batch.releases))
-            # A replica with a stale state must not replace the wait of a later release.
-            later = [pair for pair in waits.items() if pair[0] > batch.release_id]
-            writes = {_DRAWN_WAIT_KEY: codec.encode([*later, (batch.release_id, wait)])}
-            if await self._store.commit(
-                {_DRAWN_WAIT_KEY: item.revision if item else ABSENT}, writes
-            ):
-                return wait
+    async def is_batch_finished(self, state: SiteState, test: BarrierQuery) -> bool:
+        if test.is_timed and needs_turns(state.public, self._identity.name):
+            return await has_taken_all_slots(self._store, test, state.import_revision)
+        return not await self._store.count_keys(QUEUE_PREFIX)
 
     async def _compute_group_sum(self, state: SiteState, group: QueryGroup) -> ExactSum:
         sums = []

@@ -1,4 +1,4 @@
-"""Keeps a label import from giving a unit a second privacy budget after a restore."""
+"""Keeps a label import from giving a unit a second privacy budget, or from moving a slot."""
 
 from collections.abc import Sequence
 
@@ -6,7 +6,26 @@ import numpy as np
 
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.assignments import QUEUE_PREFIX, list_indexed_ids
 from fedlabel.storage.pool.interface import Frame
+
+
+async def list_blocked_units(services: SiteServices) -> np.ndarray:
+    """Return the units of padded draws that were discarded, or that no expert has claimed yet.
+
+    A discarded unit has paid its training budget for its effect on other labels. A label for an
+    unclaimed slot would make it a blank, and so change when the experts reach the later slots.
+    """
+    state = await services.participant.log.refresh()
+    reduced, draw = state.ledger.reduced_weights, state.ledger.pending_draw
+    parts = [
+        reduced.units[reduced.weights == 0],
+        *([draw.units] if draw and draw.is_padded else []),
+    ]
+    if state.public.batch.padding != "none":
+        queued_ids = await list_indexed_ids(services.store, QUEUE_PREFIX)
+        parts.append(np.array([int(assignment_id, 16) for assignment_id in queued_ids], np.uint64))
+    return np.concatenate(parts)
 
 
 async def register_import(services: SiteServices, frames: Sequence[Frame]) -> None:

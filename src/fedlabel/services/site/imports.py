@@ -4,10 +4,9 @@ An import takes the site's import lock, writes its records in their final form, 
 commit key. Until then readers ignore the records, so a failure needs no write to leave nothing
 behind, and a success needs no further space. See journal/atomic-imports.md.
 
-Open picks are the exception: they leave the queue only after the commit. The barrier may observe
-the queue at any time, so a rollback could not return them to it. If the importer fails after the
-commit, recovery labels them. A pick that is released during the import replaces the uncommitted
-record of its unit, and the import stages its rows again.
+Open picks are the exception: they get their label only after the commit, because a rollback could
+not return them to their expert. If the importer fails after the commit, recovery labels them. A
+draw and an import each compare a key that the other writes, so an import sees every drawn unit.
 """
 
 import asyncio
@@ -43,10 +42,8 @@ from fedlabel.services.site.assignments import (
     revert_import,
     update_assignments,
 )
-from fedlabel.services.site.cancellation import record_failed_import
 from fedlabel.services.site.corrections import Correction, apply_correction
 from fedlabel.services.site.frame_lookup import backfill_frame_index
-from fedlabel.services.site.progress import PICK_IMPORT_KEY
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.web.endpoints import WritePolicy
 from fedlabel.services.web.fencing import OvertakenRequestError
@@ -70,12 +67,12 @@ _UNITS_KEY = "labeling/open_import/units"
 _PICK_PREFIX = "labeling/open_import/picks/"
 """By import, the `_PickLabel` of each open pick, until it is applied after the commit."""
 _HEARTBEAT_KEY = "labeling/open_import/heartbeat"
-_PREEMPTION_KEY = "labeling/open_import/preemption"
-"""Its revision changes whenever picks replace uncommitted records."""
+DRAW_KEY = "labeling/open_import/preemption"
+"""Its revision changes with every draw, and whenever picks replace uncommitted records."""
+LAST_IMPORT_KEY = "labeling/last_import"
+"""Its revision is that of the last import's commit."""
 _PREEMPTION_BATCH_SIZE = 16
-_RELEASE_WRITES: Mapping[str, bytes | None] = dict.fromkeys(
-    [_LOCK_KEY, _UNITS_KEY, _HEARTBEAT_KEY, _PREEMPTION_KEY]
-)
+_RELEASE_WRITES: Mapping[str, bytes | None] = dict.fromkeys([_LOCK_KEY, _UNITS_KEY, _HEARTBEAT_KEY])
 _INDEX_RELEASE_WRITES = {PENDING_INDEX_KEY: None, VERSION_KEY: b""}
 _STALL_MESSAGE = "the import stalled and was rolled back; retry it"
 _HEARTBEAT_SECONDS = 0.5
@@ -89,10 +86,6 @@ class _OpenImport(msgspec.Struct, frozen=True):
     import_id: int
     counts: LabelingCounts
     """From before the import. Counting keys would include its uncommitted records."""
-    defers_picks: bool = False
-    """False if an earlier release, which removed picks before the commit, opened the import."""
-    detects_preemption: bool = False
-    """False if an earlier release, whose commit ignores `_PREEMPTION_KEY`, opened the import."""
 
 
 class _PickLabel(NamedTuple):
@@ -115,6 +108,15 @@ class ImportSource(NamedTuple):
     is_current: Callable[[], Awaitable[bool]]
     duplicate_rows: Mapping[str, tuple[Frame, int]] = {}
     """By assignment id, the rows that agreed with a stored answer when they were resolved."""
+    list_blocked_units: Callable[[], Awaitable[np.ndarray]] | None = None
+    """Returns the drawn units that must get no label by an import."""
+
+
+class ImportResult(NamedTuple):
+    imported_count: int
+    """The rows whose unit had no answer."""
+    skipped_frame_ids: list[str]
+    """Those of blocked units."""
 
 
 def is_contradicted(
@@ -146,18 +148,16 @@ async def create_pick_assignments(store: Store, picks: Sequence[Assignment]) -> 
 async def _preempt_records(store: Store, picks: Sequence[Assignment]) -> None:
     """Try once to replace the uncommitted records of `picks`."""
     keys = [ASSIGNMENT_PREFIX + pick.assignment_id for pick in picks]
-    lock, *items = await store.get_many([_LOCK_KEY, *keys])
+    items = await store.get_many(keys)
     expected = {item.key: item.revision for item in items if item}
     records = [codec.decode(item.value, Assignment) for item in items if item]
     committed_ids = {record.assignment_id for record in await resolve_imports(store, records)}
     picks_by_id = {pick.assignment_id: pick for pick in picks}
-    writes: dict[str, bytes | None] = {_PREEMPTION_KEY: b""}
+    writes: dict[str, bytes | None] = {DRAW_KEY: b""}
     for record in records:
         if record.import_id and record.assignment_id not in committed_ids:
             expected[format_import_key(record.import_id)] = ABSENT
             writes |= create_writes(record, picks_by_id[record.assignment_id])
-    if lock and not codec.decode(lock.value, _OpenImport).detects_preemption:
-        expected[_LOCK_KEY], writes[_LOCK_KEY] = lock.revision, lock.value  # Fences the importer.
     await store.commit(expected, writes)
 
 
@@ -173,16 +173,22 @@ class LabelImporter:
         labeled_frames: Sequence[tuple[Frame, int]],
         corrections: Sequence[Correction],
         source: ImportSource | None = None,
-    ) -> int:
-        """Return the number of `labeled_frames` whose unit had no answer."""
+    ) -> ImportResult:
         import_id = 1 + secrets.randbits(62)
         rows = {format_assignment_id(row[0].unit): row for row in reversed(labeled_frames)}
         frame_ids = source.frame_ids if source else {row[0].frame_id for row in labeled_frames}
         corrections_by_id = {correction.assignment_id: correction for correction in corrections}
         is_created: dict[str, bool] = {}
         picks: dict[str, _PickLabel] = {}
+        blocked_ids: set[str] = set()
 
-        def stage_record(assignment_id: str, old: Assignment | None) -> Assignment | None:
+        def stage_record(
+            assignment_id: str, old: Assignment | None
+        ) -> Assignment | Literal["delete"] | None:
+            if assignment_id in blocked_ids:
+                is_created[assignment_id] = False
+                is_staged = old and old.import_id == import_id and old.round_index is None
+                return "delete" if is_staged else None
             if old and (correction := corrections_by_id.get(assignment_id)):
                 new = apply_correction(old, correction)
                 return replace(new, import_id=import_id) if new else None
@@ -206,7 +212,7 @@ class LabelImporter:
         if not (
             assignment_ids or (source and (len(source.new_index.units) or source.duplicate_rows))
         ):
-            return 0
+            return ImportResult(0, [])
         async with self._local_lock:
             await pause_for_uploads(self._store)
             lock = await self._acquire_lock(import_id, assignment_ids)
@@ -219,12 +225,15 @@ class LabelImporter:
                 writes = await self._stage_index(import_id, lock, source) if source else {}
                 is_committed = False
                 while not is_committed:
-                    preemption = await self._store.get(_PREEMPTION_KEY)
+                    preemption = await self._store.get(DRAW_KEY)
+                    if source and source.list_blocked_units:
+                        units = (await source.list_blocked_units()).tolist()
+                        blocked_ids |= rows.keys() & set(map(format_assignment_id, units))
                     await update_assignments(self._store, assignment_ids, stage_record, lock)
                     for pick_id, pick in picks.items():
                         key = f"{_PICK_PREFIX}{import_id}/{pick_id}"
                         await self._write_fenced(lock, {key: codec.encode(pick)})
-                    final_writes = {PICK_IMPORT_KEY: b""} if picks else _RELEASE_WRITES
+                    final_writes = {LAST_IMPORT_KEY: b"", **({} if picks else _RELEASE_WRITES)}
                     is_committed = await self._commit_import(
                         import_id, lock, preemption, {**writes, **final_writes}
                     )
@@ -236,7 +245,8 @@ class LabelImporter:
                 raise
             finally:
                 heartbeats.cancel()
-        return sum(is_created.values())
+        skipped_ids = sorted(rows[assignment_id][0].frame_id for assignment_id in blocked_ids)
+        return ImportResult(sum(is_created.values()), skipped_ids)
 
     async def get_counts(self) -> LabelingCounts:
         """While an import is open, the counts of answers are those of its start."""
@@ -277,7 +287,7 @@ class LabelImporter:
         units = np.array([int(assignment_id, 16) for assignment_id in assignment_ids], np.uint64)
         while True:
             await self.wait_until_idle()
-            value = codec.encode(_OpenImport(import_id, await self.get_counts(), True, True))
+            value = codec.encode(_OpenImport(import_id, await self.get_counts()))
             writes = {_LOCK_KEY: value, _UNITS_KEY: codec.encode(units)}
             if revision := await self._store.commit({_LOCK_KEY: ABSENT}, writes):
                 return Item(_LOCK_KEY, value, revision)
@@ -337,7 +347,7 @@ class LabelImporter:
     ) -> bool:
         """Return False, without a commit, if picks have replaced records since `preemption`."""
         expected = {_LOCK_KEY: lock.revision, **WRITE_GUARDS}
-        expected[_PREEMPTION_KEY] = preemption.revision if preemption else ABSENT
+        expected[DRAW_KEY] = preemption.revision if preemption else ABSENT
         key = format_import_key(import_id)
         try:
             is_committed = bool(await self._store.commit(expected, {key: b"", **writes}))
@@ -347,15 +357,14 @@ class LabelImporter:
                 raise
         if not is_committed:
             check_guards(*await self._store.get_many([*WRITE_GUARDS]))
-            new_lock, new_preemption = await self._store.get_many([_LOCK_KEY, _PREEMPTION_KEY])
+            new_lock, new_preemption = await self._store.get_many([_LOCK_KEY, DRAW_KEY])
             if new_lock != lock or new_preemption == preemption:
                 raise UnavailableError(_STALL_MESSAGE)
         return is_committed
 
     async def _recover_import(self, stale_lock: Item) -> None:
         """Complete the import if it has committed, and otherwise roll it back."""
-        stale_import = codec.decode(stale_lock.value, _OpenImport)
-        import_id = stale_import.import_id
+        import_id = codec.decode(stale_lock.value, _OpenImport).import_id
 
         def revert_record(_: str, old: Assignment | None) -> Assignment | Literal["delete"] | None:
             if old is None or old.import_id != import_id:
@@ -373,9 +382,6 @@ class LabelImporter:
             return
         units = codec.decode(units_item.value, np.ndarray).tolist()
         assignment_ids = list(map(format_assignment_id, units))
-        if not stale_import.defers_picks:
-            records = await read_assignments(self._store, assignment_ids)
-            await record_failed_import(self._store, records)
         await update_assignments(self._store, assignment_ids, revert_record)
         await delete_part_chunks(self._store, str(import_id))
         await self._release_lock(import_id, stale_lock, _INDEX_RELEASE_WRITES)

@@ -1,12 +1,13 @@
 """Reads the labels of a `LabelQuery`, and passes them to its mechanism."""
 
+import functools
 import math
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.accounting import charge_to_rho
+from fedlabel.core.accounting import FULL_WEIGHT, charge_to_rho
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.mechanisms.sums import LabelQuery
@@ -21,7 +22,6 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.cancellation import find_cancelled_batches, find_norm_divisors
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum
 from fedlabel.services.site.records import SiteRecord
@@ -76,11 +76,19 @@ def sum_labels(
         remaining * charge_to_rho(1),
     )
 
-    def sum_rows(chunk: LabelBatch, limits: np.ndarray) -> Result:
+    def sum_rows(weight: int, chunk: LabelBatch, limits: np.ndarray) -> Result:
         blocks = learner.compute_label_vectors(public.learner, query, chunk)
-        return query.compute_vector(blocks, limits)
+        return query.compute_vector(blocks, limits, weight)
 
-    vector, charges, is_failed = sum_isolated_rows(public, sum_rows, batch, remaining, query.length)
+    vector, charges = np.zeros(query.length, np.int64), np.zeros_like(remaining)
+    is_failed = np.zeros(len(remaining), np.bool_)
+    for weight in np.union1d(labels.weights, [FULL_WEIGHT]).tolist():
+        rows = labels.weights == weight
+        subset = LabelBatch._make(column[rows] for column in batch)
+        total, charges[rows], is_failed[rows] = sum_isolated_rows(
+            public, functools.partial(sum_rows, weight), subset, remaining[rows], query.length
+        )
+        vector += total
     paid = Contribution(labels.units[charges > 0], charges[charges > 0])
     return vector, paid, labels.units[is_failed]
 
@@ -150,12 +158,11 @@ class LabelReader:
             units=np.array([item.frame.unit for item in saved], np.uint64),
             labels=np.array([item.label for item in saved], np.int64),
             is_unused=np.array([not item.was_published for item in saved], np.bool_),
+            max_weights=np.array([item.weight for item in saved], np.int64),
         )
         counts = np.array([len(item.history) for item in saved], np.int64)
         labels = replace(labels, correction_counts=counts)
         for key, item in zip(_list_keys(labels), saved, strict=True):
             if len(item.frame.features):  # Only the record has the features of a former frame.
                 self._features[key] = item.frame.features
-        batches = await find_cancelled_batches(self._store, saved)
-        divisors = await find_norm_divisors(self._store, saved, batches)
-        return state.ledger.share_training_budget(public, labels, batches, divisors)
+        return labels

@@ -2,19 +2,19 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace as replace_fields
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError, ForbiddenError, NotFoundError
+from fedlabel.errors import ConflictError, EarlyClaimError, ForbiddenError, NotFoundError
 from fedlabel.services.site.assignments import (
     ASSIGNMENT_PREFIX,
     CLAIM_PREFIX,
     CUTOFF_KEY,
     MISSING_MESSAGE,
-    QUEUE_PREFIX,
     REVIEW_PREFIX,
     UNPUBLISHED_PREFIX,
     WRITE_GUARDS,
@@ -29,7 +29,7 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.assignments import LabelingCounts as LabelingCounts
 from fedlabel.services.site.corrections import Correction
 from fedlabel.services.site.imports import LabelImporter
-from fedlabel.services.site.progress import create_answer_writes, record_idle_claim
+from fedlabel.services.site.slot_queue import SLOT_PREFIX, TURNS_KEY, Slot, Turns, decode_turns
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 
@@ -46,15 +46,23 @@ class _Answer(NamedTuple):
     note: str | None = None
 
 
+class _QueuedSlot(NamedTuple):
+    key: str
+    slot: Slot
+    record: Item | None
+    """That of the slot's assignment, if it is still queued."""
+
+
 class LabelingQueue:
     def __init__(self, store: Store) -> None:
         self.importer = LabelImporter(store)
         self._store = store
-        self._window: list[Item] = []
+        self._turns: Item | None = None
+        self._window: list[_QueuedSlot] = []
+        """The slots after those of `_turns`. Both may be stale, so a commit compares revisions."""
         self._window_lock = asyncio.Lock()
         self._claimed_items: dict[str, Item] = {}
         """Each expert's open assignment. It may be stale, so a commit must compare its revision."""
-        self._claiming_keys: set[str] = set()
         self._idle_experts: set[str] = set()
 
     async def release_frames(self) -> None:
@@ -62,23 +70,37 @@ class LabelingQueue:
         async with self._window_lock:
             self._window, self._claimed_items = [], {}
 
-    async def claim(
-        self, expert: str, now: float | None = None, is_unattended: bool = False
-    ) -> Assignment | None:
-        """Return the expert's open assignment, or else bind a queued one to the expert."""
+    async def claim(self, expert: str, now: float | None = None) -> Assignment | None:
+        """Return the expert's open assignment, or else give them the next slot.
+
+        Raises `EarlyClaimError` within `frame_seconds` of their last turn, also if that is a blank
+        which this call has taken. Returns `None` if no slot is left, or none on this UTC day.
+        """
+        now = time.time() if now is None else float(now)
         # An expert whose last label was saved here usually has no claim, so the read is skipped.
         is_known_idle = expert in self._idle_experts
         self._idle_experts.discard(expert)
         while True:
             if not is_known_idle and (assignment := await self.resume_claim(expert)):
                 return assignment
-            if item := await self._take_queued_item():
-                if assignment := await self._commit_claim(item, expert, now):
-                    return assignment
-            elif not is_known_idle:
-                if now is not None:
-                    await record_idle_claim(self._store, expert, now, is_unattended)
-                return None
+            async with self._window_lock:
+                is_fresh = not self._window
+                if is_fresh:
+                    await self._read_window()
+                turns, head = decode_turns(self._turns), next(iter(self._window), None)
+                is_available = head and turns.count_remaining_claims(head.slot, now) >= bool(
+                    head.slot.assignment_id
+                )
+                wait_seconds = turns.compute_wait_seconds(expert, now)
+                if head and is_available and not (head.slot.frame_seconds and wait_seconds):
+                    if assignment := await self._take_slot(turns, expert, now):
+                        return assignment
+                elif is_fresh and not is_known_idle:
+                    if is_available:
+                        raise EarlyClaimError(wait_seconds)
+                    return None
+                else:
+                    self._window = []
             is_known_idle = False
 
     async def resume_claim(self, expert: str) -> Assignment | None:
@@ -113,22 +135,26 @@ class LabelingQueue:
         """Commit a comparison, because rollback detection covers only this replica's commits."""
         return await self._store.commit({item.key: item.revision}, {}) is not None
 
-    async def _commit_claim(self, item: Item, expert: str, now: float | None) -> Assignment | None:
-        old = codec.decode(item.value, Assignment)
-        if old.state != "queued":
+    async def _take_slot(self, turns: Turns, expert: str, now: float) -> Assignment | None:
+        """Try once to take the window's first slot. Call it under the window's lock."""
+        (key, slot, record), new = self._window.pop(0), None
+        if record or slot.frame_seconds:
+            turns = turns.add_turn(key, slot, expert, now)
+        else:
+            turns = replace_fields(turns, last_slot_key=key)
+        expected = {TURNS_KEY: self._turns.revision if self._turns else ABSENT, **WRITE_GUARDS}
+        expected[CLAIM_PREFIX + expert] = ABSENT
+        writes: dict[str, bytes | None] = {}
+        if record:
+            old = codec.decode(record.value, Assignment)
+            new = replace_fields(old, state="claimed", expert=expert, claimed_at=now)
+            expected[record.key], writes = record.revision, create_writes(old, new)
+        window, self._window, value = self._window, [], codec.encode(turns)
+        if (revision := await self._store.commit(expected, {TURNS_KEY: value, **writes})) is None:
             return None
-        new = replace_fields(old, state="claimed", expert=expert, claimed_at=now)
-        expected = {CLAIM_PREFIX + expert: ABSENT, **WRITE_GUARDS, item.key: item.revision}
-        self._claiming_keys.add(item.key)
-        claimed_items = self._claimed_items  # `release_frames` may replace it during the commit.
-        try:
-            revision = await self._store.commit(expected, create_writes(old, new))
-        finally:
-            self._claiming_keys.discard(item.key)
-        if revision is None:
-            self._window = []  # Another replica has probably taken more of its entries.
-            return None
-        claimed_items[expert] = Item(item.key, codec.encode(new), revision)
+        self._turns, self._window = Item(TURNS_KEY, value, revision), window
+        if record and new:
+            self._claimed_items[expert] = Item(record.key, codec.encode(new), revision)
         return new
 
     async def save_label(
@@ -199,16 +225,14 @@ class LabelingQueue:
         new = replace_fields(old, **answer._asdict())
         if old.state != "claimed":  # `replaced_at` increases even if the servers' clocks differ.
             new = replace_fields(new, replaced_at=max(float(now or 0), old.replaced_at + 0.001))
-        writes = create_writes(old, new)
-        writes |= await create_answer_writes(self._store, old, new.label, now)
-        return new if await self._store.commit(expected, writes) else None
+        return new if await self._store.commit(expected, create_writes(old, new)) else None
 
     async def import_labels(
         self, labeled_frames: Sequence[tuple[Frame, int]], corrections: Sequence[Correction] = ()
     ) -> int:
         """Store all of the changes or none. Return how many units had no answer yet."""
         check_guards(*await self._store.get_many(list(WRITE_GUARDS)))
-        return await self.importer.import_labels(labeled_frames, corrections)
+        return (await self.importer.import_labels(labeled_frames, corrections)).imported_count
 
     async def get_assignment(self, assignment_id: str) -> Assignment:
         return await get_assignment(self._store, assignment_id)
@@ -239,23 +263,22 @@ class LabelingQueue:
     async def get_counts(self) -> LabelingCounts:
         return await self.importer.get_counts()
 
-    async def _take_queued_item(self) -> Item | None:
-        """Return the first queued assignment, which may be stale, or `None` if there is none now.
-
-        The order is fixed, so that one more pick only delays the others. Claims share one listing.
-        """
-        async with self._window_lock:
-            if not self._window:
-                self._window = await self._read_window()
-            return self._window.pop(0) if self._window else None
-
-    async def _read_window(self) -> list[Item]:
-        """Return the oldest queued assignments, preferably those that are not being claimed."""
-        limit = _CLAIM_WINDOW_SIZE + len(self._claiming_keys)
-        entries = await self._store.list_items(QUEUE_PREFIX, limit=limit)
-        keys = list(map(_get_assignment_key, entries))
-        keys = [key for key in keys if key not in self._claiming_keys] or keys
-        return list(map(_require_item, await self._store.get_many(keys[:_CLAIM_WINDOW_SIZE])))
+    async def _read_window(self) -> None:
+        self._turns = await self._store.get(TURNS_KEY)
+        after = decode_turns(self._turns).last_slot_key
+        items = await self._store.list_items(SLOT_PREFIX, after=after, limit=_CLAIM_WINDOW_SIZE)
+        slots = [codec.decode(item.value, Slot) for item in items]
+        keys = [ASSIGNMENT_PREFIX + slot.assignment_id for slot in slots if slot.assignment_id]
+        records = filter(None, await self._store.get_many(keys) if keys else ())
+        queued = {
+            record.key: record
+            for record in records
+            if codec.decode(record.value, Assignment).state == "queued"
+        }
+        self._window = [
+            _QueuedSlot(item.key, slot, queued.get(ASSIGNMENT_PREFIX + slot.assignment_id))
+            for item, slot in zip(items, slots, strict=True)
+        ]
 
     async def _list_page(
         self,

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from fedlabel.core.mechanisms.reservation import FinalQuery
+from fedlabel.core.mechanisms.draw import FinalQuery
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.entries import Abort, Step, list_queries
-from fedlabel.core.ledger import Contribution, Ledger
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.ledger import Ledger
+from fedlabel.core.mechanisms.slots import DayCounts
 from fedlabel.core.mechanisms.sums import BOUND_SCALE, TailQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
@@ -93,22 +93,16 @@ async def recover_ledger(
     elif tail_charge:
         tail_charge += ledger.get_lost_tail_charge(current)
         ledger = replace(ledger, lost_tail_charge=(current.round_index, tail_charge))
-    if not is_attested or newest.position[0] < current.next_index or len(ledger.reserved.units):
+    if not is_attested or newest.position[0] < current.next_index or ledger.pending_draw:
         # Some charges are unknown, and the reported spend must not understate them.
         ledger = replace(ledger, max_charges=compute_budgets(current.get_federation().privacy))
     if ledger.pins.round_indexes[-1] < current.round_index:
         ledger = ledger.admit_uploads(current, sequence)
-    batch, budget, picks = current.batch, current.budget, ledger.reserved
-    if batch.is_late or batch.find_due_test(current.time, True, current.get_federation().timing):
-        # The batch's picks may have paid for a wait. They are cancelled, so none is drawn again.
-        ledger = replace(ledger, wait_slot_count=(batch.release_id, 0.0))
-    return replace(
-        ledger,
-        units=ledger.units.add_step(current.round_index, picks.units, picks.charges, True),
-        reserved=Contribution(),
-        # The site may not know its picks of this period. The next round starts a new one.
-        assigned_count=(budget.period_index, budget.upper_bound - budget.carried_bound),
-    )
+    ledger = ledger.commit_draw(current)  # It may have been committed, and delivered.
+    if tail_charge is not None and is_attested:
+        return ledger
+    count = current.budget.get_site(site_name).drawn_count
+    return replace(ledger, day_counts=(current.budget.period_index, DayCounts(count, count)))
 
 
 def _bound_tail_charge(
@@ -124,13 +118,8 @@ def _bound_tail_charge(
     is_behind = next_index + len(actions) < current.next_index or round_index < current.round_index
     if is_behind or actions[: len(steps)] not in ([], [Abort()]):
         return None
-    charge = 0
-    for query in list_queries(steps[0].query if steps else None):
-        if isinstance(query, TailQuery):
-            charge += query.charge
-        elif isinstance(query, ReservationQuery):
-            charge += query.compute_charge(current.get_federation())
-    return charge
+    queries = list_queries(steps[0].query if steps else None)
+    return sum(query.charge for query in queries if isinstance(query, TailQuery))
 
 
 async def _recover_labels(

@@ -13,6 +13,7 @@ from fedlabel.core import codec
 from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Abort, Commit, Step, list_queries
 from fedlabel.core.federation import Federation
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError, require
@@ -30,10 +31,10 @@ from fedlabel.services.protocol.holds import get_reply_interval, has_planned_hol
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
+from fedlabel.services.site.imports import DRAW_KEY, LAST_IMPORT_KEY
 from fedlabel.services.site.label_publication import LabelPublisher, exclude_deferred_labels
 from fedlabel.services.site.pending_classes import adopt_class_order, prepare_classes
 from fedlabel.services.site.pool_sums import BlockingRunner
-from fedlabel.services.site.progress import WAIT_KEY, create_release_writes
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     HoldBackoff,
@@ -58,7 +59,7 @@ from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.timeline import acquire_lock
 from fedlabel.storage.pool.interface import Pool
-from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.interface import ABSENT, Store
 
 ReplyGuard = Callable[[Request, Reply], Awaitable[None]]
 """Raises an error if the reply must not be sent."""
@@ -358,16 +359,7 @@ class Participant:
             await self._refuse_regression(state, request, public.next_index)
         await adopt_class_order(self._store, own, public, local)
         record = await prepare_installation(self._store, self.name, state, request, is_attested)
-        writes: dict[str, bytes | None] = {}
-        # An upgrade continues the wait, so that the batch's tests still read one noisy number.
-        is_continued = is_upgrading and own.batch.releases == public.batch.releases
-        has_wait = is_continued and not state.restore and await self._store.get(WAIT_KEY)
-        is_member = public.federation and self.name in public.federation.site_names
-        if public.batch.releases and is_member and not has_wait:
-            time = public.batch.releases[-1].time
-            writes = await create_release_writes(self._store, public, self.name, time)
-        writes |= create_departure_writes(self.name, public)
-        return await self._append_record(state, record, writes)
+        return await self._append_record(state, record, create_departure_writes(self.name, public))
 
     async def _apply_proposal(
         self, state: SiteState, proposal: Proposal, is_void: bool = False
@@ -376,24 +368,26 @@ class Participant:
         queries = list_queries(action.query) if isinstance(action, Step) else ()
         if any(isinstance(query, LabelQuery) for query in queries):
             await self._publisher.publish_deferred_labels(state)
+        expected: dict[str, int] = {}
+        writes: dict[str, bytes | None] = {}
+        if any(isinstance(query, DrawQuery) for query in queries):
+            last_import = await self._store.get(LAST_IMPORT_KEY)
+            expected[LAST_IMPORT_KEY] = last_import.revision if last_import else ABSENT
+            writes[DRAW_KEY] = b""
         record = await self.builder.build_record(state, proposal, is_void)
         prepared = prepare_action(state, record)
         next_state, public = finish_action(prepared, record), prepared.public
-        writes: dict[str, bytes | None] = {}
         if proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
         if isinstance(action, Commit):
             is_held = has_planned_holds(self._get_federation().timing)
             outputs = exclude_deferred_labels(prepared, next_state) if is_held else prepared
-            await write_round_outputs(self._store, self._models, outputs, next_state.public)
-            if public.get_round().released:
-                time = int(self._clock())
-                writes = await create_release_writes(
-                    self._store, next_state.public, self.name, time
-                )
+            await write_round_outputs(
+                self._store, self._models, self.name, outputs, next_state.public
+            )
         start_time, request = self._arrival
         await wait_for_append_time(start_time, self._get_hold_seconds(prepared, request))
-        return await self._append_record(state, record, writes, next_state)
+        return await self._append_record(state, record, writes, next_state, expected)
 
     async def _append_record(
         self,
@@ -401,10 +395,11 @@ class Participant:
         record: SiteRecord,
         writes: dict[str, bytes | None] | None = None,
         next_state: SiteState | None = None,
+        expected: dict[str, int] | None = None,
     ) -> SiteState:
         if isinstance(record, SnapshotRecord):
             record = replace(record, installed_at=int(self._clock()))
-        next_state = await self.log.append(state, record, writes=writes, next_state=next_state)
+        next_state = await self.log.append(state, record, expected, writes, next_state)
         if next_state is None:
             raise _StaleStateError
         return next_state

@@ -2,7 +2,6 @@
 
 import functools
 import hmac
-import math
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -14,7 +13,7 @@ from fedlabel.core import codec
 from fedlabel.core.accounting import charge_to_rho
 from fedlabel.core.entries import Query
 from fedlabel.core.ledger import Contribution
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import (
     CohortQuery,
     CountQuery,
@@ -23,6 +22,7 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
     Tails,
 )
+from fedlabel.core.noise import NoiseSource
 from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import UnitBatch
 from fedlabel.learning.model.scorer import Scorer
@@ -32,11 +32,10 @@ from fedlabel.services.site.assignments import (
     LAST_ERASURE_KEY,
     format_assignment_id,
     read_assignments,
-    resolve_imports,
 )
+from fedlabel.services.site.draws import UnitChances, compute_chances, draw_slots
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.state import SiteState
-from fedlabel.storage.pool.hashing import mix_bits
 from fedlabel.storage.pool.interface import Candidates, Frame, Pool, PoolView, Scan, ScanRequest
 from fedlabel.storage.store.interface import Item, Store
 
@@ -44,7 +43,7 @@ _CACHED_RESULT_COUNT = 8
 """Those of an ordinary round: a scan, a histogram, a sample, and two tails with their sums."""
 
 T = TypeVar("T")
-PoolQuery = CohortQuery | TailQuery | ReservationQuery
+PoolQuery = CohortQuery | TailQuery
 
 
 class ExactSum(NamedTuple):
@@ -80,18 +79,10 @@ def derive_tail_salt(secret: bytes, public: PublicState) -> int:
     return derive_salt(secret, "tails", int(public.cohorts.round_indexes[-1]))
 
 
-def draw_picks(state: SiteState, secret: bytes, found: Candidates) -> tuple[np.ndarray, np.ndarray]:
-    """Return a secret uniform value for each unit, and the probability below which it is picked."""
-    public, batch = state.public, _create_batch(state, found)
-    learner = get_learner(public.get_federation())
-
-    def compute_rows(chunk: UnitBatch, limits: np.ndarray) -> Result:
-        probabilities = learner.compute_pick_probabilities(public.learner, chunk)
-        return np.zeros(0, np.int64), probabilities * limits
-
-    probabilities = sum_isolated_rows(public, compute_rows, batch, np.ones(len(found.units)), 0)[1]
-    salt = derive_salt(secret, "pick", public.round_index)
-    return mix_bits(found.units ^ np.uint64(salt)) * 2.0**-64, probabilities
+def draw_chances(state: SiteState, secret: bytes, found: Candidates) -> UnitChances:
+    index = state.public.round_index
+    salts = derive_salt(secret, "pick", index), derive_salt(secret, "filler", index)
+    return compute_chances(state, found.units, _create_batch(state, found), salts)
 
 
 def _create_scorer(state: SiteState) -> Scorer:
@@ -148,8 +139,7 @@ class PoolReader:
 
     async def compute_sum(self, state: SiteState, query: PoolQuery) -> ExactSum:
         """`state` has not been charged for `query`."""
-        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
-            self._results, self._last_erasure = {}, erasure
+        await self._drop_erased_results()
         if isinstance(query, CountQuery):
             count = await self._pool.count_units(self._get_view(state, query))
             return ExactSum(query.compute_vector(np.array(count)))
@@ -160,8 +150,6 @@ class PoolReader:
             key = scan, _compute_key(query.edges)
             counts = await self._memoize_call(key, lambda: scan.count_bins(query.edges))
             return ExactSum(query.compute_vector(counts), coverage=scan.coverage)
-        if isinstance(query, ReservationQuery):
-            return await self._reserve_picks(state, scan, query)
         found = await self._list_candidates(state, scan, query.tails)
         remaining = state.ledger.compute_remaining_tail_charges(state.public, found.units)
         vector, charges = await self._memoize_call(
@@ -173,6 +161,33 @@ class PoolReader:
         is_charged = charges > 0
         paid = Contribution(found.units[is_charged], charges[is_charged])
         return ExactSum(vector, paid, scan.coverage)
+
+    async def draw_slots(self, state: SiteState, query: DrawQuery, source: NoiseSource) -> ExactSum:
+        public, name, tails = state.public, self._site_name, query.tails
+        if name not in query.sites:
+            return ExactSum(np.zeros(0, np.int64))
+        await self._drop_erased_results()
+        federation, scan = public.get_federation(), await self._get_scan(state, query)
+        if has_quota := federation.allocation == "site-quota":
+            tails = await quota.find_local_tails(federation, name, scan, query)
+        found = await self._list_candidates(state, scan, tails)
+        secret = self._get_secret(state)
+        chances = await self._run_blocking(lambda: draw_chances(state, secret, found))
+        rows = np.flatnonzero(chances.is_picked)
+        if has_quota:
+            rows = quota.select_rows(public, name, query, chances.uniforms, chances.probabilities)
+
+        async def read_frames(units: np.ndarray) -> list[Frame]:
+            return await scan.fetch_frames(await self._drop_stored_units(units))
+
+        draw, frames = await draw_slots(state, name, query, chances, rows, read_frames, source)
+        return ExactSum(
+            np.zeros(0, np.int64), Contribution(draw=draw), scan.coverage, tuple(frames)
+        )
+
+    async def _drop_erased_results(self) -> None:
+        if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:
+            self._results, self._last_erasure = {}, erasure
 
     async def _memoize_call(self, key: object, compute: Callable[[], Awaitable[T]]) -> T:
         result: T = self._results.pop(key) if key in self._results else await compute()
@@ -196,30 +211,7 @@ class PoolReader:
         key = _compute_key(query, public.learner, public.federation, view, salt)
         return await self._memoize_call(key, compute_vector)
 
-    async def _reserve_picks(
-        self, state: SiteState, scan: Scan, query: ReservationQuery
-    ) -> ExactSum:
-        public, name, tails = state.public, self._site_name, query.tails
-        federation = public.get_federation()
-        if has_quota := federation.allocation == "site-quota":
-            tails = await quota.find_local_tails(federation, name, scan, query)
-        found = await self._list_candidates(state, scan, tails)
-        draw = functools.partial(draw_picks, state, self._get_secret(state), found)
-        uniforms, probabilities = await self._run_blocking(draw)
-        units = found.units[uniforms < probabilities]
-        if has_quota:
-            units = found.units[quota.select_rows(public, name, query, uniforms, probabilities)]
-        units = await self._drop_imported_units(state, units)
-        picks = []
-        # More picks than the whole budget are certain to be refused, so their frames are not read.
-        if len(units) <= federation.daily_label_budget:
-            picks = await scan.fetch_frames(units)
-            units = np.array([frame.unit for frame in picks], np.uint64)
-        vector = query.compute_vector(state.ledger.get_assigned_count(public), len(units))
-        charges = np.full(len(units), query.compute_charge(federation), np.int64)
-        return ExactSum(vector, Contribution(units, charges), scan.coverage, tuple(picks))
-
-    async def _drop_imported_units(self, state: SiteState, units: np.ndarray) -> np.ndarray:
+    async def _drop_stored_units(self, units: np.ndarray) -> np.ndarray:
         """The ledger excludes an import only from its first label sum on.
 
         The scan keeps these units, because a rescan would delay only the importing site's reply.
@@ -227,9 +219,8 @@ class PoolReader:
         stored = await read_assignments(
             self._store, list(map(format_assignment_id, units.tolist()))
         )
-        stored = await resolve_imports(self._store, stored, state.import_revision or math.inf)
-        imported = [item.frame.unit for item in stored if item.round_index is None]
-        return np.asarray(units[~np.isin(units, np.array(imported, np.uint64))])
+        stored_units = np.array([item.frame.unit for item in stored], np.uint64)
+        return np.asarray(units[~np.isin(units, stored_units)])
 
     async def _list_candidates(self, state: SiteState, scan: Scan, tails: Tails) -> Candidates:
         salt = derive_tail_salt(self._get_secret(state), state.public)

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from fedlabel.core.federation import Federation
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.core.state import PublicState
 from fedlabel.storage.pool.interface import Scan
@@ -23,7 +23,7 @@ def _compute_cumulative_shares(federation: Federation, site_name: str) -> np.nda
 
 
 async def find_local_tails(
-    federation: Federation, site_name: str, scan: Scan, query: ReservationQuery
+    federation: Federation, site_name: str, scan: Scan, query: DrawQuery
 ) -> Tails:
     """Return the thresholds above which the site holds its quota of each stratum's tail."""
     quotas = query.tail_counts * np.diff(_compute_cumulative_shares(federation, site_name))
@@ -40,12 +40,12 @@ async def find_local_tails(
 def select_rows(
     public: PublicState,
     site_name: str,
-    query: ReservationQuery,
+    query: DrawQuery,
     uniforms: np.ndarray,
     probabilities: np.ndarray,
 ) -> np.ndarray:
     """Return a sample of the site's quota of rows, in proportion to `probabilities`."""
     shares = _compute_cumulative_shares(public.get_federation(), site_name)
     offset = public.round_index * math.sqrt(2) % 1  # Shared by the sites, it rounds without bias.
-    count = int(np.diff(np.floor(shares * query.forecast.pick_count + offset)).item())
+    count = int(np.diff(np.floor(shares * query.pick_count + offset)).item())
     return np.argsort(uniforms / np.maximum(probabilities, 1e-12))[:count]

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.ledger import Contribution, Ledger
@@ -46,6 +47,7 @@ class SavedLabel(msgspec.Struct, frozen=True, array_like=True):
     version_offset: int | None
     """1 if the backup's next version must include it, 2 if it follows a cutoff, else `None`."""
     correction_count: int = 0
+    weight: int = FULL_WEIGHT
 
 
 class RestoreRecord(msgspec.Struct, frozen=True, tag="restore"):

@@ -6,15 +6,15 @@ import numpy as np
 from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets, compute_epsilon
 from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.ledger import Ledger
-from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
 from fedlabel.core.messages import Versions
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
-from fedlabel.services.site.progress import is_waiting_for_attendance, read_progress
+from fedlabel.services.site.assignments import QUEUE_PREFIX
+from fedlabel.services.site.slot_queue import needs_turns, read_slot_progress
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
 _EXHAUSTED_SHARE = 0.99
-_PURPOSE_TITLES = {"tails": "selection", "budget": "daily count", "barrier": "progress checks"}
+_PURPOSE_TITLES = {"tails": "selection"}
 
 
 class PurposeSpend(msgspec.Struct, frozen=True):
@@ -50,9 +50,11 @@ class ParticipantStatus(msgspec.Struct, frozen=True):
     versions: Versions
     batch: BatchStatus | None
     is_blocking_batch: bool
-    """The batch is late, and this site has not finished its queue and its wait."""
-    is_understaffed: bool = False
-    """The batch is late, and this site's attendance so far would fail the next test."""
+    """The batch is late, and this site has slots left."""
+    slot_count: int
+    """The site's slots that no expert has taken yet, with the blanks."""
+    today_slot_count: int
+    """Those of them that fit in the rest of the UTC day's allowance."""
     has_coverage: bool = True
     """False until a round has selected frames or missed a shard. `coverage` is 1 until then."""
 
@@ -85,18 +87,10 @@ async def read_status(
     versions: Versions,
     last_refusal: str | None,
 ) -> ParticipantStatus:
-    public, batch, is_blocking = state.public, describe_batch(state.public), False
-    is_understaffed = False
-    # A punctual site is not to blame for the picks that have joined the late batch since.
-    if batch and batch.is_late and not (public.batch.is_timed and state.ledger.has_passed_test):
-        test = BarrierQuery(int(time), public.batch.is_timed)
-        if (wait := state.ledger.get_wait(public)) is None:
-            wait, _ = compute_wait_moments(public.get_federation().privacy)
-        is_understaffed = public.batch.is_timed and await is_waiting_for_attendance(
-            store, public, site_name, public.batch.next_test_time
-        )
-        progress = await read_progress(store, public, site_name, test, reads_attendance=False)
-        is_blocking = is_understaffed or not test.is_finished(progress, wait)
+    public, batch = state.public, describe_batch(state.public)
+    slot_count, today_count = await read_slot_progress(store, time)
+    if not needs_turns(public, site_name):
+        slot_count = await store.count_keys(QUEUE_PREFIX)
     return ParticipantStatus(
         log_length=public.next_index,
         round_index=public.round_index if public.next_index else None,
@@ -108,7 +102,8 @@ async def read_status(
         last_refusal=last_refusal,
         versions=versions,
         batch=batch,
-        is_blocking_batch=is_blocking,
-        is_understaffed=is_understaffed,
+        is_blocking_batch=bool(batch and batch.is_late and slot_count),
+        slot_count=slot_count,
+        today_slot_count=min(slot_count, today_count),
         has_coverage=public.assigned_estimate > 0 or state.coverage < 1,
     )

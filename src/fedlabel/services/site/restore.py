@@ -19,16 +19,18 @@ from fedlabel.services.site.assignments import (
     REVIEW_PREFIX,
     UNPUBLISHED_PREFIX,
     Assignment,
+    cancel_unanswered_picks,
     create_writes,
     encode_unpublished_copy,
+    list_indexed_ids,
     resolve_imports,
     update_assignments,
 )
 from fedlabel.services.site.pending_classes import read_converted_labels
 from fedlabel.services.site.preparation import find_preparation_revision
-from fedlabel.services.site.progress import list_indexed_ids
 from fedlabel.services.site.records import RestoreRecord, SavedLabel
 from fedlabel.services.site.round_outputs import publish_labels
+from fedlabel.services.site.slot_queue import delete_slots
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store, iterate_items
 
@@ -59,8 +61,8 @@ async def rebuild_indexes(store: Store) -> list[str]:
 
 async def cancel_open_assignments(store: Store) -> None:
     """An expert may have received or labeled them after the backup."""
-    for prefix in QUEUE_PREFIX, CLAIM_PREFIX:
-        await update_assignments(store, await list_indexed_ids(store, prefix), _cancel_assignment)
+    await cancel_unanswered_picks(store)
+    await delete_slots(store)
 
 
 async def create_restore_record(
@@ -82,6 +84,7 @@ async def create_restore_record(
             not item.was_published,
             offsets[item.frame.unit],
             len(item.history),
+            item.weight,
         )
         for item in indexed
         if item.label is not None and item.first_model_version is None
@@ -91,10 +94,6 @@ async def create_restore_record(
         unlabeled_ids += await list_indexed_ids(store, prefix)
     restore_id = secrets.token_bytes(_RESTORE_ID_BYTES)
     return RestoreRecord(pool_sequence, restore_id, labels, unlabeled_ids)
-
-
-def _cancel_assignment(_: str, old: Assignment | None) -> Assignment | None:
-    return replace(old, state="cancelled") if old and old.state in ("queued", "claimed") else None
 
 
 async def _read_unpublished(
@@ -157,6 +156,7 @@ async def publish_saved_labels(
         units=np.array([item.unit for item in saved], np.uint64),
         labels=np.array([item.label for item in saved], np.int64),
         is_unused=np.array([item.is_unused for item in saved], np.bool_),
+        max_weights=np.array([item.weight for item in saved], np.int64),
     )
     counts = np.array([item.correction_count for item in saved], np.int64)
     labels = replace(labels, versions=versions, correction_counts=counts)

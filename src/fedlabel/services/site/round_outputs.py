@@ -1,4 +1,4 @@
-"""What a committed round writes at a site: its picks and its model version.
+"""What a committed round writes at a site: its slots and its model version.
 
 The writes are idempotent and precede the log record of the commit, so a replica that fails
 halfway leaves them for the next attempt to repeat.
@@ -8,15 +8,16 @@ import asyncio
 
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.state import PublicState
+from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import (
     Assignment,
-    AssignmentState,
     format_assignment_id,
     mark_labels_published,
 )
 from fedlabel.services.site.imports import create_pick_assignments
+from fedlabel.services.site.slot_queue import Slot, write_slots
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
@@ -29,25 +30,45 @@ async def publish_labels(store: Store, labels: LabelAccounts, version: int) -> N
     await mark_labels_published(store, classes, version, counts)
 
 
+async def _queue_draw(store: Store, site_name: str, state: SiteState) -> None:
+    public, draw, query = state.public, state.ledger.pending_draw, state.public.get_round().draw
+    if draw is None or query is None:
+        return
+    site, federation = query.sites[site_name], public.get_federation()
+    # Before a restore, the site may have queued these frames and delivered them.
+    is_restored = state.restored_sequence is not None
+    assignments = [
+        Assignment(
+            format_assignment_id(draw.units.item(row)),
+            state.picks[row],
+            "cancelled" if is_restored else "queued",
+            public.round_index,
+            query.day + index // site.claim_allowance,
+            weight=draw.weights.item(row),
+        )
+        for index, row in enumerate(draw.slot_rows[draw.slot_rows >= 0].tolist())
+    ]
+    await create_pick_assignments(store, assignments)
+    seconds = get_frame_seconds(federation.get_member(site_name), federation.timing)
+    slots = [
+        Slot(
+            format_assignment_id(draw.units.item(row)) if row >= 0 else "",
+            site.claim_allowance,
+            seconds * draw.is_padded,
+        )
+        for row in draw.slot_rows.tolist()
+    ]
+    await write_slots(store, public.round_index, [] if is_restored else slots)
+
+
 async def write_round_outputs(
-    store: Store, models: ModelRegistry, state: SiteState, committed: PublicState
+    store: Store, models: ModelRegistry, site_name: str, state: SiteState, committed: PublicState
 ) -> None:
     """Apply the commit that leads from `state` to `committed` to the queue and the models."""
-
-    async def release_picks() -> None:
-        if state.public.get_round().released:
-            round_index, day = committed.round_index, committed.budget.day
-            # Before a restore, the site may have released these picks and delivered them.
-            initial: AssignmentState = "queued" if state.restored_sequence is None else "cancelled"
-            assignments = [
-                Assignment(format_assignment_id(frame.unit), frame, initial, round_index, day)
-                for frame in state.picks
-            ]
-            await create_pick_assignments(store, assignments)
 
     async def publish_version() -> None:
         if (version := committed.lineage.version) > state.public.lineage.version:
             await models.save_version(committed.lineage, export_classifier(committed))
             await publish_labels(store, state.ledger.labels, version)
 
-    await asyncio.gather(release_picks(), publish_version())
+    await asyncio.gather(_queue_draw(store, site_name, state), publish_version())

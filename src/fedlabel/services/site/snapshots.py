@@ -13,6 +13,7 @@ from fedlabel.services.site.assignments import DEPARTURE_KEY
 from fedlabel.services.site.ledger_recovery import recover_ledger
 from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.services.site.round_outputs import publish_labels
+from fedlabel.services.site.slot_queue import raise_claim_count
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
@@ -67,4 +68,11 @@ async def prepare_installation(
         for source in state.ledger, state.restore.replica.ledger:
             for purpose, charge in source.max_charges.items():
                 ledger = ledger.raise_max_charge(purpose, charge)
+    if state.restore and public.federation:
+        site, frame_count = (
+            public.budget.get_site(site_name),
+            ledger.get_day_counts(public).frame_count,
+        )
+        claim_count = min(site.claim_count, site.backlog_count + frame_count)
+        await raise_claim_count(store, public.budget.day, claim_count)
     return SnapshotRecord(public, ledger, is_attested)

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from fedlabel.core.entries import Commit, Query, Step
 from fedlabel.core.ledger import Contribution, Ledger
-from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.state import PublicState, apply_action, apply_results, charge_query
 from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
 from fedlabel.storage.pool.interface import Frame
@@ -23,7 +22,7 @@ class SiteState(msgspec.Struct, frozen=True):
     message: np.ndarray | None = None
     """The stored answer to `public.pending_query`."""
     picks: list[Frame] = []
-    """The frames of `ledger.reserved`."""
+    """The frames of `ledger.pending_draw` that have a slot."""
     import_revision: int = 0
     coverage: float = 1.0
     restore: RestoreRecord | None = None
@@ -91,8 +90,6 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     """Return the state in which the action of the record's entry runs."""
     entry = record.proposal.entry
     public = apply_results(state.public, entry)
-    if isinstance(state.public.pending_query, ReservationQuery) and isinstance(entry.action, Step):
-        return replace(state, public=public, ledger=state.ledger.refuse_picks(public))
     if entry.opening is None:
         return replace(state, public=public)
     ledger = state.ledger.admit_uploads(public, record.admitted_sequence)

@@ -197,9 +197,11 @@ def create_error_response(request: web.Request, error: Exception) -> web.Respons
         problem = describe_error(error, f"{request.method} {request.path!r}")
     if isinstance(error, StaleRevisionError):
         headers[REVISION_HEADER] = str(error.revision)
+    if problem.turn_seconds is not None:
+        headers["Retry-After"] = str(math.ceil(problem.turn_seconds))
     return web.Response(
         status=problem.status,
         body=msgspec.json.encode(problem),
         content_type=PROBLEM_TYPE,
-        headers=headers | _ERROR_HEADERS.get(problem.status, {}),
+        headers=_ERROR_HEADERS.get(problem.status, {}) | headers,
     )

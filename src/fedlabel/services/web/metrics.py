@@ -61,9 +61,9 @@ def create_batch_gauges(batch: BatchStatus | None) -> list[Metric]:
     assigned = {"low": low, "estimate": batch.assigned_estimate, "high": high}
     return [
         create_time_gauge("batch_opened", "Start of the open batch.", batch.opened_at),
-        create_time_gauge("batch_deadline", "First test of the barrier.", batch.deadline),
+        create_time_gauge("batch_deadline", "Expected end of the batch.", batch.deadline),
         create_time_gauge("batch_next_test", "Next test of the barrier.", batch.next_test_at),
-        create_gauge("batch_late", "1 if a site had not finished at the last test.", batch.is_late),
+        create_gauge("batch_late", "1 if the batch is overdue.", batch.is_late),
         create_labeled_gauge(
             "budget_assigned", "The alliance's picks of the day.", "value", assigned
         ),

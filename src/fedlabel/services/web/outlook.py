@@ -4,23 +4,21 @@ It follows from public state alone, so the coordinator and all sites show the sa
 """
 
 import asyncio
-import functools
-import math
 from collections.abc import Collection
 from datetime import UTC, datetime
 
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.core.batches import Batch, Budget
+from fedlabel.core.batches import Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.state import PublicState
-from fedlabel.learning import batching, pacing
-from fedlabel.learning.planner import get_batch_settings
+from fedlabel.learning import batching
+from fedlabel.learning.cadence import forecast_batches
 from fedlabel.learning.selection.selector import has_counted_admission, is_pool_used_up
+from fedlabel.services.protocol.batch_status import is_batch_late
 from fedlabel.services.web.documents import Schedule
 
-_SEARCH_STEP_SECONDS = 1800
 _SEARCH_DAYS = 8
 _CLOSED_NOTE = f"The sites' calendars allow no new frames within {_SEARCH_DAYS} days."
 _MODEL_CONDITION = "if every site has finished its frames by then."
@@ -43,27 +41,17 @@ def _format_time(time: float) -> str:
     return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%dT%H:%M:%SZ}"
 
 
-def _get_budget_at(budget: Budget, time: float) -> Budget:
-    day = int(time // SECONDS_PER_DAY)
-    return budget if day == budget.day else budget.start_period(day)
+def _get_budget_at(state: PublicState, time: float) -> Budget:
+    day, budget = int(time // SECONDS_PER_DAY), state.budget
+    return budget if day == budget.day else budget.start_period(day, state.batch.sites)
 
 
-@functools.lru_cache(maxsize=1)
-def _find_release_time(
-    settings: Federation, batch: Batch, budget: Budget, start_time: int
-) -> int | None:
-    """Return the first round from `start_time` that may pick frames, if no site is late."""
-    period = settings.timing.round_seconds
-    step = period * math.ceil(_SEARCH_STEP_SECONDS / period)
-    times = range(start_time, start_time + _SEARCH_DAYS * SECONDS_PER_DAY, step)
-    for time in sorted({*times, max(start_time, batch.next_test_time)}):
-        if batch.is_closed or time >= batch.next_test_time:
-            batch = batch.create_next(0, time, batching.plan_deadline(settings, time), True)
-        limits = batching.compute_pick_limits(
-            settings, batch, _get_budget_at(budget, time), time, True
-        )
-        if limits.max_count:
-            return time
+def _forecast_next_batch(state: PublicState, start_time: int) -> tuple[int, int] | None:
+    """Return the times of the first draw from `start_time` on, and of its model."""
+    end_time = start_time + _SEARCH_DAYS * SECONDS_PER_DAY
+    budget = _get_budget_at(state, start_time)
+    for batch, time in forecast_batches(state.get_federation(), budget, start_time, end_time):
+        return batch.drawn_at, time
     return None
 
 
@@ -71,8 +59,8 @@ def _describe_manual_rounds(state: PublicState, now: float) -> Outlook:
     frames = "Rounds are started by hand, and each may add frames."
     if is_pool_used_up(state.learner):
         frames = f"{_USED_UP_NOTE} Rounds are started by hand, and add frames from new uploads."
-    if not pacing.compute_available_count(
-        _get_budget_at(state.budget, now), state.get_federation()
+    if not batching.plan_draw(
+        state.get_federation(), _get_budget_at(state, now), int(now), False, False
     ):
         midnight = (now // SECONDS_PER_DAY + 1) * SECONDS_PER_DAY
         frames = f"No new frames come before {_format_time(midnight)}, when the budget is renewed."
@@ -85,43 +73,45 @@ def _describe_manual_rounds(state: PublicState, now: float) -> Outlook:
 
 def _describe_frames_from_uploads(state: PublicState, start_time: int) -> str:
     """Describe a pool that depends on uploads, which rounds can select from at `start_time`."""
-    time = _find_release_time(get_batch_settings(state), state.batch, state.budget, start_time)
-    if time is None:
+    if (times := _forecast_next_batch(state, start_time)) is None:
         return _CLOSED_NOTE
-    return f"If there are new uploads, experts get frames at {_format_time(time)} at the earliest."
+    return (
+        f"If there are new uploads, experts get frames at {_format_time(times[0])} at the earliest."
+    )
 
 
 def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outlook:
     assert schedule.next_round_at and schedule.next_admission_at
-    batch, budget, settings = state.batch, state.budget, get_batch_settings(state)
-    limits = batching.compute_pick_limits(settings, batch, budget, state.time, True)
-    has_unused_capacity = batch.is_timed and limits.max_count > 0
-    is_training_deferred = state.lineage.round_ranges and not state.lineage.version
-    round_time = int(schedule.next_round_at.timestamp())
+    batch, federation = state.batch, state.get_federation()
+    # A round that is running may still close the batch and draw the next one.
+    round_time = state.round.time if state.round else int(schedule.next_round_at.timestamp())
     admission_time = max(round_time, int(schedule.next_admission_at.timestamp()))
-    if is_training_deferred or (has_unused_capacity and not state.assigned_estimate):
-        return Outlook(
-            "The pool has had no frames to select. "
-            + _describe_frames_from_uploads(state, admission_time),
-            "The first trained model comes after the experts have labeled their first frames.",
-            "To start sooner, the alliance's operator can run `fedlabel rounds start` once every "
-            "site has uploaded frames.",
-        )
-    frames, model_time = _CLOSED_NOTE, max(round_time, batch.next_test_time)
+    has_missed_draw = not (state.round or batch.sites) and state.lineage.round_ranges
+    if has_missed_draw and not state.assigned_estimate:
+        is_due = batching.plan_draw(federation, state.budget, state.time, True, True)
+        if is_due or not state.lineage.version:
+            return Outlook(
+                "The pool has had no frames to select. "
+                + _describe_frames_from_uploads(state, admission_time),
+                "The first trained model comes after the experts have labeled their first frames.",
+                "To start sooner, the alliance's operator can run `fedlabel rounds start` once "
+                "every site has uploaded frames.",
+            )
+    model_time = max(round_time, batching.forecast_end_time(federation, batch))
+    if batch.is_closed:
+        model_time = round_time
+    start_time = model_time if batch.sites else round_time
     if is_pool_used_up(state.learner):
         is_counted = has_counted_admission(state.learner, int(state.cohorts.round_indexes[-1]))
-        frames = _describe_frames_from_uploads(state, admission_time if is_counted else round_time)
+        start_time = max(start_time, admission_time * is_counted)
         return Outlook(
-            f"{_USED_UP_NOTE} {frames}",
+            f"{_USED_UP_NOTE} {_describe_frames_from_uploads(state, start_time)}",
             f"The next model comes at {_format_time(model_time)}, {_MODEL_CONDITION}",
         )
-    # The learner may leave capacity unused, and then usually waits for the next model.
-    start_time = model_time if has_unused_capacity else round_time
-    qualifier = ", and possibly some earlier" if start_time > round_time else " at the earliest"
-    if time := _find_release_time(settings, batch, budget, start_time):
-        frames = f"Experts get new frames at {_format_time(time)}{qualifier}."
-        if time >= batch.next_test_time and not batch.releases:
-            model_time = batching.plan_deadline(settings, time)
+    frames = _CLOSED_NOTE
+    if times := _forecast_next_batch(state, start_time):
+        frames = f"Experts get new frames at about {_format_time(times[0])}."
+        model_time = model_time if batch.sites else times[1]
     return Outlook(
         frames,
         f"The next model with new labels comes at {_format_time(model_time)}, {_MODEL_CONDITION}",
@@ -149,4 +139,4 @@ async def describe_outlook(
         outlook = await asyncio.to_thread(_describe_scheduled_rounds, state, schedule)
     else:
         outlook = _describe_manual_rounds(state, now)
-    return replace(outlook, advice=_LATE_ADVICE) if state.batch.is_late else outlook
+    return replace(outlook, advice=_LATE_ADVICE) if is_batch_late(state) else outlook

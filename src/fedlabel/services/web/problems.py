@@ -7,6 +7,7 @@ import msgspec
 
 from fedlabel.errors import (
     ConflictError,
+    EarlyClaimError,
     FedlabelError,
     ForbiddenError,
     InvalidInputError,
@@ -63,17 +64,19 @@ _SIGN_IN_STATUS_CODES = (302, 303, 307, 401, 403, 407)
 logger = logging.getLogger(__name__)
 
 
-class Problem(msgspec.Struct, frozen=True):
+class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
     """An RFC 9457 problem document."""
 
     type: str
     title: str
     status: int
     detail: str
+    turn_seconds: float | None = None
+    """For an early claim: the time until the expert's next turn."""
 
 
-def create_problem(status_code: int, detail: str) -> Problem:
-    return Problem("about:blank", HTTPStatus(status_code).phrase, status_code, detail)
+def create_problem(status_code: int, detail: str, turn_seconds: float | None = None) -> Problem:
+    return Problem("about:blank", HTTPStatus(status_code).phrase, status_code, detail, turn_seconds)
 
 
 def get_status_code(error: FedlabelError) -> int:
@@ -83,7 +86,8 @@ def get_status_code(error: FedlabelError) -> int:
 def describe_error(error: Exception, operation: str) -> Problem:
     """An unexpected `error` is logged and not disclosed."""
     if isinstance(error, FedlabelError):
-        return create_problem(get_status_code(error), str(error))
+        seconds = error.turn_seconds if isinstance(error, EarlyClaimError) else None
+        return create_problem(get_status_code(error), str(error), seconds)
     logger.error("%s failed", operation, exc_info=error)
     return create_problem(500, "internal error; see the server's log")
 
@@ -97,9 +101,12 @@ def create_error(status_code: int, detail: str) -> FedlabelError:
 def parse_error(status_code: int, body: bytes) -> FedlabelError:
     """Return the error of a response, which may come from a proxy and hold no problem document."""
     try:
-        detail = msgspec.json.decode(body, type=Problem).detail
+        problem = msgspec.json.decode(body, type=Problem)
     except msgspec.DecodeError:
         detail = f"unexpected HTTP status {status_code}"
         if status_code in _SIGN_IN_STATUS_CODES:
             return UnavailableError(f"{detail}, as from a proxy or a gateway")
-    return create_error(status_code, detail)
+        return create_error(status_code, detail)
+    if problem.turn_seconds is not None:
+        return EarlyClaimError(problem.turn_seconds)
+    return create_error(status_code, problem.detail)

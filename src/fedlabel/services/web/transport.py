@@ -18,7 +18,7 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 import urllib3
 
-from fedlabel.errors import InvalidInputError, UnavailableError
+from fedlabel.errors import EarlyClaimError, InvalidInputError, UnavailableError
 from fedlabel.services.web.problems import (
     CSV_TYPE,
     JSON_TYPE,
@@ -262,6 +262,8 @@ class ReplicaTransport:
                 self._preferred_index = self._urls.index(url)
                 try:
                     return send_once(url, request, timeout_seconds)
+                except EarlyClaimError:
+                    raise  # Every replica would give the same answer.
                 except UnavailableError as error:
                     failures[url] = error
             is_untrusted = all(isinstance(error, _CertificateError) for error in failures.values())

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import astuple, replace
 
-from fedlabel.core.accounts import LabelAccounts, UnitAccounts
+from fedlabel.core.accounts import LabelAccounts, ReducedWeights, UnitAccounts
 from fedlabel.core.ledger import Ledger
 from fedlabel.errors import FormatError, UnavailableError
 from fedlabel.storage.node.checked_files import read_checked_file, write_checked_file
@@ -18,7 +18,7 @@ from fedlabel.storage.node.checked_files import read_checked_file, write_checked
 LEDGER_WRITE_PATH = "/v1/ledger/write"
 LEDGER_READ_PATH = "/v1/ledger/read"
 
-Table = TypeVar("Table", UnitAccounts, LabelAccounts)
+Table = TypeVar("Table", UnitAccounts, LabelAccounts, ReducedWeights)
 
 
 def _select_changed_rows(table: Table, base: Table) -> Table:
@@ -58,6 +58,7 @@ class LedgerReplica(msgspec.Struct, frozen=True):
             new,
             units=_select_changed_rows(new.units, old.units),
             labels=_select_changed_rows(new.labels, old.labels),
+            reduced_weights=_select_changed_rows(new.reduced_weights, old.reduced_weights),
             imported_units=np.setdiff1d(new.imported_units, old.imported_units, assume_unique=True),
         )
         return replace(self, ledger=changes, base_position=base.position)
@@ -73,6 +74,7 @@ class LedgerReplica(msgspec.Struct, frozen=True):
             new,
             units=new.units.add_rows(old.units),
             labels=new.labels.add_rows(old.labels),
+            reduced_weights=new.reduced_weights.add_rows(old.reduced_weights),
             imported_units=np.union1d(new.imported_units, old.imported_units),
         )
         return replace(changes, ledger=ledger, base_position=self.base_position)

@@ -10,7 +10,6 @@ from fedlabel.core.entries import LearnerStepQuery, Query, Step, StepQuery, spli
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
-from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import (
     CountQuery,
     HistogramQuery,
@@ -109,9 +108,6 @@ class LogAuditor:
             standardized = record.noise / compute_share_std(federation.honest_site_count)
             self._noise_count += len(standardized)
             self._noise_square_sum += float(standardized @ standardized)
-        elif record.noise.min(initial=0) < 0:
-            index = record.proposal.entry.index
-            self._violations.append(f"the one-sided noise for entry {index} is negative")
 
     def _matches_charges(
         self,
@@ -122,10 +118,6 @@ class LogAuditor:
         learner_version: int | None,
     ) -> bool:
         """Return whether the units that paid for a step account for its `vector`."""
-        if isinstance(query, ReservationQuery):
-            return bool(
-                vector[0] == state.ledger.get_assigned_count(state.public) + len(paid.units)
-            )
         if isinstance(query, CountQuery | HistogramQuery):
             counts, remainders = np.divmod(vector, math.isqrt(query.charge))
             return bool(counts.min() >= 0 and not remainders.any())

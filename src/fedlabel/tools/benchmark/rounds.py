@@ -142,7 +142,7 @@ class _RoundRunner:
             f"Round {index} ({log.kind}{f', {kill_role} killed' if killed_role else ''}): "
             f"{seconds:.3f} s, {log.exchange_count} exchanges, {len(frame_ids)} picks"
         )
-        if log.reservations:
+        if log.site_draws:
             self._unchecked_logs.append(log)
         if not settings.defers_checks:
             await self._check_picks()

@@ -1,6 +1,7 @@
 """Scheduled rounds on a simulated clock, which runs at real speed from shortly before each tick."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,10 +9,9 @@ from functools import partial
 
 from fedlabel.client import Client
 from fedlabel.core.federation import SECONDS_PER_DAY, Member, Shift, TimingSettings
-from fedlabel.errors import FedlabelError, NotFoundError
-from fedlabel.learning.calendars import compute_slot_seconds
+from fedlabel.errors import EarlyClaimError, FedlabelError, NotFoundError
+from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site.progress import compute_max_idle_count
 from fedlabel.storage.node.clock import ClockSetting, create_clock
 from fedlabel.storage.node.config import Role
 
@@ -20,8 +20,6 @@ ROUND_SECONDS = TimingSettings().round_seconds
 _DAILY_LABEL_CAPACITY = 2000
 _LABELS_PER_EXPERT_HOUR = 120
 _ACTIVE_EXPERT_COUNT = 2
-_ALLOWANCE_SLOTS = 36
-"""Covers the barrier's allowance for slow answers at the largest site."""
 _START_POLL_SECONDS = 0.02
 
 
@@ -89,15 +87,17 @@ class RoundSchedule:
             clients = (cluster.create_site_client(site, i) for i in range(_ACTIVE_EXPERT_COUNT))
             self._experts[site] = [self._stack.enter_context(client) for client in clients]
         servers = cluster.find_nodes(Role.SITE_SERVER, site)
-        member, privacy = cluster.federation.get_member(site), cluster.federation.privacy
-        slot_seconds = compute_slot_seconds(member)
+        federation, experts = cluster.federation, self._experts[site]
+        frame_seconds = get_frame_seconds(federation.get_member(site), federation.timing)
         start_time = create_clock(cluster.configs[servers[0]].clock_file)()
-        for slot in range(
-            compute_max_idle_count(privacy, _ALLOWANCE_SLOTS) // _ACTIVE_EXPERT_COUNT
-        ):
-            cluster.set_clock(ClockSetting(start_time + slot * slot_seconds), servers)
-            for expert in self._experts[site]:
-                while assignment := expert.claim_assignment():
-                    frame_ids.append(assignment["frame_id"])
-                    expert.save_label(assignment["assignment_id"], get_class(frame_ids[-1]))
+        for turn_index in itertools.count():
+            if not turn_index % len(experts):
+                turn_time = start_time + turn_index // len(experts) * frame_seconds
+                cluster.set_clock(ClockSetting(turn_time), servers)
+            expert = experts[turn_index % len(experts)]
+            with contextlib.suppress(EarlyClaimError):
+                if not (assignment := expert.claim_assignment(wait=False)):
+                    break
+                frame_ids.append(assignment["frame_id"])
+                expert.save_label(assignment["assignment_id"], get_class(frame_ids[-1]))
         return frame_ids

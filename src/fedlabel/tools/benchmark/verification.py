@@ -12,8 +12,10 @@ import msgspec
 import numpy as np
 
 from fedlabel.core import codec
+from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.core.entries import Commit, Step, list_queries
-from fedlabel.core.mechanisms.reservation import ReservationQuery
+from fedlabel.core.ledger import Draw
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import HistogramQuery, LabelQuery, SampleQuery
 from fedlabel.errors import FedlabelError
 from fedlabel.learning.model.scorer import Scorer
@@ -45,10 +47,11 @@ _QUERY_KINDS: dict[type, RoundKind] = {
 }
 
 
-class Reservation(NamedTuple):
+class SiteDraw(NamedTuple):
     state: SiteState
-    query: ReservationQuery
+    query: DrawQuery
     picks: list[Frame]
+    draw: Draw
 
 
 class RoundLog(NamedTuple):
@@ -57,23 +60,25 @@ class RoundLog(NamedTuple):
     exchange_count: int
     """The steps, the prepare phase and the commit."""
     has_new_scorer: bool
-    reservations: list[Reservation]
+    site_draws: list[SiteDraw]
     """One for each site, if the round released picks."""
 
     def list_frame_ids(self) -> list[str]:
-        return sorted(frame.frame_id for item in self.reservations for frame in item.picks)
+        return sorted(frame.frame_id for item in self.site_draws for frame in item.picks)
 
 
 class RoundCheck(msgspec.Struct, frozen=True):
     top_k_recall: float
-    """The frames that both the round and the second scan pick, as a fraction of their union."""
+    """The units that both the round and the second scan pick, as a fraction of their union."""
     float_recall: float
     """The fraction of the picked units that float32 scores pick too."""
     max_score_error: float
 
 
 class _SiteCheck(NamedTuple):
-    frame_ids: list[str]
+    units: set[int]
+    actual_units: set[int]
+    """The round's picks. A drawn unit without the full weight may be a pick or a filler."""
     float_pick_count: int
     max_score_error: float
 
@@ -93,29 +98,29 @@ class SiteVerifier:
         }
         self._segments: dict[str, Segment] = {}
 
-    async def read_round(self) -> tuple[list[Step], list[Reservation]]:
-        """Replay the next round. Return its steps, and a released reservation."""
-        log, steps, reservations = open_site_log(self._store), list[Step](), list[Reservation]()
+    async def read_round(self) -> tuple[list[Step], list[SiteDraw]]:
+        """Replay the next round. Return its steps, and a committed draw."""
+        log, steps, site_draws = open_site_log(self._store), list[Step](), list[SiteDraw]()
         end_index = await log.fetch_record_count()
         async for record in log.read_records(self.state.public.next_index, end_index):
             assert isinstance(record, EntryRecord)
             action, prepared = record.proposal.entry.action, prepare_action(self.state, record)
             self.state = finish_action(prepared, record)
             if not isinstance(action, Step):
-                is_released = isinstance(action, Commit) and prepared.public.get_round().released
-                return steps, reservations if is_released else []
+                is_queued = isinstance(action, Commit) and prepared.public.get_round().draw
+                return steps, site_draws if is_queued else []
             steps.append(action)
-            if isinstance(action.query, ReservationQuery):
-                reservations = [Reservation(prepared, action.query, record.picks)]
+            if isinstance(action.query, DrawQuery) and (draw := self.state.ledger.pending_draw):
+                site_draws = [SiteDraw(prepared, action.query, record.picks, draw)]
         raise FedlabelError(f"round {self.state.public.round_index} has not ended")
 
-    async def check_reservation(self, reservation: Reservation) -> _SiteCheck:
+    async def check_site_draw(self, site_draw: SiteDraw) -> _SiteCheck:
         manifests = ManifestStore(self._store, dict)
         while True:
             manifest = await manifests.read()
             try:
                 shards = await asyncio.to_thread(self._open_shards, manifest)
-                return await asyncio.to_thread(self._recompute_picks, reservation, shards)
+                return await asyncio.to_thread(self._recompute_picks, site_draw, shards)
             except FileNotFoundError:
                 # Only a merge or a move since the read explains a missing file.
                 if (await manifests.read()).shards == manifest.shards:
@@ -147,11 +152,9 @@ class SiteVerifier:
             cache.retain({segment.digest for segment in self._segments.values()})
         return shards
 
-    def _recompute_picks(
-        self, reservation: Reservation, shards: list[ReferenceShard]
-    ) -> _SiteCheck:
+    def _recompute_picks(self, site_draw: SiteDraw, shards: list[ReferenceShard]) -> _SiteCheck:
         assert self._server.site is not None and self._server.masking_key_file is not None
-        state, query, _ = reservation
+        state, query, _, draw = site_draw
         secret = read_masking_keys(self._server.masking_key_file)[0].to_bytes()
         request = pool_sums.create_scan_request(state, self._server.site, query)
         for cache in {shard.cache for shard in shards}:
@@ -159,11 +162,16 @@ class SiteVerifier:
         scan = ReferenceScan(shards, request)
         salt = pool_sums.derive_tail_salt(secret, state.public)
         tail = scan.list_candidates(query.tails, salt)
-        is_picked = np.less(*pool_sums.draw_picks(state, secret, tail))
+        is_picked = pool_sums.draw_chances(state, secret, tail).is_picked
         exact = scan.score_in_float(tail.units[is_picked])
-        is_confirmed = np.less(*pool_sums.draw_picks(state, secret, exact))
+        is_confirmed = pool_sums.draw_chances(state, secret, exact).is_picked
         return _SiteCheck(
-            [frame.frame_id for frame in scan.fetch_frames(exact.units)],
+            set(exact.units.tolist()),
+            set(
+                draw.units[
+                    np.isin(draw.units, exact.units) | (draw.weights == FULL_WEIGHT)
+                ].tolist()
+            ),
             int((is_confirmed & mask_tail_units(exact, query.tails, salt)).sum()),
             measure_score_error(request.scorer, tail),
         )
@@ -185,26 +193,26 @@ class RoundVerifier:
         kinds = [kind for key, kind in _QUERY_KINDS.items() if key in map(type, queries)]
         if previous and codec.encode(previous.encoder) != codec.encode(self.scorer.encoder):
             kinds.insert(0, "encoder_change")
-        reservations = [item for _, items in results for item in items]
+        site_draws = [item for _, items in results for item in items]
         is_new = codec.encode(previous) != codec.encode(self.scorer)
-        log = RoundLog(kinds[0] if kinds else "idle", len(steps) + 2, is_new, reservations)
+        log = RoundLog(kinds[0] if kinds else "idle", len(steps) + 2, is_new, site_draws)
         if sorted(labeled_ids) != log.list_frame_ids():
             raise FedlabelError(
                 f"the {len(labeled_ids)} frames that experts received "
                 f"differ from the round's {len(log.list_frame_ids())} picks"
             )
         expected_count = len(self._assigned_units) + len(labeled_ids)
-        self._assigned_units.update(frame.unit for item in reservations for frame in item.picks)
+        self._assigned_units.update(frame.unit for item in site_draws for frame in item.picks)
         if len(self._assigned_units) != expected_count:
             raise FedlabelError("a unit was assigned twice")
         return log
 
     async def check_picks(self, log: RoundLog) -> RoundCheck:
         checks = await asyncio.gather(
-            *map(SiteVerifier.check_reservation, self._sites, log.reservations)
+            *map(SiteVerifier.check_site_draw, self._sites, log.site_draws)
         )
-        actual = set(log.list_frame_ids())
-        expected = {frame_id for check in checks for frame_id in check.frame_ids}
+        actual = {unit for check in checks for unit in check.actual_units}
+        expected = {unit for check in checks for unit in check.units}
         changed_count = len(expected) - sum(check.float_pick_count for check in checks)
         return RoundCheck(
             1 - len(actual ^ expected) / max(1, len(actual | expected)),

@@ -47,9 +47,9 @@ class _SiteHandle:
     def import_labels(self, path: Path) -> None:
         self._operator.import_labels(path, confirm=True)
 
-    def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
+    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
         self._set_time(time)
-        item = self._experts[expert_index].claim_assignment(unattended=is_unattended)
+        item = self._experts[expert_index].claim_assignment(wait=False)
         return Claim(item["assignment_id"], str(item["frame_id"])) if item else None
 
     def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:

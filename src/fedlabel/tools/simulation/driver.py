@@ -32,8 +32,7 @@ class Simulation:
         self._truth = Truth(scenario_directory, len(scenario.classes))
         get_label = LabelOracle(scenario, self._truth, options.seed).get_label
         self._staff = [
-            SiteStaff(scenario, site, get_label, options.privacy, options.seed)
-            for site in scenario.sites
+            SiteStaff(scenario, site, get_label, options.seed) for site in scenario.sites
         ]
         self._version_rounds: dict[int, int] = {}
         self._ingestion = [IngestResult()] * len(scenario.sites)

@@ -59,6 +59,7 @@ class LabelRow(msgspec.Struct, frozen=True):
     frame_id: str
     label: int
     first_model_version: int | None
+    weight: float
 
 
 class RoundRow(msgspec.Struct, frozen=True):
@@ -74,8 +75,8 @@ class SiteHandle(Protocol):
     def import_labels(self, path: Path) -> None:
         """Import a file of labeled frames that the site has not uploaded."""
 
-    def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
-        """Ask for a frame when the site's clock shows `time`."""
+    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+        """Ask for a frame when the site's clock shows `time`. It may raise `EarlyClaimError`."""
 
     def save_label(
         self, expert_index: int, assignment_id: str, label: int, time: float

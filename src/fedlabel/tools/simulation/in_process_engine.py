@@ -10,6 +10,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import FedlabelError, InvalidInputError
@@ -93,10 +94,8 @@ class InProcessSiteHandle:
             raise InvalidInputError("a simulated import needs one row for each group_id")
         self._run(self._site.queue.import_labels(list(zip(frames, labels.tolist(), strict=True))))
 
-    def claim_frame(self, expert_index: int, time: float, is_unattended: bool) -> Claim | None:
-        assignment = run_coroutine(
-            self._site.queue.claim(f"expert_{expert_index}", time, is_unattended)
-        )
+    def claim_frame(self, expert_index: int, time: float) -> Claim | None:
+        assignment = run_coroutine(self._site.queue.claim(f"expert_{expert_index}", time))
         return Claim(assignment.assignment_id, assignment.frame.frame_id) if assignment else None
 
     def save_label(self, expert_index: int, assignment_id: str, label: int, time: float) -> None:
@@ -113,7 +112,9 @@ class InProcessSiteHandle:
 
     def list_labels(self) -> list[LabelRow]:
         return [
-            LabelRow(item.frame.frame_id, item.label, item.first_model_version)
+            LabelRow(
+                item.frame.frame_id, item.label, item.first_model_version, item.weight / FULL_WEIGHT
+            )
             for item in self._run(self._site.queue.list_labels(limit=_MAX_ASSIGNMENT_COUNT))[0]
             if item.label is not None
         ]

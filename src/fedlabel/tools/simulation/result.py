@@ -61,7 +61,7 @@ def write_tables(result: SimulationResult, id_type: pa.DataType) -> None:
     pq.write_table(versions, result.output_directory / "versions.parquet")
     specific_fields = {
         "assignments": {"round_index": pa.int64(), "budget_day": pa.date32()},
-        "labels": {"label": pa.int64(), "first_model_version": pa.int64()},
+        "labels": {"label": pa.int64(), "first_model_version": pa.int64(), "weight": pa.float64()},
     }
     for name, fields in specific_fields.items():
         rows = [

@@ -3,7 +3,6 @@
 import numpy as np
 
 from fedlabel.core.noise import compute_share_std
-from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
 
 
 class SeededNoise:
@@ -15,11 +14,6 @@ class SeededNoise:
     def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
         samples = self._generator.normal(0, compute_share_std(honest_site_count), count)
         return samples.round().astype(np.int64)
-
-    def draw_one_sided(self, noise_level: int, honest_site_count: int) -> int:
-        success_probability = 1 / (1 + compute_geometric_mean(noise_level, honest_site_count))
-        draw_count = count_geometric_draws(noise_level, honest_site_count)
-        return int(self._generator.negative_binomial(draw_count, success_probability))
 
     def draw_uniform(self) -> int:
         return int(self._generator.integers(-(2**63), 2**63))

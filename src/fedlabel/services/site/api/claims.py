@@ -5,16 +5,13 @@ from datetime import datetime
 
 import msgspec
 
-from fedlabel.core import codec
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.services.site.api.images import ImageExecutor, resolve_image
 from fedlabel.services.site.api.services import SiteApi, SiteServices
-from fedlabel.services.site.assignments import CLAIM_PREFIX, QUEUE_PREFIX
-from fedlabel.services.site.progress import record_idle_claim
+from fedlabel.services.site.assignments import CLAIM_PREFIX, list_indexed_ids
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Page, endpoint
-from fedlabel.storage.store.interface import iterate_items
 
 _LOOKUP_THREAD_COUNT = 4
 _LOOKUP_TIMEOUT_SECONDS = 1.0
@@ -47,26 +44,17 @@ class ClaimApi(SiteApi):
         self._image_executor = ImageExecutor(_LOOKUP_THREAD_COUNT, _LOOKUP_TIMEOUT_SECONDS)
 
     @endpoint("POST", "/v1/claims", EXPERT)
-    async def claim_assignment(
-        self,
-        account: Account,
-        unattended: bool = False,
-        resume_only: bool = False,
-        idle_only: bool = False,
-    ) -> Claim | None:
+    async def claim_assignment(self, account: Account, resume_only: bool = False) -> Claim | None:
         """Return the expert's open assignment, or else a new one, or 204 if there is none.
 
-        With `unattended`, a 204 does not count the expert as present on this day. With
-        `resume_only`, no new assignment is claimed, and a 204 means that the expert may leave.
-        `idle_only` claims none either, but counts the expert as idle if the queue is empty.
+        A claim before the expert's next turn gets 503 with `Retry-After`, and so does one that has
+        taken a blank. With `resume_only`, no turn is taken, and 204 means that no frame is open.
         """
         services = self._services
-        if resume_only or idle_only:
+        if resume_only:
             assignment = await services.queue.resume_claim(account.name)
-            if assignment is None and not resume_only:
-                await self._record_idle_time(account.name, unattended)
         else:
-            assignment = await services.queue.claim(account.name, services.clock(), unattended)
+            assignment = await services.queue.claim(account.name, services.clock())
         if assignment is None:
             return None
         # The watermark stores must record the claim before the expert sees it.
@@ -88,7 +76,7 @@ class ClaimApi(SiteApi):
     async def list_claims(self) -> Page[OpenClaim]:
         """List the frames that experts have claimed and not answered, oldest first."""
         store, queue = self._services.store, self._services.queue
-        ids = [codec.decode(item.value, str) async for item in iterate_items(store, CLAIM_PREFIX)]
+        ids = await list_indexed_ids(store, CLAIM_PREFIX)
         assignments = await asyncio.gather(*map(queue.get_assignment, ids))
         claims = [
             OpenClaim(
@@ -98,11 +86,6 @@ class ClaimApi(SiteApi):
             if item.state == "claimed"
         ]
         return Page(claims, None)
-
-    async def _record_idle_time(self, expert: str, is_unattended: bool) -> None:
-        store, now = self._services.store, self._services.clock()
-        if not await store.list_items(QUEUE_PREFIX, limit=1):
-            await record_idle_claim(store, expert, now, is_unattended)
 
     async def _is_image_missing(self, image_uri: str) -> bool:
         directory = self._services.config.image_directory

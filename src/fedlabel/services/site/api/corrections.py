@@ -108,7 +108,7 @@ class CorrectionApi(SiteApi):
             await services.guard_label(federation, label)
             corrected = await correct_label(services.store, correction)
         state = await services.participant.log.refresh()
-        (training,) = await classify_training(services.store, [corrected], state.ledger.labels)
+        training = classify_training(corrected, state.ledger.labels)
         message = _TRAINING_MESSAGES[training]
         if training != "none" and await is_former_label_pending(
             services.store, state, services.participant.name, corrected

@@ -30,7 +30,7 @@ from fedlabel.services.site.frame_lookup import (
     look_up_frames,
 )
 from fedlabel.services.site.import_guard import check_against_model, check_extractor_features
-from fedlabel.services.site.import_registration import register_import
+from fedlabel.services.site.import_registration import list_blocked_units, register_import
 from fedlabel.services.site.import_rows import select_unit_labels
 from fedlabel.services.site.imports import (
     IMPORT_WRITE_POLICY,
@@ -50,13 +50,15 @@ from fedlabel.storage.tables.labeled import TableLimits, read_labeled_frames
 MAX_LABEL_FILE_BYTES = 256 * 1024**2
 MAX_LABEL_FILE_ROW_COUNT = 50_000
 _MAX_RETRY_COUNT = 8
+_MAX_NAMED_ROW_COUNT = 100
 
 
 class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """`duplicate_count` counts the rows whose unit already has an answer, or was erased.
 
     The other counts are present if the request had `replace`. `untrainable_count` counts the
-    stored labels whose unit has no privacy budget left.
+    stored labels whose unit has no privacy budget left. `skipped_count` counts the groups that got
+    no label, because a round has drawn them and no expert has claimed them. The first are named.
     """
 
     imported_count: int
@@ -64,6 +66,8 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     replaced_count: int | None = None
     untrainable_count: int | None = None
     ignored_columns: list[str] = []
+    skipped_count: int = 0
+    skipped_frame_ids: list[str] = []
 
 
 class ImportApi(SiteApi):
@@ -126,7 +130,8 @@ class ImportApi(SiteApi):
         overwritten += [item for item in stored if replace and item.state in UNANSWERED_STATES]
         fence.limit_conflicts([item.assignment_id for item in overwritten], duplicate_ids)
         duplicate_rows = {key: rows_by_id[key] for key in sorted(duplicate_ids)}
-        source = ImportSource(frame_ids, index, is_current, duplicate_rows)
+        list_blocked = functools.partial(list_blocked_units, services)
+        source = ImportSource(frame_ids, index, is_current, duplicate_rows, list_blocked)
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
         if not confirm:
@@ -142,21 +147,23 @@ class ImportApi(SiteApi):
             Correction(item.assignment_id, label, account.name, now, frame)
             for item, frame, label in changed
         ]
-        imported_count = await services.queue.importer.import_labels(new_rows, corrections, source)
+        imported_count, skipped_ids = await services.queue.importer.import_labels(
+            new_rows, corrections, source
+        )
         await add_group_links(services.store, list_group_links(lookup, index))
-        duplicate_count = len(batch) - imported_count - len(changed)
+        duplicate_count = len(batch) - imported_count - len(changed) - len(skipped_ids)
         labeled = [row[0] for row in changed] + [
             item for item in stored if item.state == "cancelled"
         ]
-        untrainable_count = (await classify_training(services.store, labeled, accounts)).count(
-            "none"
-        )
+        untrainable_count = sum(classify_training(item, accounts) == "none" for item in labeled)
         return LabelImportResult(
             imported_count,
             duplicate_count,
             len(changed) if replace else None,
             untrainable_count if replace or untrainable_count else None,
             list(batch.ignored_columns),
+            len(skipped_ids),
+            skipped_ids[:_MAX_NAMED_ROW_COUNT],
         )
 
 

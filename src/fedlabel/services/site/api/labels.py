@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import Assignment, AssignmentState
@@ -50,6 +51,8 @@ class AssignmentItem(msgspec.Struct, frozen=True):
     first_model_version: int | None
     note: str | None
     correction_count: int
+    weight: float
+    """In the shared model: 1, or at most 1/8 for a filler."""
 
 
 class LabelApi:
@@ -149,4 +152,5 @@ def describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> Ass
         first_model_version=assignment.first_model_version,
         note=assignment.note,
         correction_count=len(assignment.history),
+        weight=assignment.weight / FULL_WEIGHT,
     )

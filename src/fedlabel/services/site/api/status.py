@@ -106,7 +106,7 @@ class StatusApi:
         warnings = [
             *list_guard_warnings(*await services.store.get_many(list(WRITE_GUARDS))),
             *list_link_warnings(services.uplink),
-            *list_protocol_warnings(protocol, counts),
+            *list_protocol_warnings(protocol),
             *list_clock_warnings(protocol.batch),
             *list_pool_warnings(pool, uploads),
             *list_health_warnings(services.config, nodes),

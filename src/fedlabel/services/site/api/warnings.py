@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from fedlabel.services.site.assignments import REGRESSION_MESSAGE
-from fedlabel.services.site.labeling import LabelingCounts
 from fedlabel.services.site.reports import ParticipantStatus
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_totals import UploadTotals
@@ -36,24 +35,12 @@ def list_link_warnings(uplink: Uplink) -> Iterator[str]:
     yield from list_stall_warnings(uplink.get_stalled_sites())
 
 
-def list_protocol_warnings(protocol: ParticipantStatus, counts: LabelingCounts) -> Iterator[str]:
-    if protocol.is_understaffed:
+def list_protocol_warnings(protocol: ParticipantStatus) -> Iterator[str]:
+    if protocol.is_blocking_batch:
         yield (
-            "Fewer experts than declared have opened the labeling page during this batch. So the "
-            "site stays unfinished, even with an empty queue, until the declared capacity of those "
-            "who came covers all planned frames. Otherwise the next model's time could show "
-            "whether this site holds a defect. Only this site sees this warning. Ask every expert "
-            "to open the page in each shift. After a missed day, this can take several days."
-        )
-    has_frames = counts.queued_count or counts.claimed_count
-    if protocol.is_blocking_batch and (has_frames or not protocol.is_understaffed):
-        yield (
-            f"The alliance is waiting for this site's queue ({counts.queued_count:,} queued, "
-            f"{counts.claimed_count:,} with experts), and publishes no model meanwhile. Only this "
-            "site sees this warning. Ask your experts to finish, and to keep the labeling page "
-            'visible until the warning has gone. "Open frames" or `fedlabel queue claims` shows '
-            "who holds a frame. If they cannot finish, cancel the unanswered frames on the "
-            "dashboard or with `fedlabel queue cancel`."
+            f"The alliance is waiting for this site's queue ({protocol.slot_count:,} slots left), "
+            "and publishes no model meanwhile. Only this site sees this warning. Ask your experts "
+            "to finish them. If the team is away for weeks, the alliance can suspend this site."
         )
     if protocol.last_refusal:
         yield (

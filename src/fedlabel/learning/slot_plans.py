@@ -1,0 +1,177 @@
+"""How many slots each site gets in a batch, from the federation file alone. See journal/slots.md.
+
+A site must have full-weight slots for its usual share of the picks and for all picks of one class,
+so that a defect's picks do not depend on which site holds it.
+"""
+
+import bisect
+import functools
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedlabel.core.accounting import MAX_FILLER_WEIGHT
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
+from fedlabel.core.mechanisms.draw import MAX_SLOT_COUNT
+from fedlabel.core.mechanisms.slots import get_slot_noise
+from fedlabel.learning.calendars import (
+    compute_daily_slot_count,
+    count_on_duty_experts,
+    get_daily_capacity,
+    get_frame_seconds,
+)
+
+MIN_PICK_COUNT = 24
+"""The size of a plan is only known to about 10, so small budgets pick in fewer rounds."""
+_MIN_MANUAL_PICK_COUNT = 30
+_BATCH_DAY_SHARE = 0.7
+"""Of the smallest team's day, so that it finishes a batch on most days despite absences."""
+_BATCH_SLOT_RANGE = (52, 92)
+"""For that team, without the cutoff's margin."""
+_MIN_SLOT_COUNT = 22
+_MAX_DAILY_BATCH_COUNT = 4
+_CLASS_SHARE = 0.3
+"""Of that team's full-weight slots."""
+_DIRECTED_SHARE = 0.7
+"""The picks that are not ordinary frames. The others rank last, and may lose their weight."""
+_BATCH_MARGIN_STDS = 3.0
+_DAY_CLASS_SHARE = 0.25
+_DAY_MARGIN_STDS = 1.0
+"""The daily allowance cuts all kinds of picks alike, so each site loses about the same share."""
+_ROUND_MARGIN_STDS = 2.5
+_RESPONSE_SECONDS = 540
+"""From a round until its experts on call have started, which takes them up to 10 minutes."""
+_TURN_FACTOR = 1.1
+"""Some frames take longer than `frame_seconds`."""
+
+
+class SlotPlan(NamedTuple):
+    """The arrays have one element for each staffed site."""
+
+    pick_count: float
+    class_limit: float
+    slot_counts: np.ndarray
+    allowance_shares: np.ndarray
+    """In proportion to these, the sites divide the daily budget."""
+
+
+@functools.lru_cache(maxsize=4)
+def compute_site_shares(federation: Federation) -> np.ndarray:
+    """Return each staffed site's usual share of the picks."""
+    members = federation.staffed_members
+    declared = [site.monthly_frame_count for site in members if site.monthly_frame_count]
+    volumes = [site.monthly_frame_count or np.mean(declared or [1]) for site in members]
+    if federation.allocation == "site-quota":
+        volumes = [site.expert_count for site in members]
+    return np.asarray(np.array(volumes, float) / sum(volumes))
+
+
+def _add_margin(counts: np.ndarray, std_count: float) -> np.ndarray:
+    return np.asarray(counts + std_count * np.sqrt(counts))
+
+
+def _compute_loads(federation: Federation, pick_count: float, class_limit: float) -> np.ndarray:
+    """Return each site's expected picks if it alone holds a class that reaches `class_limit`."""
+    return np.asarray(class_limit + compute_site_shares(federation) * (pick_count - class_limit))
+
+
+@functools.lru_cache(maxsize=4)
+def plan_filled_batch(federation: Federation) -> SlotPlan:
+    """Plan a batch whose spare slots take fillers. The smallest team needs most of a day for it."""
+    members, shares = federation.staffed_members, compute_site_shares(federation)
+    budget = federation.daily_label_budget
+    capacities = np.array([compute_daily_slot_count(site, federation.timing) for site in members])
+    margin = get_slot_noise(federation.privacy, has_fillers=True).compute_cutoff_margin()
+    smallest = min(capacities.min(), budget / len(members))
+    size_range = np.add(_BATCH_SLOT_RANGE, margin)
+    size = min(smallest, np.clip(_BATCH_DAY_SHARE * capacities.min(), *size_range))
+    size = max(size, smallest / _MAX_DAILY_BATCH_COUNT, margin + _MIN_SLOT_COUNT)
+    max_counts = np.minimum(size / smallest * capacities, MAX_SLOT_COUNT)
+
+    def plan_slots(pick_count: int) -> SlotPlan:
+        limit = max(_CLASS_SHARE * (size - margin), federation.max_exclusive_share * pick_count)
+        limit = min(limit, pick_count)
+        directed = _add_margin(limit + _DIRECTED_SHARE * shares * pick_count, _BATCH_MARGIN_STDS)
+        counts = margin + np.maximum(limit + shares * pick_count, directed).astype(int)
+        return SlotPlan(pick_count, limit, counts, counts / counts.sum())
+
+    def find_largest_plan(max_total: float) -> SlotPlan:
+        def is_too_large(pick_count: int) -> bool:
+            counts = plan_slots(pick_count).slot_counts
+            return bool(np.any(counts > max_counts) or counts.sum() > max_total)
+
+        return plan_slots(max(1, bisect.bisect(range(10**7), False, key=is_too_large) - 1))
+
+    # Only whole batches fit in a day's budget, so a slightly smaller one may give more picks.
+    plan = find_largest_plan(size / smallest * budget)
+    smaller = find_largest_plan(budget / (budget // plan.slot_counts.sum() + 1))
+    return max(
+        plan, smaller, key=lambda item: item.pick_count * count_daily_batches(federation, item)
+    )
+
+
+def count_daily_batches(federation: Federation, plan: SlotPlan) -> float:
+    """Return how many batches with fillers the budget and the slowest site allow in a day."""
+    members, timing = federation.staffed_members, federation.timing
+    capacities = [compute_daily_slot_count(site, timing) for site in members]
+    count = federation.daily_label_budget / plan.slot_counts.sum()
+    return float(min(math.floor(count) or count, (capacities / plan.slot_counts).min()))
+
+
+def compute_filler_weights(federation: Federation, plan: SlotPlan) -> np.ndarray:
+    """Give each site's fillers a total weight in proportion to its pool.
+
+    An unknown defect among them then adds the same to a sum, whichever site holds it.
+    """
+    shares = compute_site_shares(federation)
+    ratios = shares / np.maximum(1, plan.slot_counts - shares * plan.pick_count)
+    return np.asarray(np.maximum(1, np.rint(MAX_FILLER_WEIGHT * ratios / ratios.max())), int)
+
+
+def plan_manual_draw(federation: Federation) -> SlotPlan:
+    """Plan one round's share of the budget. Any one site has slots for all of it."""
+    share = federation.daily_label_budget * federation.timing.round_seconds / SECONDS_PER_DAY
+    count, shares = max(_MIN_MANUAL_PICK_COUNT, share), compute_site_shares(federation)
+    slot_count = min(MAX_SLOT_COUNT, _add_margin(np.array(count), _BATCH_MARGIN_STDS).item())
+    return SlotPlan(count, math.inf, np.full(len(shares), int(slot_count)), shares)
+
+
+@functools.lru_cache(maxsize=16)
+def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
+    """Plan all picks of a day with `round_count` common rounds, for which blanks fill the slots.
+
+    Its `slot_counts` are what each site can take in one round.
+    """
+    members, timing = federation.staffed_members, federation.timing
+    budget = federation.daily_label_budget
+    capacities = np.array(list(map(get_daily_capacity, members)))
+    seconds = np.array([get_frame_seconds(site, timing) for site in members])
+    work_seconds = timing.round_seconds - min(_RESPONSE_SECONDS, 0.3 * timing.round_seconds)
+    turn_counts = (work_seconds - seconds) / (_TURN_FACTOR * seconds)
+    max_counts = (turn_counts * list(map(count_on_duty_experts, members))).astype(int)
+    noise = get_slot_noise(federation.privacy, has_fillers=False)
+
+    def plan_day(pick_count: int) -> tuple[SlotPlan, bool]:
+        draw_count = max(1, min(round_count, pick_count // MIN_PICK_COUNT))
+        margin = noise.compute_day_margin(draw_count)
+        limit = _DAY_CLASS_SHARE * (min(capacities.min(), budget / len(members)) - margin)
+        limit = min(max(limit, federation.max_exclusive_share * pick_count), pick_count)
+        loads = margin + _add_margin(
+            _compute_loads(federation, pick_count, limit), _DAY_MARGIN_STDS
+        )
+        counts = count_round_slots(federation, pick_count / draw_count, limit / draw_count)
+        fits = (
+            np.all(loads <= capacities) and loads.sum() <= budget and np.all(counts <= max_counts)
+        )
+        return SlotPlan(pick_count, limit, max_counts, loads / loads.sum()), bool(fits)
+
+    count = bisect.bisect(range(budget + 1), False, key=lambda count: not plan_day(count)[1]) - 1
+    return plan_day(max(0, count))[0]
+
+
+def count_round_slots(federation: Federation, pick_count: float, class_limit: float) -> np.ndarray:
+    """Return each site's slots in one draw with blanks."""
+    margin = get_slot_noise(federation.privacy, has_fillers=False).compute_cutoff_margin()
+    loads = _add_margin(_compute_loads(federation, pick_count, class_limit), _ROUND_MARGIN_STDS)
+    return np.asarray(np.minimum(margin + np.ceil(loads), MAX_SLOT_COUNT), int)
