@@ -20,6 +20,8 @@ Source = str | Path | bytes
 _IMPORT_SECONDS = 240.0
 """The time of an import follows its rows, and a small file can have the maximum of 50,000."""
 _LONG_POLL_SECONDS = 2.0
+_MAX_PACK_BYTES = 1024**2
+"""A verdict on a file up to this size fails over as fast as a label does."""
 _LABELING_FAILOVER_SECONDS = 1.5
 """A lost host refuses no connection. An expert waits this long for it, as on the labeling page."""
 
@@ -200,6 +202,22 @@ class Client:
         """Without `threshold`, the site estimates the alarm threshold from its labels."""
         document = {"version": version, "threshold": threshold}
         return self._call("PUT", "/v1/models/approved", document, wait_seconds=30)
+
+    def predict_groups(self, source: Source, *, extractor: object = None) -> JsonObject:
+        """Return, as `items`, the approved version's verdict on each group of a frame file.
+
+        Nothing is stored. `extractor` is as in `upload_frames`.
+        """
+        query = {} if extractor is None else {"extractor": msgspec.json.encode(extractor)}
+        path, body = f"/v1/predictions?{urlencode(query)}", create_file_body(source, None)
+        wait_seconds = body.processing_seconds if body.byte_count > _MAX_PACK_BYTES else 0.0
+        transport = self._transport if wait_seconds else self._labeling_transport
+        return _parse_object(transport.send("POST", path, body, wait_seconds, may_overwrite=False))
+
+    def download_production_model(self, known_digest: str = "") -> bytes:
+        """Return the ONNX file of `predict_groups`, or nothing if it has this SHA-256 digest."""
+        query = urlencode({"known_digest": known_digest})
+        return self._labeling_transport.send("GET", f"/v1/predictions/model?{query}")
 
     def list_defects(
         self,

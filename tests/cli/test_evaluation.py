@@ -10,8 +10,8 @@ import tifffile
 
 from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
-from fedlabel.learning.model.onnx_export import export_onnx
-from fedlabel.learning.model.onnx_inference import CLASSES_KEY, add_metadata
+from fedlabel.learning.model.metadata import CLASSES_KEY
+from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from tests.support.commands import invoke_command, run_command
 from tests.support.extractors import create_extractor
 

@@ -111,15 +111,15 @@ def test_versions_are_scored_on_unseen_labels_and_a_drop_is_reported():
             Frame(row, "", features[row]),
             "labeled",
             label=label,
-            first_model_version=2 + row % 2,
+            first_model_version=3 + row % 2,
         )
         for row, label in enumerate(labels)
     ]
     scorer = VersionScorer(labeled, HeldOutSet())
-    for classifiers, has_drop in [({1: good, 2: swapped}, True), ({1: swapped, 2: good}, False)]:
+    for classifiers, has_drop in [({2: good, 3: swapped}, True), ({2: swapped, 3: good}, False)]:
         scores = [scorer.score_version(*item) for item in classifiers.items()]
         assert [score.label_count for score in scores] == [300, 150]
-        assert bool(scorer.describe_drop(scores)) == has_drop
+        assert bool(scorer.describe_drop(scores, classifiers)) == has_drop
 
 
 @pytest.mark.parametrize(

@@ -45,6 +45,8 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/labeled-frames": OPERATOR,
     "GET /v1/reviews": OPERATOR,
     "GET /v1/defects": OPERATOR,
+    "POST /v1/predictions": OPERATOR,
+    "GET /v1/predictions/model": OPERATOR,
     "GET /v1/site-model/onnx": OPERATOR,
     "GET /v1/quality": READERS,
     "PUT /v1/quality/test-file": OPERATOR,

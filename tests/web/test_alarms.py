@@ -1,5 +1,7 @@
 """Thresholds, the site model and the suspect list, by command and in Chromium."""
 
+from pathlib import Path
+
 import numpy as np
 import pyarrow.parquet
 import pytest
@@ -7,6 +9,7 @@ from playwright.sync_api import expect
 from sklearn.metrics import f1_score, precision_recall_curve, precision_score, recall_score
 
 from fedlabel.errors import ForbiddenError
+from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import FrameBatch
 from tests.support.api import upload_sample_frames
@@ -69,6 +72,8 @@ def test_a_threshold_for_a_recall_is_approved_exported_and_applied():
     run_command("model", "export", "approved.onnx", "--approved", *SITE)
     assert np.array_equal(predict_alarms("approved.onnx")[1], is_alarm)
     assert run_json_command("defects", "list", "--approved", *SITE)["threshold"] == threshold
+    site_model = run_json_command("model", "export", "s.onnx", "--approved", "--site-model", *SITE)
+    assert site_model["threshold"] == OnnxModel(Path("s.onnx").read_bytes()).metadata.threshold
     assert run_json_command("model", "approve", 1, *SITE)["threshold"] < threshold
     run_command("labels", "export", "saved.csv", *SITE)
     assert "production cannot be known" in run_command(*evaluation, "saved.csv").stdout

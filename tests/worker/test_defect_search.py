@@ -13,6 +13,7 @@ from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.site.api import defects
+from fedlabel.services.site.local_fits import ModelReview
 from fedlabel.services.worker import messages
 from fedlabel.services.worker.client import defect_search
 from fedlabel.services.worker.server import queries
@@ -60,7 +61,8 @@ async def test_suspect_count_is_a_lower_bound_after_a_timeout(site, monkeypatch,
     services.participant.log.refresh.return_value = mock.Mock()
     services.models.get_classifier.return_value = classifier
     services.list_model_classes.return_value = CLASSES
-    monkeypatch.setattr(defects, "get_version_threshold", mock.AsyncMock(return_value=0.5))
+    review = ModelReview(0.5, True, ())
+    monkeypatch.setattr(defects, "get_version_review", mock.AsyncMock(return_value=review))
     monkeypatch.setattr(defects, "get_learner", lambda _: learner)
     monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 2000)
     if timeout_phase == "shortlist":

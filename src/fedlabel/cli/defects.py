@@ -10,7 +10,7 @@ from fedlabel.cli.output import (
     format_table,
     print_progress,
     print_result,
-    warn_about_first_version,
+    print_warnings,
 )
 from fedlabel.client import Client, JsonObject
 
@@ -48,7 +48,7 @@ def list_defects(
     version = client.get_approved_model()["version"] if approved else None
     result = client.list_defects(top, threshold=threshold, version=version, site_model=site_model)
     items, suspect_count = result["items"], result["suspect_count"]
-    warn_about_first_version(result["model_version"])
+    print_warnings(result["warnings"])
     if result["coverage"] < 1:
         print_progress(f"Warning: only {result['coverage']:.0%} of the pool was reachable.")
     if output is None:

@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import click
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -21,19 +22,20 @@ from fedlabel.cli.input_files import (
     require_files,
 )
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE, FiniteFloatRange, create_threshold_option
-from fedlabel.cli.output import print_progress, print_result
+from fedlabel.cli.output import print_progress, print_result, print_warnings
 from fedlabel.cli.rows import print_ignored_columns, print_rejections, write_rows
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning.model import decisions
+from fedlabel.learning.model.evidence import describe_shortage
 from fedlabel.learning.model.onnx_inference import OnnxModel
+from fedlabel.services.predictions import ProductionModel, align_features, choose_threshold
 from fedlabel.storage.tables.chunk import format_names, normalize_name
-from fedlabel.storage.tables.feature_order import FeatureOrder, list_unnumbered_names
+from fedlabel.storage.tables.feature_order import FeatureOrder
 from fedlabel.storage.tables.frames import (
     RESERVED_COLUMNS,
     FrameBatch,
     IngestResult,
     concatenate_batches,
-    read_frame_batches,
 )
 from fedlabel.storage.tables.labeled import encode_labels, read_table
 from fedlabel.storage.tables.source import name_file_in_errors, open_table
@@ -46,27 +48,12 @@ _model_option = click.option(
     help="An ONNX file from `fedlabel model export` or `fedlabel simulate`.",
 )
 _threshold_option = create_threshold_option("the model's own")
-
-
-def _choose_threshold(classifier: OnnxModel, threshold: float | None) -> float:
-    if threshold is not None:
-        return threshold
-    if classifier.threshold is not None:
-        return classifier.threshold
-    print_progress(
-        f"Warning: the model has no alarm threshold, so {decisions.FALLBACK_THRESHOLD} applies. "
-        "`fedlabel model export` adds one that fits the site's labels."
-    )
-    return decisions.FALLBACK_THRESHOLD
-
-
-def _align_batch(classifier: OnnxModel, batch: FrameBatch) -> FrameBatch:
-    if not classifier.feature_names and (names := list_unnumbered_names(batch)):
-        raise InvalidInputError(
-            f"the model has no feature names, so the order of {format_names(names)} is unknown; "
-            "name the columns f0, f1, ... in the order of the training frames"
-        )
-    return FeatureOrder(classifier.feature_names).align_batch(batch)
+_VERDICT_SCHEMA = pa.schema(
+    dict.fromkeys(["group_id", "prediction"], pa.string())
+    | dict.fromkeys(["probability", "threshold"], pa.float64())
+    | {"version": pa.int64(), "frame_id": pa.string()}
+    | dict.fromkeys(["frame_count", "unfamiliar_frame_count"], pa.int64())
+)
 
 
 class _FrameInput:
@@ -76,16 +63,14 @@ class _FrameInput:
         self._classifier = classifier
         self.total = IngestResult()
 
-    def read_tables(self, files: Sequence[Path]) -> Iterator[FrameBatch]:
+    def read_tables(self, model: ProductionModel, files: Sequence[Path]) -> Iterator[FrameBatch]:
         """Row numbers replace missing ids only in a single file, where they are unique."""
-        rule = FeatureOrder(self._classifier.feature_names).create_rule()
         for file in files:
             result = IngestResult()
             with name_file_in_errors(file):
-                feature_count = self._classifier.feature_count
-                for batch in read_frame_batches(file, feature_count, len(files) > 1, rule):
+                for batch in model.read_table(file, require_ids=len(files) > 1):
                     result += batch.create_result(len(batch))
-                    yield _align_batch(self._classifier, batch)
+                    yield batch
             if result.rejected_count or result.ignored_columns:
                 print_progress(f"{file}:")
                 print_rejections(result)
@@ -94,7 +79,7 @@ class _FrameInput:
     def read_images(
         self, paths: Sequence[Path], files: Sequence[Path], options: ImageOptions
     ) -> Iterator[FrameBatch]:
-        pinned, feature_count = self._classifier.extractor, self._classifier.feature_count
+        pinned, feature_count = self._classifier.metadata.extractor, self._classifier.feature_count
         if pinned is None:
             print_progress("Warning: the model names no extractor, so --extractor is not verified.")
         reader = options.create_reader(paths, pinned, feature_count, find_common_directory(paths))
@@ -112,16 +97,57 @@ def _has_column(file: Path, name: str) -> bool:
         return name in table.column_types
 
 
+def _write_verdicts(
+    model: ProductionModel, frames: _FrameInput, batches: Iterator[FrameBatch], output: Path
+) -> list[str]:
+    """Write a row for each group, and return the warnings."""
+    result = model.predict_groups(batches)
+    if frames.total.rejected_count:
+        raise InvalidInputError("no verdict, because an unreadable image may show a defect")
+    rows = list(map(msgspec.structs.asdict, result.items))
+    write_rows(output, _VERDICT_SCHEMA, [pa.Table.from_pylist(rows, _VERDICT_SCHEMA)])
+    return result.warnings
+
+
+def _write_predictions(
+    model: ProductionModel, batches: Iterator[FrameBatch], has_groups: bool, output: Path
+) -> list[str]:
+    """Write a row for each frame, and return the warnings."""
+    class_names, counts = pa.array(model.metadata.classes), Counter[str]()
+    schema = pa.schema(
+        {"frame_id": pa.string(), "prediction": pa.string()}
+        | {f"probability_{name}": pa.float32() for name in model.metadata.classes}
+        | ({"group_id": pa.string()} if has_groups else {})
+        | ({"is_unfamiliar": pa.bool_()} if model.profile else {})
+    )
+
+    def predict_batches() -> Iterator[pa.Table]:
+        for batch in filter(len, batches):
+            probabilities, class_indexes, is_unfamiliar = model.predict_frames(batch.features)
+            counts.update(frames=len(batch), unfamiliar=int(is_unfamiliar.sum()))
+            columns = [batch.frame_ids, class_names.take(class_indexes), *probabilities.T]
+            if has_groups:
+                columns.append(batch.group_ids or pa.nulls(len(batch), pa.string()))
+            yield pa.table(columns + [is_unfamiliar] * bool(model.profile), schema=schema)
+        if not counts["frames"]:
+            raise InvalidInputError("the input has no valid row")
+
+    write_rows(output, schema, predict_batches())
+    return model.list_warnings(counts["unfamiliar"], counts["frames"])
+
+
 @click.command()
 @paths_argument
 @_model_option
 @click.option("--output", type=OUTPUT_FILE, required=True, help="A .csv or .parquet file.")
+@click.option("--per-group", is_flag=True, help="Write one verdict for each group instead.")
 @_threshold_option
 @image_options(default_root="the directory of PATHS")
 def predict(
     paths: tuple[Path, ...],
     model_file: Path,
     output: Path,
+    per_group: bool,
     threshold: float | None,
     images: ImageOptions | None,
 ) -> None:
@@ -132,7 +158,10 @@ def predict(
     if output.exists() and any(map(output.samefile, paths)):
         raise InvalidInputError(f"--output {output} would replace the input file")
     classifier = OnnxModel(model_file.read_bytes())
-    frames, threshold = _FrameInput(classifier), _choose_threshold(classifier, threshold)
+    model = ProductionModel(
+        classifier.predict_probabilities, classifier.feature_count, classifier.metadata, threshold
+    )
+    frames = _FrameInput(classifier)
     if images:
         batches = frames.read_images(paths, require_files(paths, IMAGE_SUFFIXES), images)
         has_groups = True
@@ -140,27 +169,13 @@ def predict(
         if any(output.resolve().is_relative_to(path.resolve()) for path in paths):
             raise InvalidInputError(f"--output {output} must be outside the input directories")
         files = require_files(paths, TABLE_SUFFIXES)
-        batches = frames.read_tables(files)
+        batches = frames.read_tables(model, files)
         has_groups = any(_has_column(file, "group_id") for file in files)
-    class_names = pa.array(classifier.classes)
-    schema = pa.schema(
-        {"frame_id": pa.string(), "prediction": pa.string()}
-        | {f"probability_{name}": pa.float32() for name in classifier.classes}
-        | ({"group_id": pa.string()} if has_groups else {})
-    )
-
-    def predict_batches() -> Iterator[pa.Table]:
-        for batch in filter(len, batches):
-            probabilities = classifier.predict_probabilities(batch.features)
-            predictions = class_names.take(decisions.predict_classes(probabilities, threshold))
-            columns = [batch.frame_ids, predictions, *probabilities.T]
-            if has_groups:
-                columns.append(batch.group_ids or pa.nulls(len(batch), pa.string()))
-            yield pa.table(columns, schema=schema)
-        if frames.total.accepted_count == 0:
-            raise InvalidInputError(f"{', '.join(map(str, paths))} has no valid row")
-
-    write_rows(output, schema, predict_batches())
+    if per_group:
+        warnings = _write_verdicts(model, frames, batches, output)
+    else:
+        warnings = _write_predictions(model, batches, has_groups, output)
+    print_warnings(warnings)
     result = frames.total
     document = {
         "output": output,
@@ -168,6 +183,7 @@ def predict(
         "rejected_count": result.rejected_count,
         "rejections": result.rejections,
         "ignored_columns": result.ignored_columns,
+        "warnings": warnings,
     }
     text = f"{output}: {result.accepted_count:,} predicted, {result.rejected_count:,} rejected"
     print_result(document, text)
@@ -175,10 +191,12 @@ def predict(
 
 def _list_newer_classes(names: Sequence[str], classifier: OnnxModel) -> list[str]:
     """Return the defect classes among the `names` of a label export that the model lacks."""
-    known = classifier.former_names | {name: name for name in classifier.classes}
+    known = classifier.metadata.former_class_names | {
+        name: name for name in classifier.metadata.classes
+    }
     known = {normalize_name(name): current_name for name, current_name in known.items()}
     matches = {name: known.get(normalize_name(name)) for name in names}
-    if not set(classifier.classes) <= set(matches.values()):
+    if not set(classifier.metadata.classes) <= set(matches.values()):
         return []  # An unknown name may be the new name of a class that has no row.
     return [name for name, match in matches.items() if match is None]
 
@@ -193,12 +211,14 @@ def _read_test_set(
         feature_count=classifier.feature_count,
         require_ids=has_images,
         require_features=not has_images,
-        rule=FeatureOrder(classifier.feature_names).create_rule(accepts_new_names=not has_images),
-        class_names=[*classifier.classes, *classifier.former_names],
+        rule=FeatureOrder(classifier.metadata.feature_names).create_rule(
+            accepts_new_names=not has_images
+        ),
+        class_names=[*classifier.metadata.classes, *classifier.metadata.former_class_names],
     )
     newer_classes = _list_newer_classes(texts.unique().to_pylist(), classifier) if is_export else []
-    classes = classifier.classes + newer_classes
-    labels = encode_labels(texts, classes, classifier.former_names)
+    classes = [*classifier.metadata.classes, *newer_classes]
+    labels = encode_labels(texts, classes, classifier.metadata.former_class_names)
     print_ignored_columns(batch.ignored_columns)
     if newer_classes:
         print_progress(
@@ -206,7 +226,7 @@ def _read_test_set(
             "as defects."
         )
     if images is None:
-        return _align_batch(classifier, batch), labels, classes
+        return align_features(classifier.metadata, batch), labels, classes
     root, frames = images.image_root or file.parent, _FrameInput(classifier)
     files = [root / frame_id for frame_id in batch.frame_ids.to_pylist()]
     extracted = concatenate_batches(list(frames.read_images([root], files, images)))
@@ -262,8 +282,14 @@ def evaluate(
             raise InvalidInputError(f"--recall needs defects, and {file} has none")
         scores = decisions.compute_defect_probabilities(probabilities[labels > 0])
         threshold = decisions.find_recall_threshold(scores, recall, clip_length)
-    threshold = _choose_threshold(classifier, threshold)
+    threshold, warnings = choose_threshold(classifier.metadata, threshold)
+    warnings += filter(None, [classifier.metadata.describe_training()])
+    if shortage := describe_shortage(labels, classes, str(file)):
+        warnings.append(f"These figures rest on too little evidence ({shortage}).")
+    if recall and not decisions.is_recall_supported(len(scores), recall, clip_length):
+        warnings.append(f"{file} has too few independent defects for --recall {recall}.")
+    print_warnings(warnings)
     predictions = decisions.predict_classes(probabilities, threshold)
     ranking, table = describe_ranking(classes, labels, probabilities, predictions)
     alarms, summary = describe_alarms(labels, predictions, threshold, is_export, clip_length)
-    print_result(ranking | alarms, f"{table}\n\n{summary}")
+    print_result(ranking | alarms | {"warnings": warnings}, f"{table}\n\n{summary}")

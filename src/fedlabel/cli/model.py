@@ -6,7 +6,7 @@ import click
 
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import OUTPUT_FILE, create_threshold_option
-from fedlabel.cli.output import print_progress, print_result, warn_about_first_version
+from fedlabel.cli.output import print_progress, print_result, print_warnings
 from fedlabel.client import Client
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.files import write_file
@@ -27,13 +27,15 @@ def export_model(
     if approved and version:
         raise click.UsageError("give --version or --approved, not both")
     lineage = client.get_approved_model() if approved else client.get_model(version)
-    warn_about_first_version(version := lineage["version"])
+    version = lineage["version"]
     if site_model:
         content = client.download_site_model(version)
         print_progress("The site model reveals this site's labeled frames. Keep it at the site.")
     else:
         content = client.download_model(version, with_threshold=True)
-    exported = OnnxModel(content)
+    exported = OnnxModel(content).metadata
+    warnings = [warning] if (warning := exported.describe_training()) else exported.warnings
+    print_warnings(warnings)
     write_file(output, content)
     text = (
         f"Wrote {'the site model of ' * site_model}version {version} to {output}. "
@@ -41,7 +43,7 @@ def export_model(
         f"Rounds included: {len(lineage['rounds'])}. Sites: {', '.join(lineage['sites'])}."
     )
     document = {"output": output, "classes": exported.classes, "threshold": exported.threshold}
-    print_result(document | lineage, text)
+    print_result(lineage | document | {"warnings": warnings}, text)
 
 
 @model.command("approve")
@@ -51,8 +53,9 @@ def export_model(
 def approve_model(client: Client, version: int, threshold: float | None) -> None:
     """Make VERSION this site's production version. Other sites are not affected."""
     approval = client.approve_model(version, threshold)
+    print_warnings(approval["warnings"])
     text = (
         f"Approved version {version} with the alarm threshold {approval['threshold']}. "
-        "`fedlabel model export --approved` writes both."
+        "Predictions now use both, and `fedlabel model export --approved` writes them."
     )
     print_result(approval, text)

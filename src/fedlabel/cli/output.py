@@ -1,7 +1,7 @@
 """Output conventions: progress on standard error, and the result on standard output."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import click
 import msgspec
@@ -41,9 +41,6 @@ def format_table(rows: Sequence[Sequence[object]]) -> str:
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in texts)
 
 
-def warn_about_first_version(version: int) -> None:
-    if version == 1:
-        print_progress(
-            "Warning: version 1 precedes every expert's label. Unless labels were imported first, "
-            "it is untrained."
-        )
+def print_warnings(warnings: Iterable[str]) -> None:
+    for warning in warnings:
+        print_progress(f"Warning: {warning}")

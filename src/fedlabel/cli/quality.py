@@ -28,7 +28,8 @@ quality = click.Group("quality")
 def _print_report(report: JsonObject) -> None:
     rows = [
         [
-            f"{item['version']}{' (approved)' * (item['version'] == report['approved_version'])}",
+            f"{item['version']}{' (approved)' * (item['version'] == report['approved_version'])}"
+            + " (untrained)" * (not item["is_trained"]),
             f"{item['label_count']:,}",
             *(None if item[key] is None else f"{item[key]:.3f}" for key in _FIGURE_HEADINGS),
         ]
@@ -40,6 +41,7 @@ def _print_report(report: JsonObject) -> None:
         "AP is the mean over the defect classes. The local model has only this site's labels.",
         f"Test file: {report['test_row_count']:,} rows. Drift distance: "
         + (f"{drift['distance']:.2f}." if drift else "too few uploads to measure."),
+        *report["notes"],
         *(f"Warning: {warning}" for warning in report["warnings"]),
     ]
     print_result(report, "\n".join(lines))

@@ -160,7 +160,9 @@ class DefaultLearner:
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_section(state, Components)
-        return Classifier(embedding, components.weights, components.biases, components.classes)
+        arrays = components.weights, components.biases, components.classes
+        has_signal = self._optimizer.has_label_signal(components)
+        return Classifier(embedding, *arrays, has_label_signal=has_signal)
 
     def _apply_label_sum(
         self, state: LearnerState, context: RoundContext, query: LabelQuery, total: np.ndarray

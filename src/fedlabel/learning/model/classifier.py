@@ -37,6 +37,8 @@ class Classifier(msgspec.Struct, frozen=True, omit_defaults=True):
     """The class index of each component. The normal class has none: its logit is zero."""
     kernel_term: KernelTerm | None = None
     """Is added to the logits. Only a site model has one."""
+    has_label_signal: bool = False
+    """Whether the opened sums show defect labels. Version 1 is otherwise taken for untrained."""
 
     @property
     def feature_count(self) -> int:

@@ -9,6 +9,8 @@ import math
 import numpy as np
 import scipy
 
+from fedlabel.learning.model.evidence import MIN_CLASS_LABEL_COUNT, MIN_RECALL
+
 FALLBACK_THRESHOLD = 0.2
 """Applies without labels, and is the median of the prior in `estimate_threshold`."""
 MAX_DEFECT_SHARE = 0.25
@@ -70,6 +72,55 @@ def estimate_threshold(probabilities: np.ndarray, labels: np.ndarray) -> float:
     start = min((np.append(center, prior[1:]) for center in centers), key=compute_loss)
     result = scipy.optimize.minimize(compute_loss, start, bounds=[(-80, 30), (-5, 5), (-10, 0)])
     return _round_threshold(expit(result.x[0]))
+
+
+def _find_class_limit(probabilities: np.ndarray, labels: np.ndarray, label: int) -> float:
+    """Return the highest threshold that the labels support for the class `label`."""
+    is_own = labels == label
+    if is_own.sum() < MIN_CLASS_LABEL_COUNT:
+        return 0.0
+    is_related = is_own | (1 + probabilities[:, 1:].argmax(axis=1) == label)
+    scores = compute_defect_probabilities(probabilities[is_own])
+    return min(
+        estimate_threshold(probabilities[is_related], labels[is_related]),
+        _round_threshold(np.quantile(scores, 1 - MIN_RECALL, method="lower")),
+    )
+
+
+def _find_label_threshold(probabilities: np.ndarray, labels: np.ndarray) -> float:
+    """Return the threshold with the best F1 on `labels`, or 1 if its alarms are mostly false."""
+    scores = compute_defect_log_odds(probabilities)
+    order = np.argsort(-scores)
+    scores, hit_counts = scores[order], np.cumsum(labels[order] > 0)
+    alarm_counts = np.searchsorted(-scores, -scores, "right")
+    hit_counts = hit_counts[alarm_counts - 1]
+    best = int(np.argmax(hit_counts / (alarm_counts + hit_counts[-1])))
+    is_precise = hit_counts[best] >= _BREAK_EVEN_SHARE * alarm_counts[best]
+    if not is_precise or alarm_counts[best] == len(scores):
+        return 1.0
+    return _round_threshold(scipy.special.expit((scores[best] + scores[alarm_counts[best]]) / 2))
+
+
+def estimate_default_threshold(probabilities: np.ndarray, labels: np.ndarray) -> float:
+    """Return `estimate_threshold`, lowered where that would lose most defects of a class.
+
+    False alarms for one class, as from a new camera, would raise it above another class's scores.
+    And a few labels cannot outweigh its prior if a weak model gives every frame a low probability.
+    """
+    threshold = estimate_threshold(probabilities, labels)
+    for label in range(1, probabilities.shape[1]):
+        if threshold > FALLBACK_THRESHOLD:
+            limit = _find_class_limit(probabilities, labels, label)
+            threshold = min(threshold, max(limit, FALLBACK_THRESHOLD))
+    is_found = compute_defect_probabilities(probabilities[labels > 0]) >= threshold
+    if is_found.sum() < MIN_RECALL * len(is_found):
+        return min(threshold, _find_label_threshold(probabilities, labels))
+    return threshold
+
+
+def is_recall_supported(defect_count: int, recall: float, clip_length: float) -> bool:
+    """Return whether the lowest of this many scores probably reaches `recall` on other defects."""
+    return 1 - recall ** int(defect_count / clip_length) >= _RECALL_CONFIDENCE
 
 
 def find_recall_threshold(

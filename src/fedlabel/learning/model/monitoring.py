@@ -7,12 +7,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedlabel.learning.model.evidence import list_measurable_classes
 from fedlabel.learning.model.fill_values import replace_fill_values
-from fedlabel.learning.model.metrics import compute_class_average_precision, summarize_quality
+from fedlabel.learning.model.metrics import compute_class_average_precision
 
 _LANDMARK_COUNT = 256
 _RIDGE = 0.1
 _MAX_STANDARDIZED = 10.0
+_RESAMPLE_COUNT = 100
 
 
 class LocalModel(NamedTuple):
@@ -53,14 +55,27 @@ def fit_local_model(features: np.ndarray, labels: np.ndarray) -> LocalModel:
     return model._replace(weights=np.linalg.solve(gram, columns.T @ targets))
 
 
-def compute_macro_precision(labels: np.ndarray, scores: np.ndarray) -> float | None:
-    """Return the mean AP of the defect classes in `labels`, or `None` if there is none.
-
-    A class without a column in `scores` counts as not learned.
-    """
+def compute_class_precisions(labels: np.ndarray, scores: np.ndarray) -> np.ndarray:
+    """Return each class's AP. A class without a column in `scores` counts as not learned."""
     scores = np.pad(scores, ((0, 0), (0, max(0, labels.max(initial=0) + 1 - scores.shape[1]))))
-    precision, _ = summarize_quality(compute_class_average_precision(labels, scores))
-    return None if np.isnan(precision) else precision
+    return compute_class_average_precision(labels, scores)
+
+
+def compute_macro_precision(labels: np.ndarray, scores: np.ndarray) -> float | None:
+    """Return the mean AP of the defect classes that have enough `labels`, if any has."""
+    classes = list_measurable_classes(labels)
+    return float(compute_class_precisions(labels, scores)[classes].mean()) if len(classes) else None
+
+
+def estimate_difference_error(labels: np.ndarray, first: np.ndarray, second: np.ndarray) -> float:
+    """Return the standard error of the difference in mean AP, by a paired, stratified bootstrap."""
+    generator, classes = np.random.default_rng(0), list_measurable_classes(labels)
+    strata, differences = [np.flatnonzero(labels == label) for label in np.unique(labels)], []
+    for _ in range(_RESAMPLE_COUNT):
+        rows = np.concatenate([generator.choice(stratum, len(stratum)) for stratum in strata])
+        left, right = (compute_class_precisions(labels[rows], s[rows]) for s in (first, second))
+        differences.append((left - right)[classes].mean())
+    return float(np.std(differences))
 
 
 def compute_feature_distances(first: np.ndarray, second: np.ndarray) -> np.ndarray:

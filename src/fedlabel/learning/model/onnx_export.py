@@ -1,7 +1,10 @@
 """Exports a classifier as an ONNX model that takes raw features."""
 
+import json
+
+import msgspec
 import numpy as np
-from onnx import NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
+from onnx import ModelProto, NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
 
 from fedlabel.learning.model.classifier import Classifier, KernelTerm
 from fedlabel.learning.model.embedding import (
@@ -105,4 +108,13 @@ def export_onnx(classifier: Classifier) -> bytes:
         ir_version=_IR_VERSION,
         opset_imports=[helper.make_opsetid("", _OPSET_VERSION)],
     )
+    return bytes(model.SerializeToString())
+
+
+def add_metadata(content: bytes, key: str, value: object) -> bytes:
+    """Return the ONNX file `content` with `value`, unless it is empty, as JSON under `key`."""
+    if not value and value != 0:
+        return content
+    model = ModelProto.FromString(content)
+    model.metadata_props.add(key=key, value=json.dumps(msgspec.to_builtins(value)))
     return bytes(model.SerializeToString())

@@ -1,30 +1,33 @@
 """Runs an exported model, so that commands predict with the very file that users deploy."""
 
-import json
+from typing import Any
 
 import msgspec
 import numpy as np
-import onnx
-from onnx.reference import ReferenceEvaluator
+import onnxruntime
 
-from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
+from fedlabel.learning.model.metadata import ModelMetadata
 
-CLASSES_KEY = "classes"
-EXTRACTOR_KEY = "extractor"
-FEATURE_NAMES_KEY = "feature_names"
-FORMER_CLASSES_KEY = "former_class_names"
-THRESHOLD_KEY = "threshold"
-VERSION_KEY = "version"
+_CHUNK_ROW_COUNT = 1024
+_FATAL_LOG_LEVEL = 4
 
 
-def add_metadata(content: bytes, key: str, value: object) -> bytes:
-    """Return the ONNX file `content` with `value`, unless it is empty, as JSON under `key`."""
-    if not value and value != 0:
-        return content
-    model = onnx.load_model_from_string(content)
-    model.metadata_props.add(key=key, value=json.dumps(msgspec.to_builtins(value)))
-    return bytes(model.SerializeToString())
+def create_session(content: bytes) -> Any:
+    """Return a thread-safe session that computes each run on the calling thread."""
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads, options.log_severity_level = 1, _FATAL_LOG_LEVEL
+    return onnxruntime.InferenceSession(content, options, ["CPUExecutionProvider"])
+
+
+def _decode_metadata(texts: dict[str, str]) -> ModelMetadata:
+    try:
+        keys = texts.keys() & ModelMetadata.__struct_fields__
+        return msgspec.convert(
+            {key: msgspec.json.decode(texts[key]) for key in keys}, ModelMetadata
+        )
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"the model's metadata is invalid: {error}") from error
 
 
 class OnnxModel:
@@ -32,26 +35,22 @@ class OnnxModel:
 
     def __init__(self, content: bytes) -> None:
         try:
-            onnx.checker.check_model(content)
-        except (ValueError, onnx.checker.ValidationError) as error:
+            self._session = create_session(content)
+        except Exception as error:  # The errors of ONNX Runtime have no other common base class.
             raise InvalidInputError("the model is not a valid ONNX file") from error
-        model = onnx.load_model_from_string(content)
-        if model.producer_name != "fedlabel":
-            raise InvalidInputError(f"the model comes from {model.producer_name!r}, not fedlabel")
-        self._input_name = model.graph.input[0].name
-        self._evaluator = ReferenceEvaluator(model)
-        self.feature_count: int = model.graph.input[0].type.tensor_type.shape.dim[1].dim_value
-        class_count = model.graph.output[0].type.tensor_type.shape.dim[1].dim_value
-        metadata = {entry.key: entry.value for entry in model.metadata_props}
-        self.feature_names = tuple(map(str, json.loads(metadata.get(FEATURE_NAMES_KEY, "[]"))))
-        self.extractor: ExtractorSettings | None = msgspec.json.decode(
-            metadata.get(EXTRACTOR_KEY, "null"), type=ExtractorSettings | None
-        )
-        self.former_names: dict[str, str] = json.loads(metadata.get(FORMER_CLASSES_KEY, "{}"))
-        self.threshold: float | None = json.loads(metadata.get(THRESHOLD_KEY, "null"))
-        names = json.loads(metadata.get(CLASSES_KEY, "[]"))
-        self.classes = [str(name) for name in names or range(class_count)]
+        header = self._session.get_modelmeta()
+        if header.producer_name != "fedlabel":
+            raise InvalidInputError(f"the model comes from {header.producer_name!r}, not fedlabel")
+        model_input, output = self._session.get_inputs()[0], self._session.get_outputs()[0]
+        self._input_name = model_input.name
+        self.feature_count: int = model_input.shape[1]
+        metadata = _decode_metadata(header.custom_metadata_map)
+        classes = metadata.classes or tuple(map(str, range(output.shape[1])))
+        self.metadata = msgspec.structs.replace(metadata, classes=classes)
 
     def predict_probabilities(self, features: np.ndarray) -> np.ndarray:
-        (probabilities,) = self._evaluator.run(None, {self._input_name: features})
-        return np.asarray(probabilities)
+        """Work in chunks, because an embedding can be much wider than the features."""
+        chunks = np.array_split(features, 1 + len(features) // _CHUNK_ROW_COUNT)
+        return np.concatenate(
+            [self._session.run(None, {self._input_name: chunk})[0] for chunk in chunks]
+        )

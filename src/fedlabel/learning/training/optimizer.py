@@ -50,6 +50,7 @@ _GRADIENT_RECENCY_WEIGHT = 0.6
 _GRADIENT_PRIOR_PRECISION = 500
 _MAX_GRADIENT_MASS = 0.1
 """Bounds the total weight of the labels in one gradient step, and so the norm of the step."""
+_SIGNAL_STDS = 4.5
 _MAX_LABEL_COUNT = 5000
 
 
@@ -134,6 +135,12 @@ class Optimizer:
             )
         schedule = self._advance_schedule(schedule, context, plan, opened, can_retire)
         return write_sections(components, statistics, schedule)
+
+    def has_label_signal(self, components: Components) -> bool:
+        """Return whether some component has more labels than the noise of its count explains."""
+        rho = self.settings.training_rho * self.parameters.count_share
+        min_count = _SIGNAL_STDS * self.settings.noise_std / math.sqrt(2 * rho)
+        return bool(components.label_counts.max() > min_count)
 
     def _create_plan(self, state: LearnerState, query: LabelQuery) -> StepPlan:
         components, schedule = read_section(state, Components), read_section(state, Schedule)

@@ -27,6 +27,8 @@ _ARRAY_PREFIX = "models/arrays/"
 _APPROVED_ARRAY_PREFIX = "models/approved_arrays/"
 """Copies of the arrays of every version that was ever approved. They are never deleted."""
 _APPROVAL_KEY = "models/approval"
+_POOL_PROFILE_KEY = "models/pool_profile"
+"""Describes the pool at the time of the current approval."""
 VERSION_APPROVAL_PREFIX = "models/version_approvals/"
 """The last approval of each version."""
 _MAX_INLINE_ARRAY_BYTES = 64
@@ -42,6 +44,8 @@ class Approval(msgspec.Struct, frozen=True):
     approved_by: str
     approved_at: float
     threshold: float | None = None
+    is_trained: bool | None = None
+    warnings: tuple[str, ...] = ()
 
 
 class _StoredClassifier(msgspec.Struct, frozen=True, array_like=True):
@@ -146,8 +150,23 @@ class ModelRegistry:
         return msgspec.convert(stored.fields, Classifier, dec_hook=resolve_array)
 
     async def get_approval(self) -> Approval | None:
+        return (await self.read_approval())[0]
+
+    async def read_approval(self) -> tuple[Approval | None, int]:
+        """Also return a revision that changes with the approval and with its pool profile."""
         item = await self._store.get(_APPROVAL_KEY)
-        return codec.decode(item.value, Approval) if item else None
+        return (codec.decode(item.value, Approval), item.revision) if item else (None, ABSENT)
+
+    async def get_pool_profile(self) -> bytes:
+        item = await self._store.get(_POOL_PROFILE_KEY)
+        return item.value if item else b""
+
+    async def add_pool_profile(self, profile: bytes) -> None:
+        """Store `profile` if the current approval has none."""
+        approval, stored = await self._store.get_many([_APPROVAL_KEY, _POOL_PROFILE_KEY])
+        if approval and profile and not stored:
+            writes = {_APPROVAL_KEY: approval.value, _POOL_PROFILE_KEY: profile}
+            await self._store.commit({_APPROVAL_KEY: approval.revision}, writes)
 
     async def get_version_approval(self, version: int) -> Approval | None:
         """Return the last approval of `version`, also if another version is in production now."""
@@ -156,7 +175,7 @@ class ModelRegistry:
         approvals = (codec.decode(item.value, Approval) for item in items)
         return next((approval for approval in approvals if approval.version == version), None)
 
-    async def save_approval(self, approval: Approval) -> None:
+    async def save_approval(self, approval: Approval, pool_profile: bytes = b"") -> None:
         """Exempt the weights of `approval.version` from deletion, and then store `approval`."""
         _, arrays = await self._read_classifier(approval.version)
         for name, data in arrays.items():
@@ -168,11 +187,12 @@ class ModelRegistry:
             # A restore orders approvals by time, so a clock that steps back must not reorder them.
             approved_at = max(entry.approved_at for entry in approvals)
             approvals[-1] = replace(approval, approved_at=approved_at)
-            writes = {
+            writes: dict[str, bytes | None] = {
                 format_descending_key(VERSION_APPROVAL_PREFIX, entry.version): codec.encode(entry)
                 for entry in approvals
             }
             writes[_APPROVAL_KEY] = codec.encode(approvals[-1])
+            writes[_POOL_PROFILE_KEY] = pool_profile or None
             if await self._store.commit({_APPROVAL_KEY: item.revision if item else ABSENT}, writes):
                 return
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -10,10 +11,11 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.protocol.models import Approval, ModelRegistry
 from fedlabel.services.site.assignments import Assignment, list_recent_labels
 from fedlabel.services.site.drift import MAX_DISTANCE, Drift, measure_drift
 from fedlabel.services.site.held_out import HELD_OUT_KEY, read_held_out
+from fedlabel.services.site.local_fits import measure_pool_profile
 from fedlabel.services.site.version_scores import VersionQuality, VersionScorer
 from fedlabel.services.web.concurrency import CoalescedRead, run_periodically
 from fedlabel.storage.pool.interface import Pool
@@ -28,13 +30,17 @@ _REPORTED_VERSION_COUNT = 400
 
 
 class QualityReport(msgspec.Struct, frozen=True):
-    """`versions` is oldest first. `drift` is null while the pool has too few uploads."""
+    """`versions` is oldest first. `drift` is null while the pool has too few uploads.
+
+    `notes` say which figures are absent or partial for lack of labels.
+    """
 
     versions: list[VersionQuality] = []
     test_row_count: int = 0
     drift: Drift | None = None
     approved_version: int | None = None
     warnings: list[str] = []
+    notes: list[str] = []
 
 
 class _StoredReport(msgspec.Struct, frozen=True):
@@ -42,6 +48,7 @@ class _StoredReport(msgspec.Struct, frozen=True):
     drop_warning: str | None = None
     input_digest: bytes = b""
     pool_sequence: int = 0
+    threshold_warning: str | None = None
 
 
 def _decode_report(item: Item | None) -> _StoredReport:
@@ -64,7 +71,10 @@ def _describe_drift(drift: Drift | None) -> str | None:
 
 
 class QualityMonitor:
-    def __init__(self, store: Store, pool: Pool) -> None:
+    def __init__(
+        self, store: Store, pool: Pool, get_classes: Callable[[], Sequence[str]] = tuple
+    ) -> None:
+        self._get_classes = get_classes
         self._store = store
         self._pool = pool
         self._models = ModelRegistry(store)
@@ -78,6 +88,8 @@ class QualityMonitor:
         await run_periodically("the quality report", self.refresh_report, _REFRESH_SECONDS)
 
     async def _compute_report(self) -> QualityReport:
+        if await self._models.get_approval() and not await self._models.get_pool_profile():
+            await self._models.add_pool_profile(await measure_pool_profile(self._pool))
         item = await self._store.get(_REPORT_KEY)
         stored = await self._score_versions(_decode_report(item))
         drift, sequence = stored.report.drift, await self._pool.get_sequence()
@@ -86,8 +98,8 @@ class QualityMonitor:
                 drift = await measure_drift(self._pool, sequence)
             except UnavailableError:  # A shard is unreachable. The next refresh tries again.
                 sequence = stored.pool_sequence
-        warnings = list(filter(None, [stored.drop_warning, _describe_drift(drift)]))
-        report = replace(stored.report, drift=drift, warnings=warnings)
+        warnings = [stored.drop_warning, stored.threshold_warning, _describe_drift(drift)]
+        report = replace(stored.report, drift=drift, warnings=list(filter(None, warnings)))
         stored = replace(stored, report=report, pool_sequence=sequence)
         if stored != _decode_report(item):
             expected = {_REPORT_KEY: item.revision if item else ABSENT}
@@ -101,30 +113,47 @@ class QualityMonitor:
         held_out_item = await self._store.get(HELD_OUT_KEY)
         labeled = await list_recent_labels(self._store, _MAX_LABEL_COUNT)
         rows = [(item.frame.unit, item.label, item.first_model_version) for item in labeled]
-        digest = codec.compute_digest([latest, approved, held_out_item, rows])
+        digest = codec.compute_digest([latest, approval, held_out_item, rows, self._get_classes()])
         if digest == stored.input_digest:
             return stored
         versions = {*range(max(1, latest + 1 - _RESCORED_VERSION_COUNT), latest + 1), approved}
-        stored = await self._rescore(stored, sorted(filter(None, versions)), labeled)
+        stored = await self._rescore(stored, sorted(filter(None, versions)), labeled, approval)
         report = replace(stored.report, approved_version=approved)
         return replace(stored, report=report, input_digest=digest)
 
     async def _rescore(
-        self, stored: _StoredReport, versions: list[int], labeled: list[Assignment]
+        self,
+        stored: _StoredReport,
+        versions: list[int],
+        labeled: list[Assignment],
+        approval: Approval | None,
     ) -> _StoredReport:
         classifiers: dict[int, Classifier] = {}
         for version in versions:
             with contextlib.suppress(NotFoundError):  # A joining site lacks the earlier versions.
                 classifiers[version] = await self._models.get_classifier(version)
-        held_out = await read_held_out(self._store)
+        held_out, classes = await read_held_out(self._store), self._get_classes()
 
-        def score_all() -> tuple[list[VersionQuality], str | None]:
-            scorer = VersionScorer(labeled, held_out)
+        def score_all() -> _StoredReport:
+            scorer, threshold_warning = VersionScorer(labeled, held_out), None
             scores = [scorer.score_version(*entry) for entry in classifiers.items()]
-            return scores, scorer.describe_drop(scores)
+            if approval and approval.threshold is not None and approval.version in classifiers:
+                classifier = classifiers[approval.version]
+                threshold_warning = scorer.describe_threshold(
+                    classifier, approval.threshold, classes
+                )
+            by_version = {score.version: score for score in stored.report.versions + scores}
+            report = replace(
+                stored.report,
+                versions=[by_version[key] for key in sorted(by_version)][-_REPORTED_VERSION_COUNT:],
+                test_row_count=len(held_out.labels),
+                notes=list(scorer.list_notes(classes)),
+            )
+            return replace(
+                stored,
+                report=report,
+                drop_warning=scorer.describe_drop(scores, classifiers),
+                threshold_warning=threshold_warning,
+            )
 
-        scores, drop_warning = await asyncio.to_thread(score_all)
-        by_version = {score.version: score for score in stored.report.versions + scores}
-        trend = [by_version[version] for version in sorted(by_version)][-_REPORTED_VERSION_COUNT:]
-        report = replace(stored.report, versions=trend, test_row_count=len(held_out.labels))
-        return replace(stored, report=report, drop_warning=drop_warning)
+        return await asyncio.to_thread(score_all)

@@ -17,6 +17,7 @@ from fedlabel.services.site.api.images import ImageApi
 from fedlabel.services.site.api.imports import ImportApi
 from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.models import ModelApi
+from fedlabel.services.site.api.predictions import PredictionApi
 from fedlabel.services.site.api.quality import QualityApi
 from fedlabel.services.site.api.queue import QueueApi
 from fedlabel.services.site.api.services import SiteServices
@@ -54,6 +55,7 @@ _API_CLASSES = (
     LabelApi,
     CorrectionApi,
     ModelApi,
+    PredictionApi,
     DefectApi,
     StatusApi,
     ClaimApi,
@@ -95,7 +97,7 @@ async def run_site_server(config: NodeConfig) -> None:
             ModelRegistry(store),
             Uplink(config, get_federation, partial(participant.handle, guards=guards)),
             uploads,
-            QualityMonitor(store, pool),
+            QualityMonitor(store, pool, lambda: get_federation().classes),
             Eraser(config, store, pool.eraser),
         )
         await _serve_site(etcd_store, RoundPrefetcher(participant, pool, noise, clock), services)

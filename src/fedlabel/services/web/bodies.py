@@ -29,6 +29,9 @@ MAX_UPLOAD_COUNT = 64
 MAX_SMALL_UPLOAD_BYTES = 128 * 1024
 MAX_SMALL_UPLOAD_COUNT = 512
 """Small uploads stay in memory and never queue behind large ones."""
+MAX_SMALL_CONTENT_BYTES = 1024**2
+_MAX_CONTENT_BYTES = 512 * 1024**2
+"""Of the small bodies in memory, which count as the largest small one, and of the large ones."""
 _CHUNK_TIMEOUT_SECONDS = 30
 _MAX_PAUSE_SECONDS = 0.02
 """For each chunk of a large upload, so that experts' requests cannot starve it."""
@@ -89,6 +92,16 @@ def _translate_os_error() -> Iterator[None]:
         raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
 
 
+def _get_file_size(request: web.Request) -> int | None:
+    """Return the size of a file body, if the headers give it."""
+    if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
+        raise UnsupportedMediaTypeError(
+            f"Content-Type is {request.content_type}; "
+            f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
+        )
+    return None if "Content-Encoding" in request.headers else request.content_length
+
+
 class UploadSpool:
     """Writes large file bodies to disk, so that memory use does not depend on their size."""
 
@@ -98,7 +111,24 @@ class UploadSpool:
         self._semaphore = asyncio.Semaphore(MAX_ACTIVE_UPLOAD_COUNT)
         self._upload_counts = Counter[bool]()
         """Keyed by whether the upload is small."""
+        self._content_bytes = Counter[bool]()
+        """Keyed by whether the body is small."""
         self.gate = PriorityGate()
+
+    @contextlib.asynccontextmanager
+    async def receive_content(self, request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+        """Hold a file body in memory. Large uploads pause for a small one."""
+        byte_count = min(_get_file_size(request) or max_bytes, max_bytes)
+        byte_count = max(byte_count, MAX_SMALL_CONTENT_BYTES)
+        is_small = byte_count == MAX_SMALL_CONTENT_BYTES
+        if self._content_bytes[is_small] + byte_count > _MAX_CONTENT_BYTES:
+            raise RateLimitError("too many concurrent requests with a file")
+        self._content_bytes[is_small] += byte_count
+        try:
+            with self.gate.prioritize_request() if is_small else contextlib.nullcontext():
+                yield await read_body(request, max_bytes)
+        finally:
+            self._content_bytes[is_small] -= byte_count
 
     @contextlib.asynccontextmanager
     async def receive_file(
@@ -108,12 +138,7 @@ class UploadSpool:
 
         With `admits_small`, a small body skips the queue, so the block must bound its own memory.
         """
-        if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
-            raise UnsupportedMediaTypeError(
-                f"Content-Type is {request.content_type}; "
-                f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
-            )
-        byte_count = None if "Content-Encoding" in request.headers else request.content_length
+        byte_count = _get_file_size(request)
         is_small = admits_small and byte_count is not None and byte_count <= MAX_SMALL_UPLOAD_BYTES
         max_count = MAX_SMALL_UPLOAD_COUNT if is_small else MAX_UPLOAD_COUNT
         if self._upload_counts[is_small] >= max_count:

@@ -6,7 +6,7 @@ import select
 import socket
 import struct
 import time
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 from aiohttp import web
@@ -20,6 +20,7 @@ from fedlabel.services.web.endpoints import (
     WRITE_HEADER_TYPES,
     Download,
     Endpoint,
+    Page,
     Route,
     WritePolicy,
 )
@@ -69,6 +70,15 @@ def _convert_text(name: str, text: str, value_type: Any) -> Any:
 
 
 def _parse_url_parameters(request: web.Request, endpoint: Endpoint) -> dict[str, Any]:
+    names = [name for name in endpoint.url_parameters if name not in request.match_info]
+    for name in request.query:
+        if name not in names:
+            raise InvalidInputError(
+                f"the query parameter {name[:64]!r} is unknown; {request.method} "
+                f"{endpoint.route.path} takes {', '.join(names) or 'none'}"
+            )
+        if len(request.query.getall(name)) > 1:
+            raise InvalidInputError(f"the query parameter {name!r} is given more than once")
     arguments = {}
     for name, parameter in endpoint.url_parameters.items():
         text = request.match_info.get(name, request.query.get(name))
@@ -82,6 +92,15 @@ def _parse_body(data: bytes, body_type: Any) -> object:
         return msgspec.json.decode(data, type=body_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise InvalidInputError(f"the JSON body is invalid: {error}") from error
+
+
+async def _call_handler(endpoint: Endpoint, arguments: dict[str, Any]) -> object:
+    if not endpoint.is_paged_by_offset:
+        return await endpoint.handler(**arguments)
+    start, limit = arguments.pop("cursor", 0), arguments.pop("limit", None)
+    items = cast(Page[object], await endpoint.handler(**arguments)).items
+    stop = start + (limit or len(items))
+    return Page(items[start:stop], str(stop) if stop < len(items) else None)
 
 
 def _create_response(result: object) -> web.Response:
@@ -180,9 +199,12 @@ def create_handler(
                 request, endpoint.max_upload_bytes, admits_small=route.admits_small_uploads
             ) as upload:
                 return _create_response(await endpoint.handler(upload=upload, **arguments))
+        if endpoint.max_content_bytes is not None:
+            async with spool.receive_content(request, endpoint.max_content_bytes) as content:
+                return _create_response(await endpoint.handler(content=content, **arguments))
         is_expert = account is not None and account.role in EXPERT
         with spool.gate.prioritize_request() if is_expert else contextlib.nullcontext():
-            return _create_response(await endpoint.handler(**arguments))
+            return _create_response(await _call_handler(endpoint, arguments))
 
     return handle_request
 

@@ -1,9 +1,10 @@
 """Endpoint declarations. Routing, validation, access control and OpenAPI all derive from them.
 
 An endpoint is an async method with type annotations. Its parameters are bound by name: `account`
-is the caller, `body` the JSON body, `upload: Annotated[SpooledBody, max_bytes]` a file body, and
-any other one a path or query parameter. A `Download` result is sent as is, `None` as 204, and any
-other result as JSON.
+is the caller, `body` the JSON body, `upload: Annotated[SpooledBody, max_bytes]` a file body,
+`content: Annotated[bytes, max_bytes]` one that is never written to disk, and any other one a path
+or query parameter. A `Download` result is sent as is, `None` as 204, and any other result as JSON.
+A method that returns a whole list as one `Page` is paged by offset.
 """
 
 import fnmatch
@@ -95,6 +96,13 @@ class Endpoint:
         self.has_account = self.url_parameters.pop("account", None) is not None
         upload = self.url_parameters.pop("upload", None)
         self.max_upload_bytes = typing.get_args(upload.value_type)[1] if upload else None
+        content = self.url_parameters.pop("content", None)
+        self.max_content_bytes = typing.get_args(content.value_type)[1] if content else None
+        is_list = typing.get_origin(self.result_type) is Page
+        self.is_paged_by_offset = is_list and "cursor" not in self.url_parameters
+        if self.is_paged_by_offset:
+            self.url_parameters["cursor"] = Parameter(Index, False)
+            self.url_parameters["limit"] = Parameter(PageSize, False)
 
 
 def endpoint(

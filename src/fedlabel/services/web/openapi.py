@@ -65,7 +65,7 @@ def _describe_operation(endpoint: Endpoint, get_schema: _GetSchema) -> JsonObjec
     if endpoint.body is not None:
         content = {JSON_TYPE: {"schema": get_schema(endpoint.body.value_type)}}
         operation["requestBody"] = {"required": endpoint.body.is_required, "content": content}
-    if endpoint.max_upload_bytes is not None:
+    if endpoint.max_upload_bytes or endpoint.max_content_bytes:
         content = {PARQUET_TYPE: _BINARY_CONTENT, CSV_TYPE: _BINARY_CONTENT}
         operation["requestBody"] = {"required": True, "content": content}
     return operation

@@ -9,17 +9,16 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import onnx
 from PIL import Image
 
 from fedlabel.core.federation import ExtractorSettings
 from fedlabel.errors import InvalidInputError
+from fedlabel.learning.model.onnx_inference import create_session
 from fedlabel.storage.images.decoding import read_pixels
 from fedlabel.storage.images.scaling import compute_display_range, scale_samples
 
 _POOLED_OUTPUT_NAMES = ("image_embeds", "pooler_output")
 _CHANNEL_COUNTS = (1, 3)
-_FATAL_LOG_LEVEL = 4
 
 
 class _PreprocessorConfig(msgspec.Struct):
@@ -49,7 +48,7 @@ class Extractor:
                 f"extractor has {pinned.sha256}; use a copy of that file"
             )
         self._path = path
-        self._session = _create_session(path, content)
+        self._session = _create_session(path, content, is_verified=pinned is not None)
         (self._input, *other_inputs) = self._session.get_inputs()
         shape = self._input.shape
         if other_inputs or len(shape) != 4 or self._input.type != "tensor(float)":
@@ -137,22 +136,22 @@ def _read_preprocessing(model_path: Path) -> dict[str, Any]:
     return settings | ({"image_size": image_size} if all(image_size) else {})
 
 
-def _create_session(path: Path, content: bytes) -> Any:
+def _check_embedded_weights(path: Path, content: bytes) -> None:
+    import onnx  # Its import takes over a second.
+
+    tensors = onnx.load_model_from_string(content).graph.initializer
+    if any(tensor.data_location == onnx.TensorProto.EXTERNAL for tensor in tensors):
+        raise ValueError(
+            "its weights are in another file, which the hash would not cover; join them in "
+            f"Python with onnx.save(onnx.load({str(path)!r}), 'joined.onnx')"
+        )
+
+
+def _create_session(path: Path, content: bytes, *, is_verified: bool) -> Any:
+    """A pinned file `is_verified`, because it was checked when it was pinned."""
     try:
-        import onnxruntime
-    except ModuleNotFoundError as error:
-        raise InvalidInputError(
-            "--extractor needs ONNX Runtime; run `pip install 'fedlabel[images]'`"
-        ) from error
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads, options.log_severity_level = 1, _FATAL_LOG_LEVEL
-    try:
-        tensors = onnx.load_model_from_string(content).graph.initializer
-        if any(tensor.data_location == onnx.TensorProto.EXTERNAL for tensor in tensors):
-            raise ValueError(
-                "its weights are in another file, which the hash would not cover; join them in "
-                f"Python with onnx.save(onnx.load({str(path)!r}), 'joined.onnx')"
-            )
-        return onnxruntime.InferenceSession(content, options, ["CPUExecutionProvider"])
+        if not is_verified:
+            _check_embedded_weights(path, content)
+        return create_session(content)
     except Exception as error:
         raise InvalidInputError(f"--extractor {path} is no usable ONNX model: {error}") from error

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning.model.onnx_inference import FEATURE_NAMES_KEY, add_metadata
+from fedlabel.learning.model.metadata import FEATURE_NAMES_KEY
+from fedlabel.learning.model.onnx_export import add_metadata
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.storage.tables.source import name_file_in_errors
 from fedlabel.tools.simulation.engine import Engine, RoundRow, SimulationOptions

@@ -18,7 +18,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.local_fits import get_version_threshold
+from fedlabel.services.site.local_fits import get_version_review, review_classifier
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.storage.pool.interface import Frame
 
@@ -57,6 +57,7 @@ class DefectList(msgspec.Struct, frozen=True):
     threshold: float
     suspect_count: int
     has_more_suspects: bool
+    warnings: list[str]
 
 
 class DefectApi(SiteApi):
@@ -71,12 +72,18 @@ class DefectApi(SiteApi):
         """List the `top` groups that `version`, by default the latest, suspects most."""
         services, deadline = self._services, time.monotonic() + _SEARCH_TIMEOUT_SECONDS
         version = version or await get_local_version(services)
+        classes = await services.list_model_classes()
         if site_model:
-            classifier, default_threshold = await fit_current_site_model(services, version)
+            classifier, review = await fit_current_site_model(services, version)
         else:
             classifier = await services.models.get_classifier(version)
-            default_threshold = await get_version_threshold(services.store, version)
-        threshold = default_threshold if threshold is None else threshold
+            approval = await services.models.get_version_approval(version)
+            review = await get_version_review(services.store, version, classes, approval)
+        if threshold is not None:
+            review = await review_classifier(
+                services.store, version, classifier, classes, threshold
+            )
+        threshold, warnings = review.threshold, review.list_warnings(version)
         public = (await services.participant.log.refresh()).public
         encoder = get_learner(public.get_federation()).create_scorer(public.learner).encoder
         limit = max(top, _MIN_SEARCHED_COUNT)
@@ -91,7 +98,9 @@ class DefectApi(SiteApi):
         items = await self._describe_frames(frames[:top], probabilities[:top], threshold)
         count = int(np.sum(compute_defect_probabilities(probabilities) >= threshold))
         is_lower_bound = count == limit or coverage < 1 or not is_exhaustive
-        return DefectList(items, None, version, coverage, threshold, count, is_lower_bound)
+        return DefectList(
+            items, None, version, coverage, threshold, count, is_lower_bound, warnings
+        )
 
     async def _describe_frames(
         self, frames: list[Frame], probabilities: np.ndarray, threshold: float

@@ -11,6 +11,12 @@ from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import VERSION_APPROVAL_PREFIX, Approval
 from fedlabel.services.site import local_fits
+from fedlabel.services.site.api.exports import (
+    ONNX_TYPE,
+    describe_classifier,
+    describe_version,
+    export_classifier,
+)
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.latest_version import confirm_latest_version
 from fedlabel.services.web.accounts import Account
@@ -18,14 +24,13 @@ from fedlabel.services.web.documents import ModelVersion, convert_time, describe
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, WritePolicy, endpoint
 from fedlabel.services.web.fencing import get_request_fence
 
-_ONNX_TYPE = "application/octet-stream"
 _DELIVERY_POLL_COUNT = 40
 _DELIVERY_POLL_SECONDS = 0.05
 
 Threshold = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
-class ApprovalRequest(msgspec.Struct, frozen=True):
+class ApprovalRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Without `threshold`, the site estimates one from its labels."""
 
     version: Index
@@ -38,6 +43,7 @@ class ApprovedVersion(ModelVersion, frozen=True):
     approved_by: str
     approved_at: datetime | None
     threshold: float
+    warnings: list[str]
 
 
 async def get_local_version(services: SiteServices) -> int:
@@ -46,38 +52,16 @@ async def get_local_version(services: SiteServices) -> int:
     raise NotFoundError("no round has published a model version yet")
 
 
-async def fit_current_site_model(services: SiteServices, version: int) -> tuple[Classifier, float]:
-    pool = await services.pool.get_status()
+async def fit_current_site_model(
+    services: SiteServices, version: int
+) -> tuple[Classifier, local_fits.ModelReview]:
+    pool, store = await services.pool.get_status(), services.store
     if pool.frame_count and pool.unavailable_shard_count == pool.shard_count:
         raise UnavailableError("the site model needs a sample of the pool; start the workers")
     async with services.model_lock:
-        return await local_fits.create_site_model(services.store, services.pool, version)
-
-
-def _export_classifier(
-    services: SiteServices,
-    classes: tuple[str, ...],
-    version: int,
-    classifier: Classifier,
-    threshold: float | None,
-) -> Download:
-    # Imported on first use, because most site servers never need the onnx library.
-    from fedlabel.learning.model import onnx_inference
-    from fedlabel.learning.model.onnx_export import export_onnx
-
-    content, classes = export_onnx(classifier), classes[: classifier.class_count]
-    former_names = services.get_federation().former_class_names
-    aliases = {old: new for old, new in former_names.items() if new in classes}
-    for key, value in (
-        (onnx_inference.VERSION_KEY, version),
-        (onnx_inference.CLASSES_KEY, classes),
-        (onnx_inference.FORMER_CLASSES_KEY, aliases),
-        (onnx_inference.FEATURE_NAMES_KEY, services.get_feature_order().get_names()),
-        (onnx_inference.EXTRACTOR_KEY, services.get_extractor_pin().get_settings()),
-        (onnx_inference.THRESHOLD_KEY, threshold),
-    ):
-        content = onnx_inference.add_metadata(content, key, value)
-    return Download(content, _ONNX_TYPE)
+        classifier, _ = await local_fits.create_site_model(store, services.pool, version)
+        classes = await services.list_model_classes()
+        return classifier, await local_fits.review_classifier(store, version, classifier, classes)
 
 
 class ModelApi:
@@ -124,47 +108,59 @@ class ModelApi:
         """Choose this site's production version and threshold. Its weights are never deleted."""
         if get_request_fence().is_repeat:
             return await self.get_approved_model()
-        threshold = body.threshold
-        if threshold is None:
-            threshold = await local_fits.estimate_version_threshold(self._store, body.version)
-        approval = Approval(body.version, account.name, self._services.clock(), threshold)
-        await self._models.save_approval(approval)
+        services, classes = self._services, await self._services.list_model_classes()
+        classifier = await self._models.get_classifier(body.version)
+        review, profile = await asyncio.gather(
+            local_fits.review_classifier(
+                self._store, body.version, classifier, classes, body.threshold
+            ),
+            local_fits.measure_pool_profile(services.pool),
+        )
+        approval = Approval(body.version, account.name, services.clock(), *review)
+        await self._models.save_approval(approval, profile)
         return await self._describe_approval(approval)
 
-    @endpoint("GET", "/v1/site-model/onnx", OPERATOR, download_type=_ONNX_TYPE)
+    @endpoint("GET", "/v1/site-model/onnx", OPERATOR, download_type=ONNX_TYPE)
     async def download_site_model(self, version: Index = 0) -> Download:
         """Return `version`, by default the latest, refitted on this site's current labels.
 
         It is not private, and must stay at the site.
         """
-        services, classes = self._services, await self._services.list_model_classes()
+        services = self._services
         version = version or await get_local_version(services)
-        model = await fit_current_site_model(services, version)
-        return await asyncio.to_thread(_export_classifier, services, classes, version, *model)
+        classifier, review = await fit_current_site_model(services, version)
+        profile = await local_fits.measure_pool_profile(services.pool)
+        metadata = await describe_classifier(services, version, classifier, review, profile)
+        return Download(await asyncio.to_thread(export_classifier, classifier, metadata), ONNX_TYPE)
 
     @endpoint("GET", "/v1/models/{version}", OPERATOR + EXPERT)
     async def get_model(self, version: Index) -> ModelVersion:
         """Return the rounds and sites that a version includes."""
         return describe_model(await self._models.get_lineage(version))
 
-    @endpoint("GET", "/v1/models/{version}/onnx", OPERATOR + EXPERT, download_type=_ONNX_TYPE)
+    @endpoint("GET", "/v1/models/{version}/onnx", OPERATOR + EXPERT, download_type=ONNX_TYPE)
     async def download_model(self, version: Index, with_threshold: bool = False) -> Download:
         """Return a version as ONNX: raw float32 features in, class probabilities out.
 
-        The file is the same at all sites, unless `with_threshold` adds this site's alarm threshold.
+        The file is the same at all sites, unless `with_threshold` adds this site's alarm threshold,
+        its warnings and the profile of its pool.
         """
-        services, classes = self._services, await self._services.list_model_classes()
-        classifier, threshold = await self._models.get_classifier(version), None
+        services, classifier = self._services, await self._models.get_classifier(version)
         if with_threshold:
-            threshold = await local_fits.get_version_threshold(self._store, version)
-        return await asyncio.to_thread(
-            _export_classifier, services, classes, version, classifier, threshold
-        )
+            approval = await self._models.get_approval()
+            metadata = await describe_version(services, version, classifier, approval)
+        else:
+            metadata = await describe_classifier(services, version, classifier)
+        return Download(await asyncio.to_thread(export_classifier, classifier, metadata), ONNX_TYPE)
 
     async def _describe_approval(self, approval: Approval) -> ApprovedVersion:
+        version, classes = approval.version, await self._services.list_model_classes()
+        lineage = await self.get_model(version)
+        review = await local_fits.get_version_review(self._store, version, classes, approval)
         return ApprovedVersion(
-            **msgspec.structs.asdict(await self.get_model(approval.version)),
+            **msgspec.structs.asdict(lineage),
             approved_by=approval.approved_by,
             approved_at=convert_time(approval.approved_at),
-            threshold=await local_fits.get_version_threshold(self._store, approval.version),
+            threshold=review.threshold,
+            warnings=review.list_warnings(version),
         )

@@ -57,7 +57,7 @@ function createChart(series, firstVersion, lastVersion) {
   return createSvgElement("svg", attributes, ...axes, ...lines);
 }
 
-export function renderQuality({ versions, drift, test_row_count: testRowCount }) {
+export function renderQuality({ versions, drift, notes, test_row_count: testRowCount }) {
   const series = SERIES.map((item) => ({
     ...item,
     points: versions
@@ -76,7 +76,8 @@ export function renderQuality({ versions, drift, test_row_count: testRowCount })
     createNote("Average precision over the defect classes. These figures never leave this site."),
     series.length
       ? createChart(series, versions[0].version, versions.at(-1).version)
-      : createNote("Not measured yet. It needs 20 labels with some defects, or a test file."),
+      : createNote("Not measured yet."),
+    ...notes.map((text) => createNote(text)),
     createTable([
       ...legendRows,
       ["Rows in the test file", formatCount(testRowCount)],

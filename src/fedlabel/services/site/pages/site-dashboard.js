@@ -154,6 +154,7 @@ async function loadDefects() {
     "div",
     {},
     coverage < 1 ? createNotice("warning", warning) : "",
+    ...result.warnings.map((text) => createNotice("warning", text)),
     createNote(summary),
     createTable(rows, ["Pack", "Frame", "Likeliest defect", "Any defect", "Label"]),
   );

@@ -1,0 +1,107 @@
+"""Verdicts by the site's approved version. They need neither the alliance nor the workers."""
+
+import asyncio
+import functools
+import hashlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Annotated
+
+from fedlabel.errors import ConflictError, TooLargeError
+from fedlabel.learning.model.classifier import Classifier, predict_probabilities
+from fedlabel.services.predictions import ProductionModel, VerdictList
+from fedlabel.services.site.api.exports import (
+    ONNX_TYPE,
+    describe_version,
+    export_classifier,
+    get_public_metadata,
+)
+from fedlabel.services.site.api.services import SiteApi, SiteServices
+from fedlabel.services.site.extractor_pin import ExtractorPin
+from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
+from fedlabel.services.web.concurrency import CoalescedRead
+from fedlabel.services.web.endpoints import OPERATOR, Download, endpoint
+from fedlabel.storage.tables.frames import FrameBatch
+
+MAX_FILE_BYTES = 128 * 1024**2
+MAX_FRAME_COUNT = 100_000
+
+
+@dataclass
+class _ApprovedModel:
+    inputs: object
+    """The model is loaded again when this changes."""
+    classifier: Classifier
+    model: ProductionModel
+
+    @functools.cached_property
+    def exported(self) -> tuple[bytes, str]:
+        """The ONNX file and its digest. The first access blocks."""
+        content = export_classifier(self.classifier, self.model.metadata)
+        return content, hashlib.sha256(content).hexdigest()
+
+
+def _read_batches(model: ProductionModel, content: bytes) -> Iterator[FrameBatch]:
+    frame_count = 0
+    for batch in model.read_table(content):
+        frame_count += len(batch)
+        if frame_count > MAX_FRAME_COUNT:
+            raise TooLargeError(
+                f"a request may have {MAX_FRAME_COUNT:,} frames; use `fedlabel predict` for more"
+            )
+        yield batch
+
+
+class PredictionApi(SiteApi):
+    def __init__(self, services: SiteServices) -> None:
+        super().__init__(services)
+        self._approved: _ApprovedModel | None = None
+        self._refresh = CoalescedRead(self._refresh_model)
+        # A pack must not queue behind a large file, or behind the threads of a round.
+        self._small_executor = ThreadPoolExecutor(1, "predict")
+        self._large_executor = ThreadPoolExecutor(1, "predict-large")
+
+    @endpoint("POST", "/v1/predictions", OPERATOR, write_policy=None)
+    async def predict_groups(
+        self, content: Annotated[bytes, MAX_FILE_BYTES], extractor: str = ""
+    ) -> VerdictList:
+        """Return a verdict on each group of a Parquet or CSV file, and store nothing.
+
+        Gives 409 unless a trained version is approved, and 400 if any row is invalid. `extractor`
+        is that of an upload.
+        """
+        model = (await self._refresh.read()).model
+        if extractor or self._services.get_federation().extractor:
+            ExtractorPin(model.metadata.extractor, None).check_upload(extractor)
+        is_small = len(content) <= MAX_SMALL_CONTENT_BYTES
+        executor = self._small_executor if is_small else self._large_executor
+        batches = _read_batches(model, content)
+        return await asyncio.wrap_future(executor.submit(model.predict_groups, batches))
+
+    @endpoint("GET", "/v1/predictions/model", OPERATOR, download_type=ONNX_TYPE)
+    async def download_production_model(self, known_digest: str = "") -> Download | None:
+        """Return the approved version as ONNX, or 204 if its SHA-256 in hex is `known_digest`."""
+        approved = await self._refresh.read()
+        content, digest = await asyncio.to_thread(lambda: approved.exported)
+        return None if digest == known_digest else Download(content, ONNX_TYPE)
+
+    async def _refresh_model(self) -> _ApprovedModel:
+        """Read the store for each request, so that a new approval applies at every replica."""
+        services = self._services
+        approval, revision = await services.models.read_approval()
+        if approval is None:
+            raise ConflictError("this site has approved no version; run `fedlabel model approve`")
+        inputs = (
+            revision,
+            approval,
+            services.get_federation().classes,
+            get_public_metadata(services),
+        )
+        if self._approved is None or self._approved.inputs != inputs:
+            classifier = await services.models.get_classifier(approval.version)
+            metadata = await describe_version(services, approval.version, classifier, approval)
+            predict = functools.partial(predict_probabilities, classifier)
+            model = ProductionModel(predict, classifier.feature_count, metadata)
+            self._approved = _ApprovedModel(inputs, classifier, model)
+        return self._approved
