@@ -63,6 +63,7 @@ def start_sample_cluster(directory, cleanup):
     cluster = cleanup.enter_context(create_test_cluster(directory))
     for site in cluster.description.sites:
         cluster.create_site_client(site.name).upload_frames(directory / "frames.parquet")
+    cluster.create_site_client("site_0").import_labels(directory / "labels.csv")
     cluster.create_coordinator_client().run_round()
 
 

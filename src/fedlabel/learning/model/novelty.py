@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 
 from fedlabel.learning.model.embedding import Embedding, compress_features, compute_squared_norms
-from fedlabel.learning.model.fill_values import replace_fill_values
 
 MIN_SAMPLE_COUNT = 200
 _MAX_AXIS_COUNT = 32
 _MAX_AXIS_VALUE_COUNT = 32_768
 """Bounds the stored size for wide features."""
 _ROWS_PER_AXIS = 10
+_FITTED_SHARE = 0.97
 _MIN_VARIANCE = 1e-6
 _UPPER_EXPONENT, _LOWER_EXPONENT = 1.5, 3.0
 """With these, fewer than 0.1% of Gaussian frames of any width lie outside the distance range."""
@@ -48,16 +48,20 @@ def fit_pool_profile(sample: np.ndarray) -> PoolProfile | None:
     """Return `None` if `sample`, with one frame for each unit, is too small."""
     if len(sample) < MIN_SAMPLE_COUNT:
         return None
-    fitted, held_out = replace_fill_values(sample[::2]), sample[1::2]
-    deviations, feature_count = fitted.std(axis=0), sample.shape[1]
-    centers = fitted.mean(axis=0).astype(np.float32)
-    scales = np.where(deviations > 0, 2 * deviations, 1).clip(1e-37, 1e38).astype(np.float32)
+    fitted, held_out, feature_count = sample[::2].astype(np.float64), sample[1::2], sample.shape[1]
+    lower_deciles, centers, upper_deciles = np.quantile(fitted, [0.1, 0.5, 0.9], axis=0)
+    widths = np.where(upper_deciles > lower_deciles, upper_deciles - lower_deciles, fitted.std(0))
+    centers = centers.astype(np.float32)
+    scales = np.where(widths > 0, widths, 1).clip(1e-37, 1e38).astype(np.float32)
     compressed = compress_features(Embedding(centers, scales, scales, scales), fitted)
+    # A few glitches would otherwise make their direction a principal axis.
+    norms = compute_squared_norms(compressed)[:, 0]
+    compressed = compressed[norms <= np.quantile(norms, _FITTED_SHARE)]
     means = compressed.mean(axis=0)
     _, singular_values, vectors = np.linalg.svd(compressed - means, full_matrices=False)
     max_count = min(_MAX_AXIS_VALUE_COUNT // feature_count, len(fitted) // _ROWS_PER_AXIS)
     count = min(_MAX_AXIS_COUNT, feature_count, max_count)
-    variances = singular_values**2 / len(fitted)
+    variances = singular_values**2 / len(compressed)
     variances = np.append(
         variances[:count], variances[count:].sum() / max(1, feature_count - count)
     )
