@@ -45,8 +45,8 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/labeled-frames": OPERATOR,
     "GET /v1/reviews": OPERATOR,
     "GET /v1/defects": OPERATOR,
-    "POST /v1/predictions": OPERATOR,
-    "GET /v1/predictions/model": OPERATOR,
+    "POST /v1/predictions": OPERATOR | CAMERA,
+    "GET /v1/predictions/model": OPERATOR | EXPERT,
     "GET /v1/site-model/onnx": OPERATOR,
     "GET /v1/quality": READERS,
     "PUT /v1/quality/test-file": OPERATOR,
@@ -131,7 +131,8 @@ def test_every_endpoint_against_every_token(cluster):
             for issuer, role, token in credentials:
                 status = send_request(cluster, method, url, token).status
                 if allowed_roles is PUBLIC or (issuer == organization and role in allowed_roles):
-                    expected_statuses = {200, 204, 400, 404}
+                    is_prediction = path.startswith("/v1/predictions")  # Nothing is approved.
+                    expected_statuses = {409} if is_prediction else {200, 204, 400, 404}
                 else:
                     expected_statuses = {403} if issuer == organization else {401}
                 assert status in expected_statuses, (organization, operation, issuer, role)

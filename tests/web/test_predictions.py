@@ -139,7 +139,8 @@ def test_invalid_input_gets_no_verdict(cluster, operator):
 
 def test_a_new_approval_applies_at_once_at_every_replica(cluster, operator):
     site, features = cluster.description.get_site("site_0"), draw_features(5)
-    replicas = [Client(url, site.operator_token, cluster.ca_file) for url in site.urls]
+    token = operator.add_account("line-1", "camera")
+    replicas = [Client(url, token, cluster.ca_file) for url in site.urls]
     predictor = Predictor(operator, refresh_seconds=0)
     for threshold in 0.25, 0.0:
         operator.approve_model(2, threshold)

@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import FedlabelError, InvalidInputError
-from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.metadata import THRESHOLD_KEY
-from fedlabel.learning.model.onnx_export import add_metadata
+from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.transcript import RecordingLink
 from fedlabel.services.site.local_fits import create_site_model, get_version_threshold
 from fedlabel.services.site.reports import PrivacyReport

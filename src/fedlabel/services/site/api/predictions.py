@@ -21,7 +21,7 @@ from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.concurrency import CoalescedRead
-from fedlabel.services.web.endpoints import OPERATOR, Download, endpoint
+from fedlabel.services.web.endpoints import CAMERA, EXPERT, OPERATOR, Download, endpoint
 from fedlabel.storage.tables.frames import FrameBatch
 
 MAX_FILE_BYTES = 128 * 1024**2
@@ -62,7 +62,7 @@ class PredictionApi(SiteApi):
         self._small_executor = ThreadPoolExecutor(1, "predict")
         self._large_executor = ThreadPoolExecutor(1, "predict-large")
 
-    @endpoint("POST", "/v1/predictions", OPERATOR, write_policy=None)
+    @endpoint("POST", "/v1/predictions", CAMERA, write_policy=None)
     async def predict_groups(
         self, content: Annotated[bytes, MAX_FILE_BYTES], extractor: str = ""
     ) -> VerdictList:
@@ -79,7 +79,7 @@ class PredictionApi(SiteApi):
         batches = _read_batches(model, content)
         return await asyncio.wrap_future(executor.submit(model.predict_groups, batches))
 
-    @endpoint("GET", "/v1/predictions/model", OPERATOR, download_type=ONNX_TYPE)
+    @endpoint("GET", "/v1/predictions/model", OPERATOR + EXPERT, download_type=ONNX_TYPE)
     async def download_production_model(self, known_digest: str = "") -> Download | None:
         """Return the approved version as ONNX, or 204 if its SHA-256 in hex is `known_digest`."""
         approved = await self._refresh.read()
