@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import sys
 import time
 import tomllib
 
@@ -34,6 +35,13 @@ OLD_RELEASE = os.environ.get("FEDLABEL_OLD_RELEASE", "0.2.0")
 SITES = ("site_0", "site_1", "site_2")
 TASK_OPTIONS = "--classes", ",".join(CLASSES), "--feature-count", FEATURE_COUNT
 EXPERT_COUNT = 8
+COMPILE_SCRIPT = """
+import importlib, pkgutil, fedlabel
+for module in pkgutil.walk_packages(fedlabel.__path__, "fedlabel."):
+    if ".pool." in module.name:
+        importlib.import_module(module.name)
+"""
+"""Fills Numba's cache. Otherwise every site compiles for longer than a command waits for it."""
 
 
 @pytest.fixture(scope="module")
@@ -46,7 +54,9 @@ def old_program(tmp_path_factory):
     metadata_directory = directory / f"src/fedlabel-{OLD_RELEASE}.dist-info"
     metadata_directory.mkdir()
     (metadata_directory / "METADATA").write_text(f"Name: fedlabel\nVersion: {OLD_RELEASE}\n")
-    return "env", f"PYTHONPATH={directory / 'src'}", *FEDLABEL
+    prefix = "env", f"PYTHONPATH={directory / 'src'}"
+    run_command("-c", COMPILE_SCRIPT, program=[*prefix, sys.executable])
+    return *prefix, *FEDLABEL
 
 
 class OldCluster:
