@@ -34,7 +34,9 @@ import pytest
 def test_record(index, request):
     start_time = time.time()
     time.sleep(0.1)
-    record = [os.environ["CPU_SET"], "exclusive" in request.keywords, start_time, time.time()]
+    worker_index = int(os.environ["PYTEST_XDIST_WORKER"][2:])
+    is_exclusive, cpus = "exclusive" in request.keywords, json.loads(os.environ["CPU_SET"])
+    record = [worker_index, cpus, is_exclusive, start_time, time.time()]
     with open("records.jsonl", "a") as file:
         file.write(json.dumps(record) + "\\n")
 """
@@ -62,11 +64,13 @@ def test_every_test_runs_once_and_none_beside_an_exclusive_one(
     assert f"{min(cpu_count, 4)} workers [" in result.stdout
     records = list(map(json.loads, (tmp_path / "records.jsonl").read_text().splitlines()))
     assert len(records) == 12 + exclusive_count
-    assert len({cpu_set for cpu_set, *_ in records}) == max(1, cpu_count // 4)
+    cpu_sets = [[0, 1]] if cpu_count == 2 else [[0, 1, 2, 3], [4, 5, 6, 7]]
     for first, second in itertools.permutations(records, 2):
-        cpu_set, is_exclusive, start_time, end_time = first
-        if is_exclusive and cpu_set == second[0]:
-            assert second[3] <= start_time or end_time <= second[2]
+        worker_index, cpus, is_exclusive, start_time, end_time = first
+        set_index = worker_index % len(cpu_sets)
+        assert cpus == (list(range(cpu_count)) if is_exclusive else cpu_sets[set_index])
+        if is_exclusive and set_index == second[0] % len(cpu_sets):
+            assert second[4] <= start_time or end_time <= second[3]
 
 
 def test_long_module_starts_first_and_is_split_unless_it_shares_a_fixture():

@@ -1,8 +1,9 @@
 """The pytest plugin of `./run test`, which distributes the tests over the usable CPUs.
 
 The CPUs are divided into sets of four or more, and each pytest-xdist worker is pinned to one set.
-An `exclusive` test has its set to itself. These tests start first, and the others follow from the
-longest to the shortest. See journal/ci-parallelism.md.
+No other worker runs in the set of an `exclusive` test, whose bursts may also use all other CPUs.
+These tests start first, and the others follow from the longest to the shortest.
+See journal/ci-parallelism.md.
 """
 
 import contextlib
@@ -32,6 +33,7 @@ _WORKER_DISK_BYTES = 2e9
 """The 12 etcd members of a three-site cluster preallocate 1.5 GB."""
 _LONG_SECONDS = 60
 """A longer module is split into its tests. A module without a recorded duration counts as this."""
+_ALL_CPUS, _CPU_SET = pytest.StashKey(), pytest.StashKey()
 
 _module_seconds = Counter()
 
@@ -151,7 +153,15 @@ def pytest_configure(config):
         # Linux divides CPU time between sessions, and each node has its own. In one shared
         # session, all workers together would get the share of a single node.
         os.setsid()
-        os.sched_setaffinity(0, get_cpu_set(worker["workerid"], worker["workercount"]))
+        config.stash[_ALL_CPUS] = resources.list_allowed_cpus()
+        config.stash[_CPU_SET] = get_cpu_set(worker["workerid"], worker["workercount"])
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_protocol(item):
+    if _CPU_SET in item.config.stash:
+        key = _ALL_CPUS if item.get_closest_marker("exclusive") else _CPU_SET
+        os.sched_setaffinity(0, item.config.stash[key])
 
 
 def pytest_keyboard_interrupt(excinfo):
