@@ -2,9 +2,9 @@
 
 import itertools
 
+from benchmarks.cadence import SCENARIOS
 from msgspec.structs import replace
 
-from benchmarks.cadence import SCENARIOS
 from fedlabel.learning import batching
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.tools.simulation.engine import SimulationOptions
