@@ -14,9 +14,15 @@
 - **Second regression.** Another tester then found that headers with only numbered columns and `label` went unnoticed again.
   Numbers count beside a shared name (`test_rows_above_a_second_header_with_numbered_columns_refuse_the_file`).
 
-## Still open
+## A second header with other names
 
-- **Found by** an independent tester of the clients, in 2 of 2 runs with a passing control.
-- **Symptom.** In concatenated CSV files, a second header with other or numeric names is missed, and the rows below it get shifted features.
-- **Cause.** Only the first header's exact names are recognized.
-- **Fix.** None was tried. `tests/tables/test_misread_files.py` has its expected failure.
+- **Symptom.** A second header with other or numeric names was missed, and the rows below it got shifted features.
+- **Cause.** Only the first header's exact names were recognized, and only in the columns that were read.
+- **Fix.** A line is a header if any cell of any column is `frame_id` (or, without that column, `features` or `label`),
+  or if all cells that are read are words. It refuses the file, unless it has the first names at the same indices, in
+  which case it is dropped. Lines with another field count are checked too, because rows with a trailing delimiter are
+  wider than their header.
+- **Rejected without trying.** A search of the raw bytes needs no parsing, but reads every feature a second time. The
+  check reads a feature column only if one of its cells is not a number.
+- **Limit.** A header with neither that name nor only words, such as `id,camera,0,1`, is one rejected row.
+- **Test.** `tests/tables/test_second_headers.py`

@@ -1,6 +1,11 @@
-# WRONG-99: hyphens in times (open)
+# WRONG-99: hyphens in times
 
 - **Found by** an independent tester of the clients, in 2 of 2 runs with a passing control.
 - **Symptom.** A time with hyphens, such as `2026-12-14 18-17`, is stored hours wrong.
 - **Cause.** dateutil reads `-17` as an offset.
-- **Fix.** None was tried. `tests/tables/test_misread_files.py` has its expected failure.
+- **The same mistake.** Arrow reads `18-05` as an hour and an offset. dateutil takes a range such as `18:00-19:00` for an
+  offset, reads `2026-14-12` with the day first, and completes `December 2026`.
+- **Fix.** `time_notation.py` lists the notations that have one reading, and only those reach either parser. Any other
+  text rejects its row. `18-17-05` and Exif dates have one reading, and are rewritten first. One more special case in
+  front of dateutil would have left its other guesses.
+- **Test.** `tests/tables/test_time_notations.py`

@@ -425,22 +425,3 @@ def test_numbers_in_a_title_are_not_the_names_of_numbered_columns():
 def test_rows_above_a_second_header_with_numbered_columns_refuse_the_file():
     with pytest.raises(InvalidInputError, match="lines 1 and 3 are both headers"):
         read_table(b"0,1,label\n1.5,2.5,hot\n0,1,label,comment\n3.5,4.5,hot,a\n")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-34: the scale is kept")
-def test_decimal_group_id_equals_its_integer():
-    group_ids = pa.array([17]).cast(pa.decimal128(38, 10))
-    table = pa.table({"frame_id": ["a"], "group_id": group_ids, "f0": [1.0], "f1": [2.0]})
-    assert read_frames(encode_parquet(table)).group_ids.to_pylist() == ["17"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-99: -17 is read as an offset")
-def test_hyphen_in_a_time_is_no_utc_offset():
-    batch = read_frames(format_csv([["a", 1, 2, "2026-12-14 18-17"]], extra_column="captured_at"))
-    assert list(batch.captured_at) in ([], [datetime(2026, 12, 14, 18, 17, tzinfo=UTC).timestamp()])
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-31: other names")
-def test_second_header_with_other_names_is_refused():
-    with pytest.raises(InvalidInputError):
-        read_frames(b"frame_id,f0,f1,camera\na,1,2,3\nframe_id,line,f0,f1\nb,4,5,6\n")

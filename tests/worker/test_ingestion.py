@@ -168,7 +168,11 @@ async def test_concurrent_small_uploads_share_commits(site: WorkerSite) -> None:
     batches[::2] = [dataclasses.replace(batch, group_ids=None) for batch in batches[::2]]
     results = await asyncio.gather(*(site.pools[0].ingest([batch]) for batch in 2 * batches))
     for batch, first, repeat in zip(batches, results[:30], results[30:], strict=True):
-        assert {first, repeat} == {IngestResult(len(batch), 0), IngestResult(0, len(batch))}
+        ungrouped_count = len(batch) * (batch.group_ids is None)
+        assert {first, repeat} == {
+            IngestResult(*counts, ungrouped_count=ungrouped_count)
+            for counts in [(len(batch), 0), (0, len(batch))]
+        }
         (frame,) = await site.pools[1].find_frames([batch.frame_ids[0].as_py()])
         np.testing.assert_array_equal(frame.features, batch.features[0])
         assert frame.group_id == (batch.group_ids and batch.group_ids[0].as_py())

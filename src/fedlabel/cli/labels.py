@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from fedlabel.cli.connection import client_options
 from fedlabel.cli.options import INPUT_FILE, OUTPUT_FILE
 from fedlabel.cli.output import format_table, print_progress, print_result
-from fedlabel.cli.rows import print_ignored_columns, write_rows
+from fedlabel.cli.rows import print_ignored_columns, warn_about_ungrouped_rows, write_rows
 from fedlabel.client import Client, JsonObject
 from fedlabel.errors import NotFoundError
 from fedlabel.storage.tables.chunk import normalize_name
@@ -39,6 +39,7 @@ def import_labels(client: Client, file: Path, replace: bool, confirm: bool) -> N
     """Import FILE: frame_id, label and, unless the frames are already ingested, features."""
     result = client.import_labels(file, replace=replace, confirm=confirm)
     print_ignored_columns(result.get("ignored_columns", ()))
+    warn_about_ungrouped_rows(result.get("ungrouped_count", 0))
     text = f"Imported {result['imported_count']:,} labels."
     if replace:
         text += f" Replaced {result['replaced_count']:,}."

@@ -25,7 +25,7 @@ from fedlabel.cli.ingestion.unfinished_lines import copy_finished_lines, has_unf
 from fedlabel.cli.ingestion.uploader import Uploader
 from fedlabel.cli.input_files import TABLE_SUFFIXES
 from fedlabel.cli.output import print_progress
-from fedlabel.cli.rows import print_ignored_columns
+from fedlabel.cli.rows import print_ignored_columns, warn_about_ungrouped_rows
 from fedlabel.errors import InvalidInputError
 from fedlabel.services.web.transport import FileChangedError
 from fedlabel.storage.node.files import get_file_version
@@ -107,6 +107,11 @@ class TableUploader(Uploader):
             self.total += IngestResult(result.accepted_count)
             return None
         return result + IngestResult(rejected_count=omitted_count)
+
+    def _record_result(self, name: str, result: IngestResult) -> None:
+        is_first = not self.total.ungrouped_count
+        super()._record_result(name, result)
+        warn_about_ungrouped_rows(result.ungrouped_count if is_first else 0)
 
     def _upload_separately(self, paths: Sequence[Path]) -> Iterator[Sequence[Path]]:
         for path in paths:

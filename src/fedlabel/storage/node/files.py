@@ -1,11 +1,14 @@
 """Configuration files that are replaced atomically and reloaded while a node runs."""
 
+import contextlib
 import logging
 import os
-import tempfile
-from collections.abc import Callable
+import secrets
+import shutil
+import stat
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, BinaryIO, Generic, TypeVar
 
 import msgspec
 import tomli_w
@@ -32,21 +35,49 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
-    """Atomically replace `path`. The content is never readable beyond `mode`."""
+@contextlib.contextmanager
+def replace_file(path: Path, mode: int = PUBLIC_MODE) -> Iterator[BinaryIO]:
+    """Yield a file that atomically and durably replaces `path`, if the block succeeds.
+
+    A new file gets `mode` without the umask's bits. An existing file, also behind a symbolic link,
+    keeps its permissions, unless `mode` is `PRIVATE_MODE`.
+    """
+    if path.exists() and not path.is_file():
+        raise InvalidInputError(f"{path} is not a regular file")
+    path = path.resolve()
     path.parent.mkdir(parents=True, exist_ok=True)
-    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".")
+    keeps_permissions = mode != PRIVATE_MODE and path.exists()
+    temporary_path = path.with_name(f".{secrets.token_hex(4)}")
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    descriptor = os.open(temporary_path, flags, PRIVATE_MODE if keeps_permissions else mode)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            file.write(data)
+            if keeps_permissions:
+                _copy_permissions(path, temporary_path)
+            yield file
             file.flush()
-            os.fchmod(descriptor, mode)
             os.fsync(descriptor)
-        Path(temporary_name).replace(path)
+        temporary_path.replace(path)
     except BaseException:
-        Path(temporary_name).unlink(missing_ok=True)
+        temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def _copy_permissions(source: Path, target: Path) -> None:
+    """Copy the group, the mode and the ACL. Another group must not inherit the group's bits."""
+    status = source.stat()
+    try:
+        os.chown(target, -1, status.st_gid)
+    except PermissionError:
+        target.chmod(stat.S_IMODE(status.st_mode) & ~stat.S_IRWXG)
+    else:
+        shutil.copystat(source, target)
+
+
+def write_file(path: Path, data: bytes, mode: int = PUBLIC_MODE) -> None:
+    with replace_file(path, mode) as file:
+        file.write(data)
 
 
 def write_private_json(path: Path, document: object) -> None:

@@ -78,7 +78,7 @@ def detect_layout(sample: str, text_columns: Collection[str]) -> CsvLayout:
     """Analyze the start of a file. The `text_columns` are never numeric, and mark the header."""
     lines = io.StringIO(sample, newline=None).readlines()
     header_index, delimiter = _find_header(lines[:_MAX_TITLE_LINE_COUNT], text_columns)
-    header = _split_line(lines[header_index], delimiter)
+    header = split_line(lines[header_index], delimiter)
     _check_title_lines(lines[:header_index], header)
     column_indices = select_columns(header)
     reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
@@ -127,7 +127,7 @@ def _detect_field_count(header: list[str], rows: Collection[list[str]]) -> int:
     return max([len(header), *candidates], key=lambda field_count: row_counts[field_count])
 
 
-def _split_line(line: str, delimiter: str) -> list[str]:
+def split_line(line: str, delimiter: str) -> list[str]:
     return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
 
 
@@ -135,7 +135,7 @@ def _find_header(lines: list[str], text_columns: Collection[str]) -> tuple[int, 
     """Return the line index and delimiter that give the most known names, then the most names."""
 
     def rank_candidate(candidate: tuple[int, str]) -> tuple[int, int]:
-        fields = _split_line(lines[candidate[0]], candidate[1])
+        fields = split_line(lines[candidate[0]], candidate[1])
         names = {normalize_name(field) for field in fields if not is_number(field)} - {""}
         return len(names.intersection(text_columns)), len(names)
 
@@ -156,7 +156,7 @@ def _check_title_lines(lines: list[str], header: list[str]) -> None:
     header_names = {normalize_name(field.lstrip("\ufeff")) for field in header}
     indices = [index for index, line in enumerate(lines) if line.strip(f'{_DELIMITERS} "\n')]
     for index, delimiter in itertools.product(indices[:-1], _DELIMITERS):
-        names = set(map(normalize_name, _split_line(lines[index], delimiter))) - {""}
+        names = set(map(normalize_name, split_line(lines[index], delimiter))) - {""}
         shared_names = names & header_names
         is_header = len(shared_names) > 1 and not all(map(is_number, shared_names))
         if is_header or ("frame_id" in names and len(names) > 2):

@@ -11,12 +11,12 @@ import pyarrow.csv
 
 from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import MalformedRow, TableChunk, join_short_columns
+from fedlabel.storage.tables.csv_headers import HeaderChecker
 from fedlabel.storage.tables.csv_layout import CsvLayout, detect_layout
 from fedlabel.storage.tables.csv_quotes import QuoteChecker
-from fedlabel.storage.tables.numbers import check_grouping, is_number, parse_numbers
+from fedlabel.storage.tables.numbers import check_grouping, parse_numbers
 from fedlabel.storage.tables.texts import TextColumnParser, trim_texts
 
-_NAME_PADDING = " \ufeff"
 _SAMPLE_BYTES = 1 << 20
 _BLOCK_BYTES = 4 << 20
 _MAX_BLOCK_CELL_COUNT = 1 << 24
@@ -27,18 +27,25 @@ _MAX_SKIPPED_LINE_COUNT = 100_000
 class _RowCounter:
     """Recovers the line numbers of parsed rows from those of the rows that the parser skipped."""
 
-    def __init__(self, layout: CsvLayout) -> None:
+    def __init__(self, layout: CsvLayout, headers: HeaderChecker) -> None:
+        self._headers = headers
         self._blank_characters = f'{layout.delimiter} \t"\x1a'
         self.layout = layout
         self._next_line = layout.header_line + 1
         self._skipped_lines: list[int] = []
         self.malformed_rows: list[MalformedRow] = []
+        self._header_error: InvalidInputError | None = None
+        """Arrow does not propagate an exception of `skip_row`."""
 
     def skip_row(self, row: pyarrow.csv.InvalidRow) -> str:
         if len(self._skipped_lines) >= _MAX_SKIPPED_LINE_COUNT:
             return "error"
         self._skipped_lines.append(row.number)
-        if row.text.strip(self._blank_characters):
+        try:
+            is_header = self._headers.check_line(row.text, row.number)
+        except InvalidInputError as error:
+            is_header, self._header_error = True, self._header_error or error
+        if not is_header and row.text.strip(self._blank_characters):
             self.reject_row(row.number, row.actual_columns)
         return "skip"
 
@@ -51,6 +58,8 @@ class _RowCounter:
         self.malformed_rows.append(MalformedRow(line_number, reason))
 
     def take_line_numbers(self, row_count: int) -> np.ndarray:
+        if self._header_error:
+            raise self._header_error
         lines = self._next_line + np.arange(row_count + len(self._skipped_lines) + 1)
         lines = lines[~np.isin(lines, self._skipped_lines)]
         self._next_line = int(lines[row_count])
@@ -91,21 +100,25 @@ class CsvTable:
         max_list_length: int,
     ) -> Iterator[TableChunk]:
         """An empty last chunk reports the remaining malformed rows, or is the only one."""
-        layout, counter = self._layout, _RowCounter(self._layout)
+        layout, headers = self._layout, HeaderChecker(self._layout, names, numeric_names)
+        counter = _RowCounter(layout, headers)
         layout.check_extra_fields(names, numeric_names)
         number_format = layout.detect_number_format(numeric_names)
         mark = number_format.decimal_mark
         notations = layout.detect_notations(numeric_names, mark)
-        indices = [layout.column_indices[name] for name in names]
-        indices += range(layout.header_field_count, layout.field_count)
-        schema = pa.schema([(str(index), pa.string()) for index in indices])
+        indices = {name: layout.column_indices[name] for name in names}
+        text_indices = {*indices.values(), *range(layout.header_field_count, layout.field_count)}
+        schema = pa.schema(
+            (str(index), pa.string() if index in text_indices else pa.binary())
+            for index in range(layout.field_count)
+        )
         parsers = {name: TextColumnParser(name) for name in names}
         quotes = QuoteChecker(layout, _BLOCK_BYTES)
 
         def convert_batch(batch: pa.RecordBatch) -> TableChunk:
-            trailing_columns, batch = batch.columns[len(names) :], batch.select(range(len(names)))
-            _check_repeated_headers(batch, layout.header)
-            texts, row_count = dict(zip(names, batch.columns, strict=True)), len(batch)
+            selected, row_count = batch.select(list(indices.values())), len(batch)
+            texts = dict(zip(names, selected.columns, strict=True))
+            line_numbers = counter.take_line_numbers(row_count)
             numbers: list[pa.Array] = []
             parts = list(join_short_columns([texts.pop(name) for name in numeric_names]))
             if number_format.allows_grouping:
@@ -113,11 +126,14 @@ class CsvTable:
             for joined, count in parts:
                 values = parse_numbers(joined, number_format)
                 numbers += [values.slice(index * row_count, row_count) for index in range(count)]
+            features = dict(zip(map(indices.__getitem__, numeric_names), numbers, strict=True))
+            is_header = headers.mask_headers(batch, features, line_numbers)
             columns = {name: parsers[name].parse_texts(column) for name, column in texts.items()}
             columns.update(zip(numeric_names, numbers, strict=True))
             # Arrow has an offset of 4 bytes for each cell and column, and the file a delimiter.
-            byte_count = batch.nbytes - (3 * row_count + 4) * len(names)
-            chunk = _create_chunk(columns, trailing_columns, row_count, counter)
+            byte_count = selected.nbytes - (3 * row_count + 4) * len(names)
+            trailing_columns = batch.columns[layout.header_field_count :]
+            chunk = _create_chunk(columns, trailing_columns, line_numbers, is_header, counter)
             return chunk._replace(text_byte_count=byte_count)
 
         has_chunk = False
@@ -137,24 +153,6 @@ class CsvTable:
 def _decode_sample(data: bytes) -> str:
     """`data` may end within a character."""
     return codecs.getincrementaldecoder("utf-8-sig")().decode(data)
-
-
-def _check_repeated_headers(batch: pa.RecordBatch, header: Sequence[str]) -> None:
-    """Raise if a row has the names of `header` in another order. Column names are indexes."""
-    names = [name.strip() for name in header]
-    text_names = pa.array([name for name in names if name and not is_number(name)], pa.string())
-    for key in batch.schema.names:
-        is_name = pc.is_in(pc.utf8_trim(batch[key], _NAME_PADDING), text_names)
-        if not is_name.true_count:
-            return
-        if is_name.false_count:
-            batch = batch.filter(is_name)
-    for row in batch.to_pylist():
-        if any(cell.strip(_NAME_PADDING) != names[int(key)] for key, cell in row.items()):
-            raise InvalidInputError(
-                "a second header has the columns in another order, as in concatenated files; "
-                "save each table as a separate file"
-            )
 
 
 def _check_next_block(stream: pa.NativeFile, field_count: int, quotes: QuoteChecker) -> None:
@@ -191,18 +189,20 @@ def _open_reader(
             ignore_empty_lines=False,
             invalid_row_handler=counter.skip_row,
         ),
-        pyarrow.csv.ConvertOptions(column_types=schema, include_columns=schema.names),
+        pyarrow.csv.ConvertOptions(column_types=schema),
     )
 
 
 def _create_chunk(
     columns: dict[str, pa.Array],
     trailing_columns: Sequence[pa.Array],
-    row_count: int,
+    line_numbers: np.ndarray,
+    is_header: np.ndarray,
     counter: _RowCounter,
 ) -> TableChunk:
-    """Drop empty rows, and reject those with a value in `trailing_columns`, beyond the header."""
-    line_numbers, is_too_wide = counter.take_line_numbers(row_count), np.zeros(row_count, bool)
+    """Drop headers and empty rows, and reject rows with a value in `trailing_columns`."""
+    row_count = len(line_numbers)
+    is_too_wide = np.zeros(row_count, bool)
     for column in trailing_columns:
         is_too_wide |= np.asarray(pc.not_equal(trim_texts(column), ""))
     for line_number in line_numbers[is_too_wide].tolist():
@@ -211,7 +211,7 @@ def _create_chunk(
     if not has_value.all():
         for column in columns.values():
             has_value |= np.asarray(column.is_valid())
-    is_kept = has_value & ~is_too_wide
+    is_kept = has_value & ~is_too_wide & ~is_header
     if not is_kept.all():
         columns = {name: column.filter(is_kept) for name, column in columns.items()}
     return TableChunk(columns, line_numbers[is_kept], counter.take_malformed_rows())

@@ -42,13 +42,17 @@ class RejectedRow(msgspec.Struct, frozen=True):
 
 
 class IngestResult(msgspec.Struct, frozen=True):
-    """The outcome of an upload. `rejections` lists the first rejected rows. Add results with +."""
+    """The outcome of an upload. `rejections` lists the first rejected rows. Add results with +.
+
+    `ungrouped_count` counts the valid rows without a `group_id`. Each is a privacy unit of its own.
+    """
 
     accepted_count: int = 0
     duplicate_count: int = 0
     rejected_count: int = 0
     rejections: tuple[RejectedRow, ...] = ()
     ignored_columns: tuple[str, ...] = ()
+    ungrouped_count: int = 0
 
     def __add__(self, other: "IngestResult") -> "IngestResult":
         ignored_columns = tuple(dict.fromkeys(self.ignored_columns + other.ignored_columns))
@@ -58,6 +62,7 @@ class IngestResult(msgspec.Struct, frozen=True):
             self.rejected_count + other.rejected_count,
             (self.rejections + other.rejections)[:MAX_REPORTED_REJECTIONS],
             ignored_columns[:_MAX_REPORTED_COLUMNS],
+            self.ungrouped_count + other.ungrouped_count,
         )
 
 
@@ -104,7 +109,8 @@ class FrameBatch:
         columns = {"frame_id": self.frame_ids, "features": features, **extra_columns}
         optional = {"group_id": self.group_ids, "image_uri": self.image_uris}
         columns |= {name: column for name, column in optional.items() if column is not None}
-        pq.write_table(pa.table(columns), file := io.BytesIO(), use_dictionary=False)
+        file = io.BytesIO()
+        pq.write_table(pa.table(columns), file, use_dictionary=False, write_page_checksum=True)
         return file.getvalue()
 
     def create_result(self, accepted_count: int) -> IngestResult:
@@ -115,6 +121,7 @@ class FrameBatch:
             self.rejected_count,
             self.rejections,
             self.ignored_columns,
+            len(self) if self.group_ids is None else self.group_ids.null_count,
         )
 
 

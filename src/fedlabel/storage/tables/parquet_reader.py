@@ -10,7 +10,13 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedlabel.errors import InvalidInputError
-from fedlabel.storage.tables.chunk import TableChunk, normalize_name, select_columns
+from fedlabel.storage.tables.chunk import (
+    TableChunk,
+    is_numeric_type,
+    normalize_name,
+    select_columns,
+)
+from fedlabel.storage.tables.class_names import decode_class_indices, read_class_names
 
 _INDEX_NAMES = {"frame_id", "group_id", "captured_at"}
 _READ_BUFFER_BYTES = 16 << 20
@@ -34,6 +40,7 @@ class ParquetTable:
         self._fields = {
             name: schema.field(index) for name, index in select_columns(schema.names).items()
         }
+        self._class_names = read_class_names(schema)
         self._leaf_owners = [path[0] for path in file.reader.column_paths]
         missing_names = _INDEX_NAMES - self._fields.keys()
         self._ranges = _find_index_ranges(schema, missing_names, file.metadata.num_rows)
@@ -50,10 +57,19 @@ class ParquetTable:
     ) -> Iterator[TableChunk]:
         fields = {name: self._fields[name] for name in names if name in self._fields}
         self._check_list_lengths({field.name for field in fields.values()}, max_list_length)
+        class_names = {
+            name: self._class_names[field.name]
+            for name, field in fields.items()
+            if field.name in self._class_names
+            and is_numeric_type(field.type)
+            and name not in numeric_names
+        }
         first_row = 1
         for batch in self._read_batches(pa.schema(fields.values()), max_row_count):
             row_numbers = np.arange(first_row, first_row + len(batch))
             columns = {name: _unwrap_extension(batch[field.name]) for name, field in fields.items()}
+            for name, texts in class_names.items():
+                columns[name] = decode_class_indices(columns[name], name, texts)
             for name, values in self._ranges.items():
                 columns[name] = pa.array(values.start + values.step * (row_numbers - 1))
             yield TableChunk(columns, row_numbers)
@@ -82,6 +98,7 @@ class ParquetTable:
             read_dictionary=read_dictionary,
             buffer_size=_READ_BUFFER_BYTES // max(4, leaf_count),
             pre_buffer=False,
+            page_checksum_verification=True,
         )
 
     def _read_batches(self, schema: pa.Schema, max_row_count: int) -> Iterator[pa.RecordBatch]:

@@ -19,6 +19,7 @@ _FORMULA_START = r"'*(?:\s*[=+\-@]|[\t\r\n])"
 _DECIMAL_NUMBER = r"^-?\d+[.,]\d+$"
 _EXACT_FLOAT_INTEGER = r"^(-?[1-8]?\d{1,15})[.,]0+$"  # Below 9e15, so below 2**53.
 _ROUNDED_NUMBER = r"^-?(\d([.,]\d+)?[eE]\+\d+|(9|\d{2,})\d{15}[.,]0+)$"
+_MAX_DECIMAL_DIGIT_COUNT = 76
 _MIN_FLOAT_ID_COUNT = 10
 """Beside this many ids such as `7.0`, a single one such as `7.1` may be a corrupt cell."""
 
@@ -114,6 +115,9 @@ def convert_to_texts(column: pa.Array, name: str) -> pa.StringArray:
         if pa.types.is_floating(column.type):
             # pandas stores integers as floats if one is missing.
             column = pc.if_else(pc.is_nan(column), None, column).cast(pa.int64())
+        elif pa.types.is_decimal(column.type):
+            # Databases export integers with a scale, which the text would keep.
+            column = column.cast(pa.decimal256(_MAX_DECIMAL_DIGIT_COUNT, 0))
         texts = column.cast(pa.string())
     except pa.ArrowException as error:
         raise InvalidInputError(

@@ -14,6 +14,7 @@ from fedlabel.errors import InvalidInputError
 from fedlabel.storage.tables.chunk import is_numeric_type
 from fedlabel.storage.tables.numbers import NumberFormat, parse_numbers
 from fedlabel.storage.tables.texts import clear_missing_markers, convert_to_texts
+from fedlabel.storage.tables.time_notation import mask_known_notations, normalize_times
 from fedlabel.storage.tables.validation import RowErrors
 
 _YEAR_LAST_DATE = (
@@ -50,10 +51,7 @@ class TimeParser:
             times, is_present = _convert_numbers(numbers), ~np.isnan(numbers)
         else:
             column = clear_missing_markers(convert_to_texts(column, "captured_at"))
-            for time_zone in ("UTC", None):
-                with contextlib.suppress(pa.ArrowInvalid):
-                    return _convert_timestamps(column, time_zone)
-            times = self._parse_texts(column, row_numbers)
+            times = self._parse_texts(normalize_times(column), row_numbers)
             is_present = np.asarray(column.is_valid())
         errors.reject_rows(
             np.isnan(times) & is_present,
@@ -65,9 +63,13 @@ class TimeParser:
         return times
 
     def _parse_texts(self, texts: pa.Array, row_numbers: np.ndarray) -> np.ndarray:
-        texts = pc.replace_substring_regex(texts, r"^(\d{8})[_-](\d{6})$", r"\1\2")
+        is_known = mask_known_notations(texts)
+        for time_zone in () if is_known.false_count else ("UTC", None):
+            with contextlib.suppress(pa.ArrowInvalid):
+                return _convert_timestamps(texts, time_zone)
         numbers = parse_numbers(pc.replace_substring(texts, ",", "."), NumberFormat())
         times = _convert_numbers(np.asarray(numbers))
+        texts = pc.if_else(is_known, texts, None)
         dates = pc.extract_regex(texts, _YEAR_LAST_DATE)
         if self._is_day_first is None:
             self._is_day_first = _detect_day_first(texts, dates, row_numbers)
@@ -85,8 +87,6 @@ class TimeParser:
         is_day_first = bool(year_last_date and self._is_day_first)
         # dateutil reads UTC+1 as POSIX does, one hour behind UTC.
         text = re.sub(r"(?:UTC|GMT) ?(?=[+-]\d)", " ", text)
-        if re.search(r"\d:\d\d(?: ?[AP]M)? ?(?![AP]M)[A-Z]{1,5}[+-]\d", text):
-            return math.nan
         try:
             time = dateutil.parser.parse(
                 text, default=_EPOCH, dayfirst=is_day_first, tzinfos=_get_utc_offset
