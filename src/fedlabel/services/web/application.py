@@ -106,7 +106,9 @@ def create_application(
 ) -> web.Application:
     """Route the endpoints of the APIs, and the files of `page_directory`."""
     origins = [server.address.url.lower().removesuffix(":443") for server in config.servers]
-    application = web.Application(middlewares=[_create_middleware(origins)])
+    application = web.Application(
+        middlewares=[_create_middleware(origins)], handler_args={"auto_decompress": False}
+    )
     endpoints = collect_endpoints(*apis, common_api)
     spool, history = UploadSpool(config.data_directory / "uploads"), RevisionHistory()
     pauses = PauseDetector()

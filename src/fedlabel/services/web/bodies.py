@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
+import zlib
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
@@ -33,15 +34,15 @@ MAX_SMALL_CONTENT_BYTES = 1024**2
 _MAX_CONTENT_BYTES = 512 * 1024**2
 """Of the small bodies in memory, which count as the largest small one, and of the large ones."""
 _CHUNK_TIMEOUT_SECONDS = 30
+_MAX_DECOMPRESSED_CHUNK_BYTES = 1 << 18
+_WINDOW_BITS = {"gzip": 31, "x-gzip": 31, "deflate": 15}
+"""The `wbits` of zlib for each Content-Encoding."""
 _MAX_PAUSE_SECONDS = 0.02
 """For each chunk of a large upload, so that experts' requests cannot starve it."""
 
 
-async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
-    byte_count = 0
+async def _receive_chunks(request: web.Request) -> AsyncIterator[bytes]:
     while True:
-        if max(byte_count, request.content_length or 0) > max_bytes:
-            raise TooLargeError(f"the request body exceeds the limit of {max_bytes:,} bytes")
         try:
             async with asyncio.timeout(_CHUNK_TIMEOUT_SECONDS):
                 chunk = await request.content.readany()
@@ -51,8 +52,48 @@ async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator
             raise InvalidInputError("the request body has an invalid encoding") from error
         if not chunk:
             return
-        byte_count += len(chunk)
         yield chunk
+
+
+async def _decompress_chunks(chunks: AsyncIterator[bytes], encoding: str) -> AsyncIterator[bytes]:
+    """aiohttp's own decompression accepts a gzip stream that lacks its end and its checksum."""
+    if encoding not in _WINDOW_BITS:
+        raise UnsupportedMediaTypeError(f"Content-Encoding is {encoding[:40]!r}; use gzip or none")
+    decompressor = zlib.decompressobj(_WINDOW_BITS[encoding])
+    async for data in chunks:
+        while data:
+            if decompressor.eof:  # A gzip file may have several members.
+                decompressor = zlib.decompressobj(_WINDOW_BITS[encoding])
+            try:
+                chunk = decompressor.decompress(data, _MAX_DECOMPRESSED_CHUNK_BYTES)
+            except zlib.error as error:
+                raise InvalidInputError(f"the request body is not {encoding}: {error}") from error
+            data = decompressor.unused_data if decompressor.eof else decompressor.unconsumed_tail
+            yield chunk
+            await asyncio.sleep(0)  # One received chunk can hold thousands of members.
+    if not decompressor.eof:
+        raise InvalidInputError(f"the request body's {encoding} stream is truncated; resend it")
+
+
+def _check_size(byte_count: int, max_bytes: int) -> None:
+    if byte_count > max_bytes:
+        raise TooLargeError(f"the request body exceeds the limit of {max_bytes:,} bytes")
+
+
+async def _limit_chunks(chunks: AsyncIterator[bytes], max_bytes: int) -> AsyncIterator[bytes]:
+    byte_count = 0
+    async for chunk in chunks:
+        _check_size(byte_count := byte_count + len(chunk), max_bytes)
+        yield chunk
+
+
+def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+    _check_size(request.content_length or 0, max_bytes)
+    chunks = _limit_chunks(_receive_chunks(request), max_bytes)
+    encoding = request.headers.get("Content-Encoding", "").lower()
+    if encoding in ("", "identity") or not request.body_exists:
+        return chunks
+    return _limit_chunks(_decompress_chunks(chunks, encoding), max_bytes)
 
 
 async def read_body(request: web.Request, max_bytes: int) -> bytes:
