@@ -7,6 +7,7 @@ import sys
 
 import click
 
+from fedlabel.cli.local_paths import require_local_paths
 from fedlabel.cli.output import add_json_option
 from fedlabel.errors import FedlabelError
 
@@ -59,6 +60,7 @@ class _LazyGroup(click.Group):
         module = importlib.import_module(f"fedlabel.cli.{module_name}")
         command: click.Command = getattr(module, attribute)
         command.help = command.help or COMMANDS[cmd_name][1]
+        require_local_paths(command)
         if cmd_name != "serve":
             add_json_option(command)
         return command
