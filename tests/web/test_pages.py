@@ -349,10 +349,11 @@ def test_a_9_megabyte_image_loads_at_5_megabits_per_second(page, cluster):
     session.send("Network.emulateNetworkConditions", conditions | {"offline": False})
     open_labeling_page(page, cluster)
     wait_for_frame(page)
-    expect(page.locator("canvas")).to_have_js_property("width", 1024)
+    expect(page.get_by_text("Reduced; zoom in for full resolution")).to_be_visible()
     check_layout(page, "color-image", CONTROLS)
     page.keyboard.press("+")
     assert page.get_by_role("button", name="hot_spot").is_enabled()
+    page.keyboard.press("+")
     expect(page.locator("canvas")).to_have_js_property("width", 2000)
     label_last_frame(page)
 

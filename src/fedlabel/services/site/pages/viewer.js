@@ -3,6 +3,7 @@
 import { storage } from "./api.js";
 import { createButton, createElement, createNote } from "./dom.js";
 import { PALETTES, drawSamples, formatGradient } from "./palettes.js";
+import { reduceSamples } from "./reduction.js";
 
 const MAX_ZOOM = 16;
 const RANGE_STEP_COUNT = 100;
@@ -91,12 +92,24 @@ export function createViewer(image, loadFullImage) {
   const viewport = createElement("div", { className: "viewport" }, canvas);
   const resolution = createNote(image.is_reduced ? "Reduced; zoom in for full resolution" : "");
   const mapping = image.samples && createColorMapping(image, draw);
-  let fullImageRequest;
+  let fullImageRequest, shown;
+
+  // A browser that shrinks a canvas skips pixels, so the canvas is never larger than its box.
+  function fitImage() {
+    const fit = Math.min(canvas.clientWidth / image.width, canvas.clientHeight / image.height);
+    const scale = Math.min(1, fit * devicePixelRatio || 1);
+    const [width, height] = [image.width, image.height].map((size) => Math.ceil(size * scale));
+    if (shown?.image === image && shown.width === width && shown.height === height) return;
+    shown = { image, width, height, samples: mapping && reduceSamples(image, width, height) };
+    draw();
+  }
 
   function draw() {
-    Object.assign(canvas, { width: image.width, height: image.height });
-    if (mapping) mapping.draw(canvas, image.samples);
-    else canvas.getContext("2d").drawImage(image.bitmap, 0, 0);
+    const { width, height } = shown;
+    const context = Object.assign(canvas, { width, height }).getContext("2d");
+    context.imageSmoothingQuality = "high";
+    if (mapping) mapping.draw(canvas, shown.samples);
+    else context.drawImage(image.bitmap, 0, 0, width, height);
   }
 
   async function showFullImage() {
@@ -106,7 +119,7 @@ export function createViewer(image, loadFullImage) {
       resolution.textContent = image.is_reduced
         ? "Highest available resolution"
         : "Full resolution";
-      draw();
+      fitImage();
     } catch (error) {
       resolution.textContent = `Reduced: ${error.message}`;
     }
@@ -116,7 +129,8 @@ export function createViewer(image, loadFullImage) {
     if (image.is_reduced) fullImageRequest ??= showFullImage();
   });
   enablePanning(viewport);
-  draw();
+  fitImage();
+  new ResizeObserver(fitImage).observe(canvas);
   const controls = [zoomControls, ...(mapping?.controls ?? []), resolution];
   return [viewport, mapping?.scale ?? "", createElement("div", { className: "row" }, ...controls)];
 }
