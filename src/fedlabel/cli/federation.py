@@ -31,6 +31,7 @@ from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.operations.deployment.membership import compute_fingerprint, install_federation
 from fedlabel.operations.deployment.organization import Organization
+from fedlabel.services.protocol.holds import has_planned_holds
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.node.files import read_toml
 
@@ -69,6 +70,21 @@ def _describe_extractor(extractor: ExtractorSettings) -> str:
     return ", ".join(f"{name} {value}" for name, value in asdict(extractor).items() if value)
 
 
+def _describe_holds(timing: TimingSettings) -> str:
+    """Name each setting that shortens the holds, which hide a site's workload in reply times."""
+    if timing.manual_rounds:
+        return "OFF (manual_rounds is true), so reply times show each site's workload"
+    values, defaults = asdict(timing), asdict(TimingSettings())
+    causes = ", ".join(
+        f"{name} is {values[name]:g} instead of {defaults[name]:g}"
+        for name in ("step_reply_seconds", "pool_reply_seconds", "max_hold_factor")
+        if values[name] < defaults[name]
+    )
+    if not has_planned_holds(timing):
+        return f"OFF ({causes}), so reply times show each site's workload"
+    return f"shortened ({causes}), so reply times may show a site's workload" if causes else "on"
+
+
 def _print_summary(
     settings: Federation, changes: list[str] | None = None, exposure: str = ""
 ) -> None:
@@ -92,6 +108,7 @@ def _print_summary(
         f"Rounds:       {schedule}, {settings.daily_label_budget} labels a day",
         f"Privacy:      epsilon {privacy.epsilon:g}, delta {privacy.delta:g}, "
         f"colluding sites at most {len(settings.members) - settings.honest_site_count}",
+        f"Reply holds:  {_describe_holds(timing)}",
         f"Cadence:      {describe_cadence(cadence)}",
         *(f"Advice:       {line}" for line in advice),
         f"Coordinator:  {compute_fingerprint(settings.coordinator)}  "
@@ -111,6 +128,7 @@ def _print_summary(
         "fingerprint": fingerprint,
         "federation": settings,
         "changes": changes or [],
+        "holds": _describe_holds(timing),
         "cadence": cadence,
         "advice": advice,
         "exposure": exposure or None,
