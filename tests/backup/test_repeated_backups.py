@@ -1,8 +1,8 @@
 """No repeated backup leaves less to restore. The workers are real, and the store is in memory."""
 
 import contextlib
+import dataclasses
 import errno
-import tempfile
 from pathlib import Path
 from unittest import mock
 
@@ -37,8 +37,10 @@ from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH
 from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.federation_file import read_federation, write_federation
+from fedlabel.storage.node.files import replace_file
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster
@@ -164,11 +166,14 @@ async def test_overlapping_backup_is_refused(site, tmp_path, monkeypatch):
 
 async def test_backup_deletes_the_temporary_snapshot_of_a_killed_one(site, tmp_path):
     await create.create_backup(site.config, tmp_path)
-    with tempfile.NamedTemporaryFile(dir=tmp_path, prefix=".", delete=False) as file:
-        file.write((tmp_path / SNAPSHOT_FILE_NAME).read_bytes()[:-1])
+    content = (tmp_path / SNAPSHOT_FILE_NAME).read_bytes()
+    with replace_file(tmp_path / SNAPSHOT_FILE_NAME) as file:
+        file.write(content)
+        [temporary_path] = tmp_path.glob(".[0-9a-f]*")
+    temporary_path.write_bytes(content[:-1])
     (tmp_path / ".htaccess").write_text("Require all denied")
     await create.create_backup(site.config, tmp_path)
-    assert not Path(file.name).exists()
+    assert not temporary_path.exists()
     assert (tmp_path / ".htaccess").exists()
 
 
@@ -353,3 +358,34 @@ async def test_backup_needs_no_valid_federation_file(site, tmp_path):
     config = replace(site.config, federation_file=tmp_path / "truncated.toml")
     config.federation_file.write_text("classes = [")
     assert (await create.create_backup(config, tmp_path / "backup")).list_file_names()
+
+
+@pytest.mark.parametrize(
+    "backup_names",
+    [
+        ["newer"],
+        pytest.param(
+            ["older", "newer"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="LOSS-40: the frames get sequence 1"
+            ),
+        ),
+    ],
+)
+async def test_newer_backup_restores_its_frames_after_an_expiry(site, tmp_path, backup_names):
+    async with open_worker_pool(site.config, site.store, FEATURE_COUNT) as pool:
+        for seed, name in enumerate(["expired", "older", "newer"]):
+            await pool.ingest([dataclasses.replace(create_batch(seed, 200), group_ids=None)])
+            await pool.expire_units(2 if seed else 0)
+            await create.create_backup(site.config, tmp_path / name)
+    for path in site.list_segment_paths():
+        path.unlink()
+    site.store = SnapshotStore()
+    for name in backup_names:
+        await restore.restore_site(site.config, tmp_path / name)
+    manifest, live_count = await site.read_manifest(), 0
+    async with open_worker_links(site.config) as links:
+        for name, workers in manifest.locate_files().items():
+            rows = Segment(await links.get_segment(workers, name)).get_rows()
+            live_count += np.count_nonzero(rows.unit_sequences >= manifest.min_sequence)
+    assert live_count == 400

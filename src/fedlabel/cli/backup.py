@@ -20,6 +20,7 @@ from fedlabel.operations.backup.restore import restore_site
 from fedlabel.operations.backup.resume import resume_uploads
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.federation_file import watch_federation
+from fedlabel.storage.tables.chunk import format_names
 from fedlabel.storage.tables.frames import FrameBatch
 
 
@@ -70,12 +71,18 @@ def backup(
     is_flag=True,
     help="Confirm that the backup belongs to this federation, although none of its keys is known.",
 )
+@click.option(
+    "--skip-unreadable-labels",
+    is_flag=True,
+    help="Discard the store's labels that cannot be decoded, instead of stopping.",
+)
 def restore(
     backup_directory: Path,
     directory: Path,
     site: str | None,
     workers_intact: bool,
     skip_key_check: bool,
+    skip_unreadable_labels: bool,
 ) -> None:
     """Rebuild a site from a backup, and from whatever its store and workers still hold.
 
@@ -89,6 +96,7 @@ def restore(
             backup_directory,
             are_workers_intact=workers_intact,
             skips_key_check=skip_key_check,
+            skips_unreadable_labels=skip_unreadable_labels,
         )
     )
     lines = [
@@ -102,6 +110,11 @@ def restore(
     document["are_tokens_revoked"] = result.operator_token is not None
     if result.are_uploads_suspended:
         lines.append(f"Warning: {result.suspension}.")
+    if names := result.unreadable_records:
+        lines.append(
+            f"Warning: {len(names):,} records of the former store were unreadable, and were not "
+            f"merged: {format_names(names)}. The first reason is: {next(iter(names.values()))}."
+        )
     if result.retired_label_count:
         lines.append(
             f"Warning: {result.retired_label_count:,} labels of the backup will not be trained on, "

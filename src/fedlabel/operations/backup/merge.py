@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.operations.backup.unreadable import UnreadableRecords
 from fedlabel.services.protocol.models import decode_approval_time
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
@@ -125,7 +126,7 @@ class StoreMerger:
         state = "cancelled" if source.state in ("queued", "claimed") else source.state
         return replace(source, state=state, import_id=None)
 
-    async def merge_records(self) -> None:
+    async def merge_records(self, unreadable: UnreadableRecords) -> None:
         """Copy the newer models, approvals, label samples, cancellations and test file."""
         arrays = await self._target.list_items(_MODEL_ARRAY_PREFIX, limit=1)
         # The target has deleted the generations of weights before its first one.
@@ -133,10 +134,15 @@ class StoreMerger:
         for prefix in _MERGED_PREFIXES:
             async for item in iterate_items(self._source, prefix):
                 is_expired = _MODEL_ARRAY_PREFIX <= item.key < first_array_key
-                if not is_expired and await self._is_record_newer(item, decode_approval_time):
-                    await self._target.commit({}, {item.key: item.value})
+                with unreadable.skip_record(item.key):
+                    if not is_expired and await self._is_record_newer(item, decode_approval_time):
+                        await self._target.commit({}, {item.key: item.value})
         if await self._source.get(VERSION_KEY):  # Without it, uploads take the registry for empty.
             await self._target.commit({}, {VERSION_KEY: b""})
+        with unreadable.skip_record("the test file"):
+            await self._merge_test_file()
+
+    async def _merge_test_file(self) -> None:
         test_file = await self._source.get(HELD_OUT_KEY)
         if test_file and await self._is_record_newer(test_file, decode_write_time):
             held_out = await read_held_out(self._source)

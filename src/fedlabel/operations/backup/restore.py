@@ -67,6 +67,8 @@ class RestoreResult(msgspec.Struct, frozen=True):
     """Labels that only the backup held, and whose privacy budget lost rounds may have spent."""
     operator_token: str | None
     """Set if all tokens were revoked."""
+    unreadable_records: dict[str, str] = {}
+    """The reason for each record of the former store that was not merged."""
 
 
 async def restore_site(
@@ -75,6 +77,7 @@ async def restore_site(
     *,
     are_workers_intact: bool = False,
     skips_key_check: bool = False,
+    skips_unreadable_labels: bool = False,
 ) -> RestoreResult:
     """Restore the site of the server `config`. After an interruption, repeat the call.
 
@@ -83,6 +86,7 @@ async def restore_site(
     only the store was lost. See journal/backup-and-restore.md.
 
     `skips_key_check` accepts a backup whose masking keys are all unknown to the site.
+    `skips_unreadable_labels` discards the labels of the store that cannot be decoded.
     """
     snapshot = read_snapshot(directory, config.site)
     storage = _open_verified_segments(directory, snapshot.list_file_names())
@@ -90,7 +94,8 @@ async def restore_site(
     async with open_store(config) as store, open_worker_links(config) as links:
         with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
             await migrate_site_store(store)
-        restore = StagedRestore(snapshot.items, await store.read_snapshot())
+        current_items = await store.read_snapshot()
+        restore = StagedRestore(snapshot.items, current_items, skips_unreadable_labels)
         federation = watch_federation(config)()
         if not skips_key_check:
             known_keys = _list_known_keys(config, federation)
@@ -152,6 +157,7 @@ async def restore_site(
         manifest.describe_suspension(),
         retired_count,
         token,
+        restore.unreadable.reasons,
     )
 
 

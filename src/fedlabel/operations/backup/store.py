@@ -1,6 +1,5 @@
 """Replaces the content of a site store, and keeps whatever it holds that is newer than a backup."""
 
-import contextlib
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -10,11 +9,13 @@ from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.federation import Federation
 from fedlabel.core.state import PublicState
-from fedlabel.errors import FormatError, InvalidInputError, UnavailableError
+from fedlabel.errors import InvalidInputError
 from fedlabel.operations.backup.bulk_writes import write_in_batches
 from fedlabel.operations.backup.merge import VERSION_VECTOR_KEY, StoreMerger, WriteHistory
+from fedlabel.operations.backup.unreadable import UnreadableRecords
 from fedlabel.operations.migration.stores import migrate_site_store
 from fedlabel.services.site.assignments import (
+    ASSIGNMENT_PREFIX,
     CUTOFF_KEY,
     DEPARTURE_KEY,
     GENERATION_KEY,
@@ -48,6 +49,7 @@ _FINAL_KEYS = (*_ROOT_KEYS, CUTOFF_KEY, REGRESSION_KEY, GENERATION_KEY, VERSION_
 _RESTORE_MARKER = codec.encode(0)
 """The value of `REGRESSION_KEY` from the first write of a restore to its last."""
 _NO_POOL = Manifest("", ())
+_LOG_NAME = "the log or the manifest"
 
 
 async def _count_entries(store: Store) -> int:
@@ -88,13 +90,19 @@ def _replace_answer(old: Assignment, new: Assignment, accounts: LabelAccounts) -
 class StagedRestore:
     """Prepares the new content in `staging`. Only `write_store` changes the real store."""
 
-    def __init__(self, backup_items: Iterable[Item], current_items: Iterable[Item]) -> None:
+    def __init__(
+        self,
+        backup_items: Iterable[Item],
+        current_items: Iterable[Item],
+        skips_unreadable_labels: bool = False,
+    ) -> None:
+        self.unreadable = UnreadableRecords(skips_unreadable_labels)
         backup_items, current_items = list(backup_items), list(current_items)
         self.staging, self.other = MemoryStore(backup_items), MemoryStore(current_items)
         self.keeps_current = False
         self._current_values = {item.key: item.value for item in current_items}
         self._staged_history, self._other_history = WriteHistory(backup_items), WriteHistory(())
-        with contextlib.suppress(FormatError):
+        with self.unreadable.skip_record(VERSION_VECTOR_KEY):
             self._other_history = WriteHistory(current_items)
         self.last_generation = max(self._staged_history.generation, self._other_history.generation)
         self._remerged_keys: list[str] = []
@@ -121,6 +129,7 @@ class StagedRestore:
         The assignments are merged by `write_store`.
         """
         manifest = await self._select_newer_log(backup)
+        await self._drop_unreadable_assignments()
         marker = await self.staging.get(REGRESSION_KEY)
         if marker and marker.value == _RESTORE_MARKER:
             items = iterate_items(self.staging, UNPUBLISHED_PREFIX)
@@ -129,14 +138,21 @@ class StagedRestore:
             ]
         self._remerged_keys += await rebuild_indexes(self.staging)
         for copy in self.staging, self.other:
-            with contextlib.suppress(FormatError, UnavailableError):
+            with self.unreadable.skip_record(_LOG_NAME):
                 state = await open_site_log(copy).refresh()
                 await LabelPublisher(copy).publish_deferred_labels(state)
-        with contextlib.suppress(FormatError, UnavailableError):
+        with self.unreadable.skip_record("the order of the classes", holds_labels=True):
             await self._merge_classes(former_class_names)
-        with contextlib.suppress(FormatError, UnavailableError):
-            await self._create_merger().merge_records()
+        await self._create_merger().merge_records(self.unreadable)
         return manifest
+
+    async def _drop_unreadable_assignments(self) -> None:
+        """One such record would otherwise end every iteration over `other`."""
+        async for item in iterate_items(self.other, ASSIGNMENT_PREFIX):
+            with self.unreadable.skip_record(item.key, holds_labels=True):
+                codec.decode(item.value, Assignment)
+            if item.key in self.unreadable.reasons:
+                await self.other.commit({}, {item.key: None})
 
     async def mark_departure(self, site_name: str | None, federation: Federation) -> None:
         """Refuse labels if the installed `federation` suspends or omits `site_name`.
@@ -149,7 +165,7 @@ class StagedRestore:
 
     async def _merge_classes(self, former_class_names: Mapping[str, str]) -> None:
         public, other_public = (await open_site_log(self.staging).refresh()).public, PublicState()
-        with contextlib.suppress(FormatError, UnavailableError):
+        with self.unreadable.skip_record(_LOG_NAME):
             other_public = (await open_site_log(self.other).refresh()).public
         conversion = await merge_classes(
             self.staging, public, self.other, other_public, former_class_names
@@ -167,7 +183,7 @@ class StagedRestore:
         if not self._current_values:
             return backup
         # A store that cannot be read is what a restore is for.
-        with contextlib.suppress(FormatError, UnavailableError):
+        with self.unreadable.skip_record(_LOG_NAME):
             await migrate_site_store(self.other)
             item = await self.other.get(MANIFEST_KEY)
             current = codec.decode(item.value, Manifest) if item else _NO_POOL
@@ -235,13 +251,10 @@ class StagedRestore:
         remerged_ids = {key.removeprefix(UNPUBLISHED_PREFIX) for key in self._remerged_keys}
         answers = {key: staged[key] for key in remerged_ids & staged.keys()}
         merger = self._create_merger()
-        with contextlib.suppress(FormatError):
-            async for item in iterate_assignments(self.other, ""):
-                old = staged.get(item.assignment_id)
-                if new := merger.select_newer_assignment(item, old):
-                    answers[item.assignment_id] = (
-                        _replace_answer(old, new, accounts) if old else new
-                    )
+        async for item in iterate_assignments(self.other, ""):
+            old = staged.get(item.assignment_id)
+            if new := merger.select_newer_assignment(item, old):
+                answers[item.assignment_id] = _replace_answer(old, new, accounts) if old else new
         return sorted(answers.values(), key=lambda item: item.frame.unit)
 
     async def _charge_answers(
