@@ -138,10 +138,11 @@ class Eraser:
             files, errors = await self._pool.locate_frames([unit])
             frames = await self._list_frames([unit], files)
             if not (frames or await self._list_linked_units([unit], frames)):
-                test_rows = (await read_held_out(self._store)).select_unit(unit)
+                held_out = await read_held_out(self._store)
+                test_rows = held_out.select_unit(unit)
                 if check_test_frames and test_rows.frame_ids:
                     await check_test_frames(test_rows.frame_ids)
-                if not len(test_rows.units) and len(errors) < REPLICA_COUNT:
+                if unit not in held_out.index_rows().units and len(errors) < REPLICA_COUNT:
                     raise NotFoundError("this site holds no frame and no label with that id")
             await self._open_erasures([unit], frames, operator, now)
             await self._open_linked_erasures([unit], frames)

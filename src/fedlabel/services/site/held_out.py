@@ -12,7 +12,13 @@ from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import add_index_part, read_frame_index
-from fedlabel.storage.pool.frame_index import FrameIndex, build_index, hash_frame_ids, merge_indexes
+from fedlabel.storage.pool.frame_index import (
+    EMPTY_INDEX,
+    FrameIndex,
+    build_index,
+    hash_frame_ids,
+    merge_indexes,
+)
 from fedlabel.storage.pool.hashing import hash_vectors
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.blobs import Blob, delete_chunks, read_blob, write_blob
@@ -30,6 +36,8 @@ class HeldOutSet(msgspec.Struct, frozen=True):
     """The unit of each image's directory, or else the row's unit. Empty in earlier releases."""
     frame_ids: list[str] = []
     """Empty if the file has no ids, and in earlier releases."""
+    former_rows: FrameIndex = EMPTY_INDEX
+    """The `index_rows` of replaced files. The store's disks and backups may still hold them."""
 
     def get_directory_units(self) -> np.ndarray:
         return self.directory_units if len(self.directory_units) else self.units
@@ -41,7 +49,17 @@ class HeldOutSet(msgspec.Struct, frozen=True):
             self.labels[mask],
             self.get_directory_units()[mask],
             list(itertools.compress(self.frame_ids, mask)),
+            self.former_rows,
         )
+
+    def index_ids(self) -> FrameIndex:
+        """Map the hash of each row's frame id to its unit."""
+        return FrameIndex(hash_frame_ids(self.frame_ids), self.units[: len(self.frame_ids)])
+
+    def index_rows(self) -> FrameIndex:
+        """Map the ids of this file and of replaced ones to their units, and each unit to itself."""
+        units = np.concatenate([self.units, self.get_directory_units()])
+        return merge_indexes([self.index_ids(), self.former_rows, FrameIndex(units, units)])
 
     def select_unit(self, unit: int) -> "HeldOutSet":
         return self.select_rows((self.units == unit) | (self.get_directory_units() == unit))
@@ -98,7 +116,11 @@ async def write_held_out(
     if written_at is None:
         written_at = max(time.time(), math.nextafter(decode_write_time(item), math.inf))
     is_kept = ~held_out.mask_units(await list_erased_units(store), await read_frame_index(store))
-    await _replace_file(store, item, held_out.select_rows(is_kept), written_at)
+    former_rows = [(await _read_value(store, item)).index_rows(), held_out.former_rows]
+    new = msgspec.structs.replace(
+        held_out.select_rows(is_kept), former_rows=merge_indexes(former_rows)
+    )
+    await _replace_file(store, item, new, written_at)
 
 
 async def convert_held_out_labels(store: Store, indexes: Sequence[int], written_at: float) -> None:
@@ -140,6 +162,12 @@ async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
     units = np.array([frame.unit for frame in frames], np.uint64)
     is_kept = ~held_out.mask_units(units, index)
     blob = codec.decode(item.value, Blob) if item else Blob()
+    rows = held_out.index_rows()
+    is_unindexed = np.isin(rows.units, units) & ~np.isin(rows.fingerprints, index.fingerprints)
+    is_unindexed &= rows.fingerprints != rows.units  # The list of erased units has the others.
+    await add_index_part(
+        store, FrameIndex(rows.fingerprints[is_unindexed], rows.units[is_unindexed])
+    )
     if not all(is_kept):
         # After expiry, only these rows link their vectors to `units`.
         vectors = hash_vectors(held_out.features)

@@ -12,9 +12,11 @@ from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import Assignment, format_assignment_id, read_assignments
 from fedlabel.services.site.corrections import find_by_frame_ids
 from fedlabel.services.site.erasure import Erasure, ErasureStage
+from fedlabel.services.site.held_out import read_held_out
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import convert_time
 from fedlabel.services.web.endpoints import OPERATOR, endpoint
+from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.services.worker.frame_registry import read_frame_index
 from fedlabel.storage.pool.frame_index import hash_frame_ids
 from fedlabel.storage.pool.hashing import hash_unit
@@ -85,6 +87,19 @@ class ErasureApi(SiteApi):
             raise ConflictError(
                 f"nothing was erased, because frame_id {frame_id!r} belongs to {group}; "
                 "erase the whole group by its group_id"
+            )
+        if not frames:
+            await self._check_ungrouped_test_row(frame_id, unit)
+
+    async def _check_ungrouped_test_row(self, frame_id: str, unit: int) -> None:
+        """Raise if a present or replaced test file has `frame_id` in a group that is not erased."""
+        store = self._services.store
+        rows = (await read_held_out(store)).index_rows()
+        _, units = rows.find_units(hash_frame_ids([frame_id]))
+        if len(units) and units[0] != unit and units[0] not in await list_erased_units(store):
+            raise ConflictError(
+                f"nothing was erased, because frame_id {frame_id!r} belongs to a group in a test "
+                "file; erase the whole group by its group_id"
             )
 
     async def _check_test_frames(self, unit: int, frame_ids: list[str]) -> None:
