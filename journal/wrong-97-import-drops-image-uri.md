@@ -6,5 +6,5 @@ a second import with `--replace`. With the upload first, it returned 200.
 
 **Cause.** `_RowResolver.resolve_row` in `services/site/import_rows.py` builds the `Frame` without `batch.image_uris`.
 
-**Open.** No fix was attempted, for lack of time. A fix must also keep import transactions with long URIs within their
-byte bounds. `tests/site/test_import_rows.py::test_frame_that_is_not_in_the_pool_keeps_its_image_uri` is expected to fail.
+**Fix.** It passes the URI. A transaction that exceeds its byte bound is already split. The test is
+`test_frame_that_is_not_in_the_pool_keeps_its_image_uri`.

@@ -206,12 +206,12 @@ def test_label_file_with_features_of_another_extractor_is_refused(site, ingested
         run_command("ingest", *paths[:ingested_count], *site.image_options)
     features = np.float32([extractor.compute_features(path) for path in paths])
 
-    def import_features(values):
+    def import_features(values, confirm=False):
         content = FrameBatch(pa.array(names), values).encode_parquet(label=pa.array(["normal"] * 3))
-        return site.client.import_labels(content)
+        return site.client.import_labels(content, confirm=confirm)
 
-    with pytest.raises(ConflictError, match="differ from the extractor's"):
-        import_features(
-            np.float32(np.random.default_rng(ingested_count).normal(size=features.shape))
-        )
+    other_features = np.float32(np.random.default_rng(ingested_count).normal(size=features.shape))
+    for confirm in False, True:
+        with pytest.raises(ConflictError, match="differ from the extractor's"):
+            import_features(other_features, confirm)
     assert import_features(features)["imported_count"] == 3

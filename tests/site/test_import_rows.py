@@ -4,7 +4,6 @@ import dataclasses
 
 import numpy as np
 import pyarrow as pa
-import pytest
 
 from fedlabel.services.site.frame_lookup import FrameLookup, hash_batch
 from fedlabel.services.site.import_rows import hash_unit, select_unit_labels
@@ -21,7 +20,6 @@ def test_dropped_image_behind_a_link_belongs_to_the_group_of_its_directory():
     assert [(item.frame_id, label) for item, label in selected] == [(frame.frame_id, 0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-97: image_uri is dropped")
 def test_frame_that_is_not_in_the_pool_keeps_its_image_uri():
     batch = create_batch(np.ones((1, 2), np.float32), ["a"])
     batch = dataclasses.replace(batch, image_uris=pa.array(["a.png"]))

@@ -64,8 +64,7 @@ def check_extractor_features(
         raise ConflictError(
             f"nothing was imported, because the file's features differ from the extractor's for "
             f"{len(mismatched_ids):,} stored frames, such as frame_id {mismatched_ids[0]!r}. "
-            "Ingest the other images with --extractor first. If their features are right, repeat "
-            "the import with --confirm (confirm=true in the API)"
+            "Ingest the other images with --extractor first, or remove their rows"
         )
 
 

@@ -76,7 +76,8 @@ class _RowResolver:
                 group_id = sibling.group_id if sibling else None
             times = self._batch.captured_at
             time = None if times is None or math.isnan(times[index]) else float(times[index])
-            frame = Frame(unit, frame_id, self._batch.features[index], group_id, time)
+            uri = None if self._batch.image_uris is None else self._batch.image_uris[index].as_py()
+            frame = Frame(unit, frame_id, self._batch.features[index], group_id, time, uri)
             self._frames_by_id[frame_id] = self._frames_by_unit[unit] = frame
             self._units[vector_hash] = unit
             return _Row(frame_id, label, unit, frame)

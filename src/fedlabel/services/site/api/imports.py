@@ -56,7 +56,8 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """`duplicate_count` counts the rows whose unit already has an answer, or was erased.
 
     The other counts are present if the request had `replace`. `untrainable_count` counts the
-    stored labels whose unit has no privacy budget left.
+    stored labels whose unit has no privacy budget left. `ungrouped_count` counts the frames that
+    the file has added without a `group_id`.
     """
 
     imported_count: int
@@ -64,6 +65,7 @@ class LabelImportResult(msgspec.Struct, frozen=True, omit_defaults=True):
     replaced_count: int | None = None
     untrainable_count: int | None = None
     ignored_columns: list[str] = []
+    ungrouped_count: int = 0
 
 
 class ImportApi(SiteApi):
@@ -129,11 +131,11 @@ class ImportApi(SiteApi):
         source = ImportSource(frame_ids, index, is_current, duplicate_rows)
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]
+        rows = new_rows + [(frame, label) for _, frame, label in changed]
+        if await asyncio.to_thread(services.get_extractor_pin().get_settings):
+            frames = [frame for frame, _ in rows]
+            await asyncio.to_thread(check_extractor_features, batch, known_frames, frames)
         if not confirm:
-            rows = new_rows + [(frame, label) for _, frame, label in changed]
-            if await asyncio.to_thread(services.get_extractor_pin().get_settings):
-                frames = [frame for frame, _ in rows]
-                await asyncio.to_thread(check_extractor_features, batch, known_frames, frames)
             await check_against_model(services.models, services.queue, classes, rows)
         await register_import(services, [frame for frame, _ in new_rows])
         accounts = (await services.participant.log.refresh()).ledger.labels
@@ -151,12 +153,14 @@ class ImportApi(SiteApi):
         untrainable_count = (await classify_training(services.store, labeled, accounts)).count(
             "none"
         )
+        known_units = {frame.unit for frame in known_frames}
         return LabelImportResult(
             imported_count,
             duplicate_count,
             len(changed) if replace else None,
             untrainable_count if replace or untrainable_count else None,
             list(batch.ignored_columns),
+            sum(not frame.group_id and frame.unit not in known_units for frame, _ in new_rows),
         )
 
 
