@@ -5,3 +5,91 @@
 At 360M frames and nine sites, how much of a scheduled round is work, and of which kind? The development machine
 has a load average above 100 on 32 cores, which would make every site overrun its holds. One idle machine of 32 cores
 answers the question.
+
+## Method
+
+Site servers and coordinators write the activities of each request to their own logs, and `benchmark round` joins
+them. An operator's endpoint would have lost the records of a killed server, and a field in the reply would leak them.
+
+- **Ready** is a site's reply time minus its holds and the reply's transfer. Times count from the exchange's start.
+- With nine sites, 90% means all nine, so the tail is 0. A slow site shows as the others' wait for **other sites**.
+- **Store** includes etcd's own disk writes. **Workers** includes the watermarks and the ledger replica. **Disk** is the
+  outbound log and the mask guard. **Computing** is the rest, which includes waiting for a core.
+- The **limit** is one round trip and two durable writes of 0.13 ms for each exchange. Scans precede the tick, and
+  are not counted. Neither is bandwidth.
+
+The code was commit 9713b0f, with scheduled rounds, default holds and 100 ms round trips. The virtual machine had 32
+AMD EPYC cores and 64 GiB, and ran nothing else. Each table is one round of a single run.
+
+360M frames need 86 GB, and the machine had 32 GB of disk. My first attempt filled it. For the second, a site's two
+replicas shared one file of codes in memory, through a patch of the cache's file handling, and the segments of four
+sites were in memory too. Stores, ledgers and logs were on disk. Only 19 GB remained for the page cache, so the waits for
+stores and workers are probably too high. All 85 nodes also share the cores at the same instant.
+
+## 360M frames of 64 features, nine sites
+
+| Timed round | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Exchanges | 7 | 6 | 5 | 5 | 6 | 5 | 5 | 6 | 5 |
+| Seconds | 30.7 | 28.7 | 27.3 | 51.7 | 56.2 | 50.8 | 51.7 | 55.3 | 51.1 |
+| The same exchanges without their holds | 1.7 | 3.1 | 2.5 | 2.7 | 2.2 | 1.7 | 1.3 | 2.3 | 2.1 |
+
+The median is 51.1 s, where I expected the 26.5 s of earlier runs. The barrier overran its hold of 0.6 s in
+rounds 3 and 4. Three sites then doubled all their holds, which lasts for 96 rounds.
+
+Round 3 is the ordinary round before that: **27.3 s, beside a limit of 0.50 s.**
+
+| Exchange | Ready: half | 90% and all | Replied: half | 90% and all | Last to be ready, and its excess over the median site |
+|---|--:|--:|--:|--:|---|
+| Prepare | 0.158 | 0.265 | 0.475 | 0.481 | site_5: store, 0.114 |
+| Barrier | 0.587 | 0.670 | 1.323 | 1.348 | site_8: store, 0.108 |
+| Tails and labels | 0.338 | 0.379 | 20.588 | 21.379 | site_4: store, 0.024 |
+| Reservation | 0.267 | 0.303 | 1.883 | 1.911 | site_3: workers, 0.072 |
+| Commit | 0.278 | 0.300 | 1.801 | 1.857 | site_2: workers, 0.011 |
+
+| Seconds | Coordinator | Alliance store | Computing | Sending | Disk | Store | Workers | Hold | Other sites |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Prepare | 0.094 | 0.024 | 0.002 | 0.115 | 0.006 | 0.070 | 0.027 | 0.255 | 0.005 |
+| Barrier | 0.052 | 0.020 | 0.040 | 0.116 | 0.034 | 0.334 | 0.099 | 0.511 | 0.214 |
+| Tails and labels | 0.015 | 0.025 | 0.054 | 0.121 | 0.013 | 0.161 | 0.049 | 20.316 | 0.664 |
+| Reservation | 0.018 | 0.025 | 0.056 | 0.115 | 0.014 | 0.061 | 0.070 | 1.569 | 0.027 |
+| Commit | 0.002 | 0.013 | 0.014 | 0.107 | 0.008 | 0.175 | 0.022 | 1.487 | 0.043 |
+| **Round 3** | 0.180 | 0.108 | 0.167 | 0.575 | 0.075 | 0.800 | 0.267 | 24.138 | 0.953 |
+| Share | 0.7% | 0.4% | 0.6% | 2.1% | 0.3% | 2.9% | 1.0% | 88.5% | 3.5% |
+| **Round 9**, the median | 0.062 | 0.084 | 0.108 | 0.532 | 0.104 | 0.521 | 0.242 | 32.433 | 16.986 |
+| **First round**, 86.4 s in 23 exchanges | 0.188 | 0.360 | 1.599 | 2.458 | 0.117 | 0.692 | 13.394 | 64.182 | 3.426 |
+
+In round 9, half of the sites answered the learner step after 20.8 s and the last after 41.5 s, although all were ready
+after 0.26 s. Of the 50 timed exchanges, the last site to be ready had lost its time in the store in 26, at the workers in 17,
+computing in 5 and on disk in 2. It was the largest site in only 11. Stores used 72 of the 109 CPU seconds of round 3.
+
+## 18M frames of 384 features, nine sites
+
+This run was unpatched and had memory to spare. Its four timed rounds took 74.8, 49.0, 48.7 and 55.9 s, with 10, 5, 5
+and 7 exchanges, and no site lengthened its holds. The second took **49.0 s, beside a limit of 0.50 s**, and would have
+taken 1.0 s without holds. The first round took 134.6 s, of which 33.4 s were not holds.
+
+| Exchange | Ready: half, all | Replied: half, all | Coordinator and its store | Computing | Sending | Disk | Store | Workers | Hold | Other sites |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Prepare | 0.083, 0.085 | 0.457, 0.471 | 0.020 | 0.001 | 0.102 | 0.002 | 0.020 | 0.008 | 0.327 | 0.011 |
+| Barrier | 0.130, 0.138 | 0.715, 0.727 | 0.010 | 0.010 | 0.103 | 0.004 | 0.052 | 0.013 | 0.533 | 0.013 |
+| Tails and labels | 0.142, 0.149 | 40.519, 41.759 | 0.011 | 0.020 | 0.104 | 0.009 | 0.046 | 0.015 | 40.602 | 0.964 |
+| Reservation | 0.125, 0.137 | 3.016, 3.062 | 0.019 | 0.020 | 0.107 | 0.008 | 0.025 | 0.016 | 2.835 | 0.050 |
+| Commit | 0.163, 0.169 | 2.871, 2.903 | 0.007 | 0.010 | 0.104 | 0.002 | 0.088 | 0.009 | 2.643 | 0.048 |
+| **All** | | | 0.067 | 0.062 | 0.520 | 0.025 | 0.230 | 0.060 | 46.939 | 1.085 |
+
+## Conclusions for staged rounds
+
+1. **Change the coordination.** Holds, and waiting for other sites' holds, are 92 to 98% of an ordinary round. The first
+   label step alone is over three quarters. Its work is tens of milliseconds with the 30 to 50 picks of these rounds.
+2. **Remove the backoff, or limit it to the exchange that overran.** Two overruns of under 0.3 s each cost 24 s in every
+   later round. They were the barrier's waits for the store and the workers, which staging of scans and sums does not touch.
+3. **The store comes next, not computing.** A site waits for it four to five times as long as it computes, mostly in the
+   barrier, the commit and the label step. These make their calls one after another, so batch them, or make them before the tick.
+4. **A public offset must cover stalls of the host.** With spare memory, a site was ready 35 to 120 ms after the request's
+   arrival. Under memory pressure, single exchanges took up to 0.8 s. An offset of 0.15 s suits only the first case.
+5. **Fewer exchanges decide the target of 1 s.** Each costs about 0.2 s with its work, so three fit and five do not. A new scorer or an
+   admission adds up to five more, whose tails depend on this round's sums. There the largest site is last, by about 0.1 s of computing.
+6. **Jitter of 5% of a hold is a tail of its own**: the slowest of nine sites added 0.7 to 1.2 s to the label step. It shrinks with the hold.
+7. **A first round of 30 s needs more than shorter holds.** Without any, it has 22 s at 64 features, of which 13 s wait for the
+   encoding, and 33 s at 384, mostly in 18 sample sums at the largest site.
