@@ -65,7 +65,7 @@ computing in 5 and on disk in 2. It was the largest site in only 11. Stores used
 
 ## 18M frames of 384 features, nine sites
 
-This run was unpatched and had memory to spare. Its four timed rounds took 74.8, 49.0, 48.7 and 55.9 s, with 10, 5, 5
+This run was unpatched, and all of its data fitted in memory. Its four timed rounds took 74.8, 49.0, 48.7 and 55.9 s, with 10, 5, 5
 and 7 exchanges, and no site lengthened its holds. The second took **49.0 s, beside a limit of 0.50 s**, and would have
 taken 1.0 s without holds. The first round took 134.6 s, of which 33.4 s were not holds.
 
@@ -82,14 +82,14 @@ taken 1.0 s without holds. The first round took 134.6 s, of which 33.4 s were no
 
 1. **Change the coordination.** Holds, and waiting for other sites' holds, are 92 to 98% of an ordinary round. The first
    label step alone is over three quarters. Its work is tens of milliseconds with the 30 to 50 picks of these rounds.
-2. **Remove the backoff, or limit it to the exchange that overran.** Two overruns of under 0.3 s each cost 24 s in every
+2. **Remove the backoff, or limit it to the exchange that overran.** Two overruns of a hold of 0.6 s cost 24 s in every
    later round. They were the barrier's waits for the store and the workers, which staging of scans and sums does not touch.
 3. **The store comes next, not computing.** A site waits for it four to five times as long as it computes, mostly in the
    barrier, the commit and the label step. These make their calls one after another, so batch them, or make them before the tick.
 4. **A public offset must cover stalls of the host.** With spare memory, a site was ready 35 to 120 ms after the request's
-   arrival. Under memory pressure, single exchanges took up to 0.8 s. An offset of 0.15 s suits only the first case.
+   arrival. In the 360M run, single exchanges took up to 0.8 s. An offset of 0.15 s suits only the first case.
 5. **Fewer exchanges decide the target of 1 s.** Each costs about 0.2 s with its work, so three fit and five do not. A new scorer or an
    admission adds up to five more, whose tails depend on this round's sums. There the largest site is last, by about 0.1 s of computing.
-6. **Jitter of 5% of a hold is a tail of its own**: the slowest of nine sites added 0.7 to 1.2 s to the label step. It shrinks with the hold.
+6. **Jitter of 5% of a hold is a tail of its own**: the slowest of nine sites added 0.5 to 1.2 s to the label step. It shrinks with the hold.
 7. **A first round of 30 s needs more than shorter holds.** Without any, it has 22 s at 64 features, of which 13 s wait for the
    encoding, and 33 s at 384, mostly in 18 sample sums at the largest site.
