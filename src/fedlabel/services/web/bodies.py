@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
+import zlib
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
@@ -29,16 +30,19 @@ MAX_UPLOAD_COUNT = 64
 MAX_SMALL_UPLOAD_BYTES = 128 * 1024
 MAX_SMALL_UPLOAD_COUNT = 512
 """Small uploads stay in memory and never queue behind large ones."""
+MAX_SMALL_CONTENT_BYTES = 1024**2
+_MAX_CONTENT_BYTES = 512 * 1024**2
+"""Of the small bodies in memory, which count as the largest small one, and of the large ones."""
 _CHUNK_TIMEOUT_SECONDS = 30
+_MAX_DECOMPRESSED_CHUNK_BYTES = 1 << 18
+_WINDOW_BITS = {"gzip": 31, "x-gzip": 31, "deflate": 15}
+"""The `wbits` of zlib for each Content-Encoding."""
 _MAX_PAUSE_SECONDS = 0.02
 """For each chunk of a large upload, so that experts' requests cannot starve it."""
 
 
-async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
-    byte_count = 0
+async def _receive_chunks(request: web.Request) -> AsyncIterator[bytes]:
     while True:
-        if max(byte_count, request.content_length or 0) > max_bytes:
-            raise TooLargeError(f"the request body exceeds the limit of {max_bytes:,} bytes")
         try:
             async with asyncio.timeout(_CHUNK_TIMEOUT_SECONDS):
                 chunk = await request.content.readany()
@@ -48,8 +52,48 @@ async def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator
             raise InvalidInputError("the request body has an invalid encoding") from error
         if not chunk:
             return
-        byte_count += len(chunk)
         yield chunk
+
+
+async def _decompress_chunks(chunks: AsyncIterator[bytes], encoding: str) -> AsyncIterator[bytes]:
+    """aiohttp's own decompression accepts a gzip stream that lacks its end and its checksum."""
+    if encoding not in _WINDOW_BITS:
+        raise UnsupportedMediaTypeError(f"Content-Encoding is {encoding[:40]!r}; use gzip or none")
+    decompressor = zlib.decompressobj(_WINDOW_BITS[encoding])
+    async for data in chunks:
+        while data:
+            if decompressor.eof:  # A gzip file may have several members.
+                decompressor = zlib.decompressobj(_WINDOW_BITS[encoding])
+            try:
+                chunk = decompressor.decompress(data, _MAX_DECOMPRESSED_CHUNK_BYTES)
+            except zlib.error as error:
+                raise InvalidInputError(f"the request body is not {encoding}: {error}") from error
+            data = decompressor.unused_data if decompressor.eof else decompressor.unconsumed_tail
+            yield chunk
+            await asyncio.sleep(0)  # One received chunk can hold thousands of members.
+    if not decompressor.eof:
+        raise InvalidInputError(f"the request body's {encoding} stream is truncated; resend it")
+
+
+def _check_size(byte_count: int, max_bytes: int) -> None:
+    if byte_count > max_bytes:
+        raise TooLargeError(f"the request body exceeds the limit of {max_bytes:,} bytes")
+
+
+async def _limit_chunks(chunks: AsyncIterator[bytes], max_bytes: int) -> AsyncIterator[bytes]:
+    byte_count = 0
+    async for chunk in chunks:
+        _check_size(byte_count := byte_count + len(chunk), max_bytes)
+        yield chunk
+
+
+def _iterate_chunks(request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+    _check_size(request.content_length or 0, max_bytes)
+    chunks = _limit_chunks(_receive_chunks(request), max_bytes)
+    encoding = request.headers.get("Content-Encoding", "").lower()
+    if encoding in ("", "identity") or not request.body_exists:
+        return chunks
+    return _limit_chunks(_decompress_chunks(chunks, encoding), max_bytes)
 
 
 async def read_body(request: web.Request, max_bytes: int) -> bytes:
@@ -89,6 +133,16 @@ def _translate_os_error() -> Iterator[None]:
         raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
 
 
+def _get_file_size(request: web.Request) -> int | None:
+    """Return the size of a file body, if the headers give it."""
+    if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
+        raise UnsupportedMediaTypeError(
+            f"Content-Type is {request.content_type}; "
+            f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
+        )
+    return None if "Content-Encoding" in request.headers else request.content_length
+
+
 class UploadSpool:
     """Writes large file bodies to disk, so that memory use does not depend on their size."""
 
@@ -98,7 +152,24 @@ class UploadSpool:
         self._semaphore = asyncio.Semaphore(MAX_ACTIVE_UPLOAD_COUNT)
         self._upload_counts = Counter[bool]()
         """Keyed by whether the upload is small."""
+        self._content_bytes = Counter[bool]()
+        """Keyed by whether the body is small."""
         self.gate = PriorityGate()
+
+    @contextlib.asynccontextmanager
+    async def receive_content(self, request: web.Request, max_bytes: int) -> AsyncIterator[bytes]:
+        """Hold a file body in memory. Large uploads pause for a small one."""
+        byte_count = min(_get_file_size(request) or max_bytes, max_bytes)
+        byte_count = max(byte_count, MAX_SMALL_CONTENT_BYTES)
+        is_small = byte_count == MAX_SMALL_CONTENT_BYTES
+        if self._content_bytes[is_small] + byte_count > _MAX_CONTENT_BYTES:
+            raise RateLimitError("too many concurrent requests with a file")
+        self._content_bytes[is_small] += byte_count
+        try:
+            with self.gate.prioritize_request() if is_small else contextlib.nullcontext():
+                yield await read_body(request, max_bytes)
+        finally:
+            self._content_bytes[is_small] -= byte_count
 
     @contextlib.asynccontextmanager
     async def receive_file(
@@ -108,12 +179,7 @@ class UploadSpool:
 
         With `admits_small`, a small body skips the queue, so the block must bound its own memory.
         """
-        if request.content_type == JSON_TYPE or request.content_type.startswith("multipart/"):
-            raise UnsupportedMediaTypeError(
-                f"Content-Type is {request.content_type}; "
-                f"send the file itself as the body, as {PARQUET_TYPE} or {CSV_TYPE}"
-            )
-        byte_count = None if "Content-Encoding" in request.headers else request.content_length
+        byte_count = _get_file_size(request)
         is_small = admits_small and byte_count is not None and byte_count <= MAX_SMALL_UPLOAD_BYTES
         max_count = MAX_SMALL_UPLOAD_COUNT if is_small else MAX_UPLOAD_COUNT
         if self._upload_counts[is_small] >= max_count:
