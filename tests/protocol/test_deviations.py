@@ -290,8 +290,11 @@ async def test_void_step_that_follows_from_a_false_sum_is_not_evaluated(monkeypa
 
     alliance.intercept = intercept
     async with asyncio.timeout(60):
-        assert (await alliance.run_next_round()).state == "committed"
-    assert (statuses, evaluated_queries) == (["invalid_sum"], [])
+        if has_replies:  # They prove the sum false, so the site stores the abort of this fork.
+            (await alliance.start_blocked_round()).cancel()
+        else:
+            assert (await alliance.run_next_round()).state == "committed"
+    assert (statuses, evaluated_queries) == (["ok" if has_replies else "invalid_sum"], [])
 
 
 async def test_void_step_can_change_neither_the_model_nor_the_time():

@@ -155,15 +155,11 @@ def _validate_draw(state: PublicState, query: DrawQuery) -> None:
         require(has_room or query.padding != "fillers", f"site {name!r} has no allowance left")
 
 
-def verify_replies(
+def open_signed_sum(
     previous: PublicState, proposal: Proposal, federation: Federation, name: str, key: MaskingKey
-) -> None:
-    """Recompute the entry's sum and time from the signed replies of all members.
-
-    They include this site's own reply, so the time is also checked against its own clock.
-    """
-    entry, replies = proposal.entry, proposal.replies
-    opening = entry.opening
+) -> np.ndarray:
+    """Return the only sum that the entry can have, since each member signs only one vector."""
+    entry, replies, opening = proposal.entry, proposal.replies, proposal.entry.opening
     context = compute_sync_context(previous, opening) if opening else previous.head_digest
     signers = list_signers(replies, context, federation, name, key)
     require(
@@ -171,7 +167,18 @@ def verify_replies(
         f"entry {entry.index} lacks a signed reply of every member",
         "invalid_sum",
     )
-    total = open_sum(reply.vector for reply in replies.values())
+    return open_sum(reply.vector for reply in replies.values())
+
+
+def verify_replies(
+    previous: PublicState, proposal: Proposal, federation: Federation, name: str, key: MaskingKey
+) -> None:
+    """Recompute the entry's sum and time from the signed replies of all members.
+
+    They include this site's own reply, so the time is also checked against its own clock.
+    """
+    entry, replies, opening = proposal.entry, proposal.replies, proposal.entry.opening
+    total = open_signed_sum(previous, proposal, federation, name, key)
     require(np.array_equal(entry.total, total), "the replies give another sum", "invalid_sum")
     times = {signer: reply.time for signer, reply in replies.items()}
     require(

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.entries import Abort, QueryGroup, Step, StepQuery
+from fedlabel.core.entries import Abort, LearnerStepQuery, QueryGroup, Step, StepQuery
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
@@ -18,7 +18,7 @@ from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import seal_vector
 from fedlabel.core.state import PublicState
-from fedlabel.core.validation import validate_entry, verify_replies
+from fedlabel.core.validation import open_signed_sum, validate_entry, verify_replies
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import get_learner
@@ -80,6 +80,10 @@ class RecordBuilder:
         is_answered = state.message is not None or state.public.pending_query is None
         is_abort = isinstance(proposal.entry.action, Abort)
         require(is_answered or is_abort, "only an abort follows a step that has no answer")
+        if is_void and await self._run_blocking(
+            lambda: self._has_false_sum(state.public, proposal)
+        ):
+            return EntryRecord(proposal)
         public = await self._run_blocking(lambda: self._verify(state.public, proposal))
         record = EntryRecord(proposal)
         if proposal.entry.opening:
@@ -140,6 +144,21 @@ class RecordBuilder:
             Contribution(parts=tuple(item.contribution for item in sums)),
             min((item.coverage for item in sums if item.coverage is not None), default=None),
         )
+
+    def _has_false_sum(self, previous: PublicState, proposal: Proposal) -> bool:
+        """Return whether the replies prove a learner's sum false, so that no site has answered.
+
+        An abort undoes all that such a sum has changed.
+        """
+        if not isinstance(previous.pending_query, LearnerStepQuery):
+            return False
+        federation, identity = (
+            validate_entry(previous, proposal.entry).get_federation(),
+            self._identity,
+        )
+        key = identity.get_key(federation)
+        total = open_signed_sum(previous, proposal, federation, identity.name, key)
+        return not np.array_equal(total, proposal.entry.total)
 
     def _verify(self, previous: PublicState, proposal: Proposal) -> PublicState:
         public = validate_entry(previous, proposal.entry)
