@@ -1,8 +1,8 @@
-"""Times `defects list` on a local cluster, and compares it with the model applied to every frame.
+"""Times `defects list` and `defects similar` on a local cluster, and checks the list.
 
 Usage: python -m benchmarks.lifecycle.defect_latency DIRECTORY FRAME_COUNT [WORKER_COUNT]
 
-One site holds 8-bit frames of 64 features in groups of 8. The reference is the exported ONNX file.
+One site holds 8-bit frames of 384 features in groups of 8. The reference is the exported ONNX file.
 """
 
 import io
@@ -21,10 +21,10 @@ from fedlabel.core.federation import TimingSettings
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
 
 CLASSES = ("normal", "hot_spot", "cold_cell", "swelling", "leak", "crack")
-FEATURE_COUNT = 64
+FEATURE_COUNT = 384
 GROUP_SIZE = 8
-FILE_ROW_COUNT = 500_000
-SHIFTS = np.random.default_rng(0).integers(-45, 45, (len(CLASSES), FEATURE_COUNT))
+FILE_ROW_COUNT = 100_000
+SHIFTS = np.random.default_rng(0).integers(-20, 20, (len(CLASSES), FEATURE_COUNT))
 
 
 def draw_frames(seed, row_count, defect_rate=0.002):
@@ -51,7 +51,7 @@ def list_expected_groups(model, file_count):
     options.intra_op_num_threads = 1
     session, parts = onnxruntime.InferenceSession(model, options), []
     for seed in range(file_count):
-        for chunk in np.split(draw_frames(seed, FILE_ROW_COUNT)[0], 250):
+        for chunk in np.split(draw_frames(seed, FILE_ROW_COUNT)[0], 50):
             normal = session.run(None, {"features": chunk.astype(np.float32)})[0][:, 0]
             parts.append(normal.reshape(-1, GROUP_SIZE).min(axis=1))
     return set(map(str, np.argsort(np.concatenate(parts))[:100]))
@@ -60,6 +60,23 @@ def list_expected_groups(model, file_count):
 def get_cpu_seconds(cluster):
     processes = map(psutil.Process, map(cluster.get_pid, cluster.find_nodes(site="site_0")))
     return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def print_times(cluster, frame_count):
+    site, previous_seconds = cluster.create_site_client("site_0"), 0
+    while (cpu_seconds := get_cpu_seconds(cluster)) > previous_seconds + 1:
+        previous_seconds = cpu_seconds  # Compaction and encoding follow the uploads.
+        time.sleep(5)
+    calls = {"list": site.list_defects, "similar": lambda: site.list_similar(group_id="7")}
+    for name, call in [*calls.items()] * 3:
+        start_time, cpu_seconds = time.perf_counter(), get_cpu_seconds(cluster)
+        coverage = call()["coverage"]
+        seconds, cpu_seconds = (
+            time.perf_counter() - start_time,
+            get_cpu_seconds(cluster) - cpu_seconds,
+        )
+        text = f"{seconds:.2f} s, {cpu_seconds:.2f} s of CPU, coverage {coverage}"
+        print(f"{name}, {frame_count:,} frames: {text}", flush=True)
 
 
 def main(directory, frame_count, worker_count=2):
@@ -75,15 +92,9 @@ def main(directory, frame_count, worker_count=2):
             site.upload_frames(encode_file(seed, draw_frames(seed, FILE_ROW_COUNT)[0]))
             if seed == 0:
                 cluster.create_coordinator_client().run_round()
-        previous_seconds = 0
-        while (cpu_seconds := get_cpu_seconds(cluster)) > previous_seconds + 0.4:
-            previous_seconds = cpu_seconds  # Compaction and encoding follow the uploads.
-            time.sleep(5)
-        for _ in range(4):
-            start_time, cpu_seconds = time.perf_counter(), get_cpu_seconds(cluster)
-            result = site.list_defects()
-            cpu_seconds = get_cpu_seconds(cluster) - cpu_seconds
-            print(f"API: {time.perf_counter() - start_time:.2f} s, {cpu_seconds:.2f} s of CPU")
+            if seed + 1 in (file_count // 5, file_count):
+                print_times(cluster, (seed + 1) * FILE_ROW_COUNT)
+        result = site.list_defects()
         command = f"-m fedlabel defects list --site site_0 --directory {directory}".split()
         start_time = time.perf_counter()
         subprocess.run([sys.executable, *command, "--output", directory / "top.csv"], check=True)

@@ -1,4 +1,4 @@
-"""Compares the top of `defects list` with that of the classifier applied to every frame.
+"""Compares the shortlists of `defects list` with the classifier applied to every frame.
 
 Usage: python -m benchmarks.lifecycle.defect_recall RUN_DIRECTORY
 
@@ -33,7 +33,7 @@ async def measure_agreement(pool, frame_count, classifier):
         results.append(rank_shard_frames(pool.segments, view, classifier, units, TOP_COUNT))
         return results[-1]
 
-    found = await defect_search.search_defects(
+    found = await defect_search.search_shortlists(
         pool, rank_units, view, frame_count, create_encoder(embedding), classifier, TOP_COUNT
     )
     expected = {frame.unit for frame in await rank_units(None)}

@@ -232,6 +232,27 @@ class Client:
         query = urlencode({name: value for name, value in options.items() if value is not None})
         return self._call("GET", f"/v1/defects?{query}", wait_seconds=90)
 
+    def list_similar(
+        self,
+        source: Source | None = None,
+        *,
+        group_id: str = "",
+        frame_id: str = "",
+        top: int = 100,
+        extractor: object = None,
+    ) -> JsonObject:
+        """Return the `top` groups nearest to a file with one pack, or a stored group or frame."""
+        if source is None:
+            query = urlencode({"group_id": group_id, "frame_id": frame_id, "top": top})
+            return self._call("GET", f"/v1/defects/similar?{query}", wait_seconds=90)
+        if group_id or frame_id:
+            raise InvalidInputError("give only one of source, group_id and frame_id")
+        query = urlencode(
+            {"top": top, "extractor": msgspec.json.encode(extractor) if extractor else ""}
+        )
+        path, body = f"/v1/defects/similar?{query}", create_file_body(source, None)
+        return _parse_object(self._transport.send("POST", path, body, 90, may_overwrite=False))
+
     def get_quality(self) -> JsonObject:
         """Return the site's own quality figures for each version, and its feature drift."""
         return self._call("GET", "/v1/quality", wait_seconds=60)

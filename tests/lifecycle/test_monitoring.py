@@ -158,7 +158,7 @@ async def test_defect_search_finds_the_best_frame_of_the_best_groups(
         return rank_shard_frames(pool.segments, view, classifier, units, 20)
 
     encoder = create_encoder(classifier.embedding)
-    found = await defect_search.search_defects(
+    found = await defect_search.search_shortlists(
         pool, rank_units, view, len(features), encoder, classifier, 20
     )
     order = predict_probabilities(classifier, features)[:, 0].argsort()

@@ -45,6 +45,8 @@ SITE_ACCESS = COMMON_ACCESS | {
     "GET /v1/labeled-frames": OPERATOR,
     "GET /v1/reviews": OPERATOR,
     "GET /v1/defects": OPERATOR,
+    "GET /v1/defects/similar": OPERATOR,
+    "POST /v1/defects/similar": OPERATOR,
     "POST /v1/predictions": OPERATOR | CAMERA,
     "GET /v1/predictions/model": OPERATOR | EXPERT,
     "GET /v1/site-model/onnx": OPERATOR,

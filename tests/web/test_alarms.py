@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 from sklearn.metrics import f1_score, precision_recall_curve, precision_score, recall_score
 
-from fedlabel.errors import ForbiddenError
+from fedlabel.errors import ForbiddenError, InvalidInputError
 from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import FrameBatch
@@ -93,6 +93,41 @@ def test_the_site_model_follows_new_labels_and_is_for_operators_only(cluster):
     assert sum(item["prediction"] == truth[item["frame_id"]] for item in items) >= 198
     with pytest.raises(ForbiddenError):
         cluster.create_site_client("site_1", 0).download_site_model()
+
+
+def test_similar_packs_are_found_from_a_pack_a_frame_a_file_and_a_vector(page, cluster):
+    features = np.random.default_rng(5).standard_normal((3000, FEATURE_COUNT), np.float32)
+    features[2:130:10, 6] -= 9  # One frame in each of 13 packs has a defect that no class covers.
+    ids = [
+        pyarrow.array([f"{name}{row // size}" for row in range(3000)])
+        for name, size in (("f", 1), ("p", 10))
+    ]
+    batch, operator = FrameBatch(ids[0], features, ids[1]), cluster.create_site_client("site_1")
+    operator.upload_frames(batch.take_rows(np.arange(10, 3000)).encode_parquet())
+    Path("return.parquet").write_bytes(batch.take_rows(np.arange(10)).encode_parquet())
+    expected = {f"p{index}" for index in range(1, 13)}
+    for example, count in (
+        (["return.parquet"], 12),
+        ([f"--vector={','.join(map(str, features[2]))}"], 12),
+        (["--group-id", "p12"], 11),
+        (["--frame-id", "f122"], 11),
+    ):
+        options = "--top", count, "--directory", ".", "--site", "site_1"
+        items = run_json_command("defects", "similar", *example, *options)["items"]
+        assert {item["group_id"] for item in items} == expected - (
+            {"p12"} if count == 11 else set()
+        )
+        assert all(item["frame_id"].endswith("2") for item in items)
+    with pytest.raises(InvalidInputError, match="one group"):
+        operator.list_similar(batch.take_rows(np.arange(11)).encode_parquet())
+    open_site_dashboard(page, cluster, "site_1")
+    panel = page.get_by_role("region", name="Similar packs")
+    for group_id, text in ("<b>&x", "no group '<b>&x'"), ("p12", "least typical frame, f122"):
+        panel.get_by_label("Pack id").fill(group_id)
+        panel.get_by_role("button").click()
+        expect(panel).to_contain_text(text)
+    expect(panel.locator("td").first).to_have_text(items[0]["group_id"])
+    check_layout(page, "similar")
 
 
 def test_the_suspect_list_gives_its_total_its_labels_and_an_outage(page, cluster):

@@ -39,21 +39,16 @@ async def test_search_finds_the_groups_that_the_shortlist_omits(site, monkeypatc
     rows = order[np.sort(np.unique(groups, return_index=True)[1])][:20]
     expected = batch.frame_ids.take(rows).to_pylist()
     for timeout_seconds, is_exact in (60, True), (0, False):
-        frames, *flags = await site.pools[0].find_defects(
+        frames, coverage = await site.pools[0].find_defects(
             create_encoder(classifier.embedding), classifier, 20, time.monotonic() + timeout_seconds
         )
         assert ([frame.frame_id for frame in frames] == expected) == is_exact
-        assert (len(frames), flags) == (20, [1, is_exact])
+        assert (len(frames), coverage) == (20, float(is_exact))
 
 
-@pytest.mark.parametrize("timeout_phase", [None, "shortlist", "full_scan"])
-async def test_suspect_count_is_a_lower_bound_after_a_timeout(site, monkeypatch, timeout_phase):
+@pytest.mark.parametrize("has_timeout", [False, True])
+async def test_a_timeout_shows_in_the_coverage_and_the_count(site, monkeypatch, has_timeout):
     pool, classifier = site.pools[0], create_quadratic_classifier()
-    read_shards = pool._reader.read_shards
-
-    async def skip_full_scan(manifest, read):
-        return [] if read.is_long_running else await read_shards(manifest, read)
-
     await site.upload_batch(create_batch(0, 50_000, 20_000))
     learner = mock.Mock()
     learner.create_scorer.return_value.encoder = create_encoder(classifier.embedding)
@@ -65,22 +60,21 @@ async def test_suspect_count_is_a_lower_bound_after_a_timeout(site, monkeypatch,
     monkeypatch.setattr(defects, "get_version_review", mock.AsyncMock(return_value=review))
     monkeypatch.setattr(defects, "get_learner", lambda _: learner)
     monkeypatch.setattr(defect_search, "SHORTLIST_VALUE_COUNT", 2000)
-    if timeout_phase == "shortlist":
-        monkeypatch.setattr(defects, "_SEARCH_TIMEOUT_SECONDS", 0)
-    elif timeout_phase == "full_scan":
-        monkeypatch.setattr(pool._reader, "read_shards", skip_full_scan)
+    monkeypatch.setattr(defects, "SEARCH_TIMEOUT_SECONDS", 0 if has_timeout else 60)
     result = await defects.DefectApi(services).list_defects(version=1)
-    # A partial coverage, or as many suspects as were searched for, would also set the flag.
-    assert result.coverage == 1 and 0 < result.suspect_count < defects._MIN_SEARCHED_COUNT
-    assert result.has_more_suspects == (timeout_phase is not None)
+    # As many suspects as were searched for would also set `has_more_suspects`.
+    assert 0 < result.suspect_count < defects.MIN_SEARCHED_COUNT
+    assert result.coverage == (0 if has_timeout else 1)
+    assert result.has_more_suspects == bool(result.warnings) == has_timeout
 
 
 async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch):
     pool, view, may_finish_scan = MemoryPool(FEATURE_COUNT), PoolView(1, 1), threading.Event()
     pool.ingest(create_batch(0))
     monkeypatch.setattr(queries, "scan_shard", lambda *_: may_finish_scan.wait(60))
+    monkeypatch.setattr(queries, "count_usable_cpus", lambda: 1)
     storage = SimpleNamespace(open=lambda _: pool.segments[0], corrupt_count=0)
-    runner = queries.QueryRunner(storage, SimpleNamespace(scan_encoding_count=0))
+    runner = queries.QueryRunner(storage, SimpleNamespace(scan_encoding_count=0, find_frames=None))
 
     def start_query(query, timeout_seconds, scan=None):
         request = messages.ReadRequest([messages.ShardTask(0, ["a"], query)], timeout_seconds, scan)
@@ -88,7 +82,7 @@ async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch
 
     reference = messages.ScanReference(1, create_scan_request(view))
     scan = start_query(messages.ScoreQuery(), 60, reference)
-    query = messages.DefectQuery(view, create_quadratic_classifier(), None, 20)
+    query = messages.DefectBoundsQuery(view, create_quadratic_classifier(), 20)
     try:
         assert await start_query(query, 0.5) == [None]
         await asyncio.wait_for(asyncio.wrap_future(runner._ranking_executor.submit(int)), 30)
@@ -96,7 +90,7 @@ async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch
     finally:
         may_finish_scan.set()
     assert await scan == [True]
-    assert len((await ranking)[0]) == 20
+    assert len((await ranking)[0].units) == 20
     runner.close()
 
 
@@ -112,4 +106,4 @@ async def test_search_without_any_answer_reports_no_coverage(site, monkeypatch):
         result = await pool.find_defects(
             create_encoder(classifier.embedding), classifier, 20, time.monotonic() + 60
         )
-    assert result == ([], 0, False)
+    assert result == ([], 0)

@@ -21,7 +21,10 @@ COMMANDS = {
     "camera": ("accounts:camera", "Add, remove or list accounts that only send frames."),
     "cluster": ("cluster:cluster", "Start or stop a whole federation on this machine."),
     "coordinator": ("organization:coordinator", "Set up the coordinating organization."),
-    "defects": ("defects:defects", "List the groups at a site that the model suspects."),
+    "defects": (
+        "defects:defects",
+        "List the groups at a site that are suspect, or like an example.",
+    ),
     "demo": ("demo:demo", "Run a simulated day on nine local sites and write report.html."),
     "evaluate": ("inference:evaluate", "Measure a model on a labeled file."),
     "expert": ("accounts:expert", "Add, remove or list a site's experts."),

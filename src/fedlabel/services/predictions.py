@@ -59,6 +59,15 @@ def align_features(metadata: ModelMetadata, batch: FrameBatch) -> FrameBatch:
     return FeatureOrder(metadata.feature_names).align_batch(batch)
 
 
+def read_table(
+    metadata: ModelMetadata, feature_count: int, source: TableSource, require_ids: bool = False
+) -> Iterator[FrameBatch]:
+    """Stream a frame file as an upload does, but register no feature order."""
+    rule = FeatureOrder(metadata.feature_names).create_rule()
+    for batch in read_frame_batches(source, feature_count, require_ids, rule):
+        yield align_features(metadata, batch)
+
+
 def choose_threshold(metadata: ModelMetadata, threshold: float | None) -> tuple[float, list[str]]:
     """Return `threshold`, or else the model's, and the warnings that apply to it."""
     if threshold is not None:
@@ -99,9 +108,7 @@ class ProductionModel:
             )
 
     def read_table(self, source: TableSource, require_ids: bool = False) -> Iterator[FrameBatch]:
-        rule = FeatureOrder(self.metadata.feature_names).create_rule()
-        for batch in read_frame_batches(source, self.feature_count, require_ids, rule):
-            yield align_features(self.metadata, batch)
+        return read_table(self.metadata, self.feature_count, source, require_ids)
 
     def predict_frames(self, features: np.ndarray) -> FramePredictions:
         probabilities = self._predict_probabilities(features)

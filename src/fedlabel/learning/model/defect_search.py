@@ -1,9 +1,15 @@
 """Linear scorers with which a scan shortlists the frames that a classifier finds defective."""
 
+import msgspec
 import numpy as np
 
-from fedlabel.learning.model.classifier import Classifier, compute_logits, predict_probabilities
-from fedlabel.learning.model.decisions import compute_defect_log_odds
+from fedlabel.learning.model.classifier import Classifier, compute_logits
+from fedlabel.learning.model.embedding import (
+    DIRECTION_GAIN,
+    Embedding,
+    compress_features,
+    compute_squared_norms,
+)
 from fedlabel.learning.model.encoder import Encoder, encode_features
 from fedlabel.learning.model.scorer import MAX_STRATUM_COUNT, Scorer
 
@@ -12,7 +18,10 @@ _NEIGHBOURHOOD_COUNT = 32
 
 
 def compute_defect_scores(classifier: Classifier, features: np.ndarray) -> np.ndarray:
-    return compute_defect_log_odds(predict_probabilities(classifier, features))
+    """Return the log odds of any defect. Unlike probabilities, they never saturate."""
+    logits = compute_logits(classifier, features).astype(np.float64)
+    maxima = logits.max(axis=1)
+    return np.asarray(maxima + np.log(np.exp(logits - maxima[:, None]).sum(axis=1)))
 
 
 def _create_scorer(encoder: Encoder, weights: np.ndarray, biases: np.ndarray) -> Scorer:
@@ -38,3 +47,22 @@ def create_neighbour_scorer(encoder: Encoder, features: np.ndarray) -> Scorer:
     while len(indexes) < min(_NEIGHBOURHOOD_COUNT, len(points)):
         indexes.append(int((points @ points[indexes].T).max(axis=1).argmin()))
     return _create_scorer(encoder, points[indexes].T, np.zeros(len(indexes)))
+
+
+def create_similarity_classifier(encoder: Encoder, example: np.ndarray) -> Classifier:
+    """Its score is a constant minus the squared distance from `example` in the direction columns.
+
+    That is linear, because the norm column is a constant plus the squared norm of the directions.
+    """
+    weights = np.append(2 / DIRECTION_GAIN * encode_features(encoder, example[None])[0, :-1], -1)
+    embedding = Embedding(*msgspec.structs.astuple(encoder))
+    return Classifier(
+        embedding, weights.astype(np.float32)[:, None], np.zeros(1, np.float32), np.ones(1, int)
+    )
+
+
+def compute_distances(encoder: Encoder, features: np.ndarray, example: np.ndarray) -> np.ndarray:
+    """Return Euclidean distances of all compressed features, also of those that `encoder` drops."""
+    embedding = Embedding(*msgspec.structs.astuple(encoder))
+    differences = compress_features(embedding, features) - compress_features(embedding, example)
+    return np.asarray(np.sqrt(compute_squared_norms(differences)[:, 0]))

@@ -21,6 +21,7 @@ from fedlabel.services.site.api.predictions import PredictionApi
 from fedlabel.services.site.api.quality import QualityApi
 from fedlabel.services.site.api.queue import QueueApi
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.api.similar import SimilarApi
 from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
@@ -57,6 +58,7 @@ _API_CLASSES = (
     ModelApi,
     PredictionApi,
     DefectApi,
+    SimilarApi,
     StatusApi,
     ClaimApi,
     ImageApi,

@@ -37,7 +37,13 @@ class UnitFramesQuery(msgspec.Struct, frozen=True, tag="unit_frames"):
 class DefectQuery(msgspec.Struct, frozen=True, tag="defects"):
     view: PoolView
     classifier: Classifier
-    units: np.ndarray | None
+    units: np.ndarray
+    limit: int
+
+
+class DefectBoundsQuery(msgspec.Struct, frozen=True, tag="defect_bounds"):
+    view: PoolView
+    classifier: Classifier
     limit: int
 
 
@@ -63,7 +69,15 @@ class FramesQuery(msgspec.Struct, frozen=True, tag="frames"):
     units: np.ndarray
 
 
-SegmentQuery = ProbeQuery | CountQuery | SampleQuery | FindQuery | UnitFramesQuery | DefectQuery
+SegmentQuery = (
+    ProbeQuery
+    | CountQuery
+    | SampleQuery
+    | FindQuery
+    | UnitFramesQuery
+    | DefectQuery
+    | DefectBoundsQuery
+)
 ScanQuery = ScoreQuery | BinsQuery | CandidatesQuery | FramesQuery
 Query = SegmentQuery | ScanQuery
 

@@ -90,6 +90,15 @@ class EncodedCache:
     def get_frames(self, segment: Segment, scorer: Scorer) -> QuantizedFrames:
         return self._load_entry(segment, *self._prepare_scorer(scorer).encoders[0], sync=False)[1]
 
+    def find_frames(self, segment: Segment, encoder: Encoder) -> QuantizedFrames | None:
+        """Return `None` unless a scan or the background has applied `encoder` to `segment`."""
+        identifier = _compute_identifier(encoder)
+        name = f"{segment.digest}.{identifier}{_SUFFIX}"
+        is_stored = self._directory is not None and (self._directory / name).exists()
+        if not is_stored and (segment.digest, identifier) not in self._entries:
+            return None
+        return self._load_entry(segment, identifier, encoder, sync=True)[1]
+
     def encode_segment(self, segment: Segment, scorer: Scorer) -> None:
         """Apply both encoders of `scorer`, and leave no dirty pages to be written in a burst."""
         for identifier, encoder in self._prepare_scorer(scorer).encoders:

@@ -1,6 +1,7 @@
 """The groups in the site's pool that a model suspects. The list never leaves the site."""
 
 import asyncio
+import math
 import time
 from typing import Annotated
 
@@ -8,11 +9,12 @@ import msgspec
 import numpy as np
 
 from fedlabel.errors import UnavailableError
-from fedlabel.learning.model.classifier import predict_probabilities
+from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.decisions import compute_defect_probabilities
+from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.api.models import Threshold, fit_current_site_model, get_local_version
-from fedlabel.services.site.api.services import SiteApi
+from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.site.assignments import (
     AssignmentState,
     format_assignment_id,
@@ -23,9 +25,13 @@ from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.storage.pool.interface import Frame
 
 MAX_DEFECT_COUNT = 10_000
-_MIN_SEARCHED_COUNT = 1000
-_SEARCH_TIMEOUT_SECONDS = 40.0
+MIN_SEARCHED_COUNT = 1000
+SEARCH_TIMEOUT_SECONDS = 40.0
 """Includes the wait for other requests. The dashboard waits for 60 s, and the client for 90 s."""
+_COVERAGE_WARNING = (
+    "Only {}% of the pool was searched whole, so the list may omit packs. Start all workers, or "
+    f"add some if the search took {SEARCH_TIMEOUT_SECONDS:.0f} s."
+)
 
 
 class Defect(msgspec.Struct, frozen=True):
@@ -45,7 +51,7 @@ class Defect(msgspec.Struct, frozen=True):
 
 
 class DefectList(msgspec.Struct, frozen=True):
-    """`coverage` is the share of the pool's shards that were searched.
+    """`coverage` is the share of the pool's shards of which every frame was examined.
 
     `suspect_count` groups reach `threshold`, or at least as many if `has_more_suspects` is set.
     """
@@ -60,6 +66,41 @@ class DefectList(msgspec.Struct, frozen=True):
     warnings: list[str]
 
 
+def list_coverage_warnings(coverage: float) -> list[str]:
+    return [_COVERAGE_WARNING.format(math.floor(100 * coverage))] if coverage < 1 else []
+
+
+async def get_current_encoder(services: SiteServices) -> Encoder:
+    await get_local_version(services)
+    public = (await services.participant.log.refresh()).public
+    return get_learner(public.get_federation()).create_scorer(public.learner).encoder
+
+
+async def search_pool(
+    services: SiteServices, classifier: Classifier, limit: int, deadline: float
+) -> tuple[list[Frame], float]:
+    """Return the best frame of each of the `limit` best units, and the search's coverage."""
+    encoder = await get_current_encoder(services)
+    async with services.model_lock:
+        frames, coverage = await services.pool.find_defects(encoder, classifier, limit, deadline)
+    if not coverage and not frames:
+        raise UnavailableError("no worker of this site answers; start the workers")
+    return frames, coverage
+
+
+async def read_answers(
+    services: SiteServices, frames: list[Frame]
+) -> list[tuple[str | None, AssignmentState | None]]:
+    """Return the label and the state of the assignment of each frame's unit."""
+    found = await read_assignments(services.store, [format_assignment_id(f.unit) for f in frames])
+    classes = await services.list_model_classes()
+    answers = {
+        item.frame.unit: (None if item.label is None else classes[item.label], item.state)
+        for item in found
+    }
+    return [answers.get(frame.unit, (None, None)) for frame in frames]
+
+
 class DefectApi(SiteApi):
     @endpoint("GET", "/v1/defects", OPERATOR)
     async def list_defects(
@@ -70,7 +111,7 @@ class DefectApi(SiteApi):
         site_model: bool = False,
     ) -> DefectList:
         """List the `top` groups that `version`, by default the latest, suspects most."""
-        services, deadline = self._services, time.monotonic() + _SEARCH_TIMEOUT_SECONDS
+        services, deadline = self._services, time.monotonic() + SEARCH_TIMEOUT_SECONDS
         version = version or await get_local_version(services)
         classes = await services.list_model_classes()
         if site_model:
@@ -84,20 +125,14 @@ class DefectApi(SiteApi):
                 services.store, version, classifier, classes, threshold
             )
         threshold, warnings = review.threshold, review.list_warnings(version)
-        public = (await services.participant.log.refresh()).public
-        encoder = get_learner(public.get_federation()).create_scorer(public.learner).encoder
-        limit = max(top, _MIN_SEARCHED_COUNT)
-        async with services.model_lock:
-            frames, coverage, is_exhaustive = await services.pool.find_defects(
-                encoder, classifier, limit, deadline
-            )
-        if not coverage:
-            raise UnavailableError("no worker of this site answers; start the workers")
+        limit = max(top, MIN_SEARCHED_COUNT)
+        frames, coverage = await search_pool(services, classifier, limit, deadline)
         features = np.reshape([frame.features for frame in frames], (-1, classifier.feature_count))
         probabilities = await asyncio.to_thread(predict_probabilities, classifier, features)
         items = await self._describe_frames(frames[:top], probabilities[:top], threshold)
         count = int(np.sum(compute_defect_probabilities(probabilities) >= threshold))
-        is_lower_bound = count == limit or coverage < 1 or not is_exhaustive
+        is_lower_bound = count == limit or coverage < 1
+        warnings += list_coverage_warnings(coverage)
         return DefectList(
             items, None, version, coverage, threshold, count, is_lower_bound, warnings
         )
@@ -105,11 +140,8 @@ class DefectApi(SiteApi):
     async def _describe_frames(
         self, frames: list[Frame], probabilities: np.ndarray, threshold: float
     ) -> list[Defect]:
-        ids = [format_assignment_id(frame.unit) for frame in frames]
-        found = await read_assignments(self._services.store, ids)
+        answers = await read_answers(self._services, frames)
         classes = await self._services.list_model_classes()
-        states = {item.frame.unit: item.state for item in found}
-        labels = {item.frame.unit: classes[item.label] for item in found if item.label is not None}
         # The order comes from another batch size, whose rounding can differ in the last digit.
         scores = np.minimum.accumulate(compute_defect_probabilities(probabilities)).tolist()
         names = [classes[1 + index] for index in probabilities[:, 1:].argmax(axis=1)]
@@ -120,8 +152,10 @@ class DefectApi(SiteApi):
                 prediction=name if score >= threshold else classes[0],
                 probability=score,
                 likeliest_defect=name,
-                label=labels.get(frame.unit),
-                state=states.get(frame.unit),
+                label=label,
+                state=state,
             )
-            for frame, name, score in zip(frames, names, scores, strict=True)
+            for frame, name, score, (label, state) in zip(
+                frames, names, scores, answers, strict=True
+            )
         ]

@@ -8,6 +8,7 @@ from fedlabel.learning.model.metadata import ModelMetadata
 from fedlabel.services.protocol.models import Approval
 from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.extractor_pin import ExtractorPin
 
 ONNX_TYPE = "application/octet-stream"
 
@@ -19,6 +20,12 @@ def get_public_metadata(services: SiteServices) -> ModelMetadata:
         feature_names=services.get_feature_order().get_names(),
         extractor=services.get_extractor_pin().get_settings(),
     )
+
+
+def check_extractor(services: SiteServices, metadata: ModelMetadata, settings_json: str) -> None:
+    """Check the extractor of a request as that of an upload, but pin none."""
+    if settings_json or services.get_federation().extractor:
+        ExtractorPin(metadata.extractor, None).check_upload(settings_json)
 
 
 async def describe_classifier(

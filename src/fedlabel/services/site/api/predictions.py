@@ -13,12 +13,12 @@ from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.services.predictions import ProductionModel, VerdictList
 from fedlabel.services.site.api.exports import (
     ONNX_TYPE,
+    check_extractor,
     describe_version,
     export_classifier,
     get_public_metadata,
 )
 from fedlabel.services.site.api.services import SiteApi, SiteServices
-from fedlabel.services.site.extractor_pin import ExtractorPin
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import CAMERA, EXPERT, OPERATOR, Download, endpoint
@@ -72,8 +72,7 @@ class PredictionApi(SiteApi):
         is that of an upload.
         """
         model = (await self._refresh.read()).model
-        if extractor or self._services.get_federation().extractor:
-            ExtractorPin(model.metadata.extractor, None).check_upload(extractor)
+        check_extractor(self._services, model.metadata, extractor)
         is_small = len(content) <= MAX_SMALL_CONTENT_BYTES
         executor = self._small_executor if is_small else self._large_executor
         batches = _read_batches(model, content)

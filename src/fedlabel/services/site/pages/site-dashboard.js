@@ -135,7 +135,7 @@ function renderClaims(claims) {
 async function loadDefects() {
   const options = { timeoutMs: SCAN_TIMEOUT_MS, reportsOutage: true };
   const result = await callApi("GET", "/v1/defects?top=100", options);
-  const { items, coverage, threshold, suspect_count: suspectCount } = result;
+  const { items, threshold, suspect_count: suspectCount } = result;
   const rows = items.map(({ probability, ...item }) => [
     item.group_id,
     item.frame_id,
@@ -149,11 +149,9 @@ async function loadDefects() {
     `${items.length > suspectCount ? ", and then the next likeliest in grey" : ""}. ` +
     `Version ${result.model_version} scored them at ${formatTime(new Date())}, ` +
     `and its alarm threshold is ${threshold}.`;
-  const warning = `Only ${formatPercent(coverage)} of the pool was searched. Start all workers.`;
   return createElement(
     "div",
     {},
-    coverage < 1 ? createNotice("warning", warning) : "",
     ...result.warnings.map((text) => createNotice("warning", text)),
     createNote(summary),
     createTable(rows, ["Pack", "Frame", "Likeliest defect", "Any defect", "Label"]),
@@ -168,6 +166,39 @@ function createDefectPanel() {
   );
   const button = createButton("Scan the pool", () => showResult(body, "Scanning…", loadDefects()));
   const element = createPanel("Suspected packs", button, body);
+  element.classList.add("wide");
+  return { element };
+}
+
+async function loadSimilar(groupId) {
+  const path = `/v1/defects/similar?${new URLSearchParams({ group_id: groupId })}`;
+  const result = await callApi("GET", path, { timeoutMs: SCAN_TIMEOUT_MS, reportsOutage: true });
+  const rows = result.items.map((item) => [
+    item.group_id,
+    item.frame_id,
+    item.distance.toPrecision(3),
+    item.label ?? item.state?.replace("_", " "),
+  ]);
+  return createElement(
+    "div",
+    {},
+    ...result.warnings.map((text) => createNotice("warning", text)),
+    createNote(`The nearest packs to this pack's least typical frame, ${result.example_frame_id}.`),
+    createTable(rows, ["Pack", "Frame", "Distance", "Label"]),
+  );
+}
+
+function createSimilarPanel() {
+  const body = createElement("div");
+  const input = createElement("input", { id: "example-id", required: true });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    showResult(body, "Searching…", loadSimilar(input.value));
+  };
+  const label = createElement("label", { htmlFor: input.id }, "Pack id");
+  const button = createElement("button", {}, "Search");
+  const form = createElement("form", { className: "row", onsubmit }, label, input, button);
+  const element = createPanel("Similar packs", form, body);
   element.classList.add("wide");
   return { element };
 }
@@ -192,6 +223,7 @@ const isOperator = (await startDashboardSession(confirmSignOut)).role === "opera
 getElement("review-link").hidden = !isOperator;
 const operatorPanels = [
   createDefectPanel(),
+  createSimilarPanel(),
   createPagedPanel("Open frames", "/v1/claims", renderClaims),
 ];
 await runDashboard(renderStatus, isOperator ? operatorPanels : []);

@@ -1,11 +1,12 @@
 """Finds the units of a pool that a classifier finds most likely defective.
 
-The classifier costs about 100 times as much as a scan, so in a large pool it sees only shortlists:
-the best units under a linear fit of it, and then the neighbours of the best that it found there.
-See journal/defect-list.md.
+Workers bound every frame's score, and the classifier then ranks the units that the bounds leave.
+Shards that miss the deadline are represented by shortlists: the best units under a linear fit of
+the classifier, and the neighbours of the best that it finds there. See journal/defect-list.md.
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 
 import numpy as np
@@ -15,19 +16,21 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.defect_search import create_neighbour_scorer, fit_component_scorer
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.learning.model.scorer import Scorer
-from fedlabel.storage.pool.defect_ranking import rank_frames
+from fedlabel.services.worker.client.reads import MAX_REPLY_MARGIN_SECONDS, ShardRead, ShardReader
+from fedlabel.services.worker.messages import DefectBoundsQuery, DefectQuery
+from fedlabel.storage.pool.defect_ranking import UnitBounds, merge_bounds, rank_frames
+from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import Frame, Pool, PoolView, ScanRequest
 
 SHORTLIST_VALUE_COUNT = 8_000_000
 """Features and embedding columns of all frames of one shortlist."""
-_EXHAUSTIVE_FACTOR = 5
 _MIN_UNITS_PER_RESULT = 3
 _SAMPLE_UNIT_COUNT = 2000
 _BIN_COUNT = 512
 _SCAN_TIMEOUT_SECONDS = 30.0
 
-UnitRanker = Callable[[np.ndarray | None], Awaitable[list[Frame]]]
-"""Runs `rank_shard_frames` on every shard, for the given units or for all."""
+UnitRanker = Callable[[np.ndarray], Awaitable[list[Frame]]]
+"""Runs `rank_shard_frames` on every shard, for the given units."""
 
 
 def _choose_tails(edges: np.ndarray, counts: np.ndarray, unit_count: float) -> Tails:
@@ -55,7 +58,7 @@ async def list_shortlist(pool: Pool, view: PoolView, scorer: Scorer, count: floa
     return (await scan.list_candidates(tails, salt=0, has_features=False)).units
 
 
-async def search_defects(
+async def search_shortlists(
     pool: Pool,
     rank_units: UnitRanker,
     view: PoolView,
@@ -70,8 +73,6 @@ async def search_defects(
     """
     embedding = classifier.embedding
     max_frame_count = SHORTLIST_VALUE_COUNT / (embedding.feature_count + embedding.output_count)
-    if frame_count <= _EXHAUSTIVE_FACTOR * max_frame_count:
-        return await asyncio.to_thread(rank_frames, await rank_units(None), classifier, limit)
     unit_count = await pool.count_units(view)
     sample = await pool.sample_features(view, min(1, _SAMPLE_UNIT_COUNT / max(1, unit_count)), 0)
     if not len(sample):
@@ -87,3 +88,41 @@ async def search_defects(
     neighbours = np.setdiff1d(await list_shortlist(pool, view, scorer, count), units)
     found = best + await rank_units(neighbours)
     return await asyncio.to_thread(rank_frames, found, classifier, limit)
+
+
+async def search_defects(
+    pool: Pool,
+    reader: ShardReader,
+    encoder: Encoder,
+    classifier: Classifier,
+    limit: int,
+    deadline: float,
+) -> tuple[list[Frame], float]:
+    """Also return the share of the shards that were searched whole by the monotonic `deadline`."""
+    manifest = await reader.manifests.read()
+    view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
+    shard_count, timeout_seconds = manifest.shard_count, deadline - time.monotonic()
+    queries = dict.fromkeys(range(shard_count), DefectBoundsQuery(view, classifier, limit))
+    search = ShardRead(shard_count, queries, UnitBounds, timeout_seconds, is_long_running=True)
+    parts = await reader.read_shards(manifest, search)
+    searched_shards = set(search.results)
+
+    async def rank_units(units: np.ndarray) -> list[Frame]:
+        shards = get_shards(units, shard_count)
+        queries = {
+            index: DefectQuery(view, classifier, units[shards == index], limit)
+            for index in np.unique(shards).tolist()
+        }
+        read = ShardRead(shard_count, queries, list[Frame], is_long_running=True)
+        results = await reader.read_shards(manifest, read)
+        searched_shards.difference_update(read.list_unanswered())
+        return [frame for frames in results for frame in frames]
+
+    frames = await rank_units((await asyncio.to_thread(merge_bounds, parts, limit)).units)
+    coverage = len(searched_shards) / shard_count
+    if coverage < 1 and time.monotonic() >= deadline - MAX_REPLY_MARGIN_SECONDS:
+        frame_count = max(1, manifest.count_frames())
+        frames += await search_shortlists(
+            pool, rank_units, view, frame_count, encoder, classifier, limit
+        )
+    return await asyncio.to_thread(rank_frames, frames, classifier, limit), coverage

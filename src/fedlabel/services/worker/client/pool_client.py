@@ -1,10 +1,8 @@
 """The `Pool` of a site server, backed by the site's workers."""
 
-import asyncio
 import contextlib
 import functools
 import logging
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
@@ -26,7 +24,6 @@ from fedlabel.services.worker.client.writes import SegmentWriter
 from fedlabel.services.worker.manifest import ManifestStore, Precondition
 from fedlabel.services.worker.messages import (
     CountQuery,
-    DefectQuery,
     FindQuery,
     Query,
     SampleQuery,
@@ -37,9 +34,7 @@ from fedlabel.services.worker.transport import BulkSender, create_session
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_internal_client_context
 from fedlabel.storage.node.worker_list import watch_workers
-from fedlabel.storage.pool.defect_ranking import rank_frames
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
-from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
 from fedlabel.storage.store.interface import Store
@@ -134,40 +129,8 @@ class WorkerPool:
 
     async def find_defects(
         self, encoder: Encoder, classifier: Classifier, limit: int, deadline: float
-    ) -> tuple[list[Frame], float, bool]:
-        """Return the found frames, the share of shards that answered, and whether it was exact.
-
-        A shard whose frames are not all scored by the monotonic `deadline` gives only a shortlist.
-        """
-        manifest = await self._manifests.read()
-        view = PoolView(max(1, manifest.min_sequence), manifest.sequence)
-        shard_count, coverages = manifest.shard_count, list[float]()
-        is_exhaustive = False
-
-        async def rank_units(units: np.ndarray | None) -> list[Frame]:
-            nonlocal is_exhaustive
-            is_exhaustive |= units is None
-            queries = {}
-            for index in range(shard_count):
-                own = None if units is None else units[get_shards(units, shard_count) == index]
-                queries[index] = DefectQuery(view, classifier, own, limit)
-            read = ShardRead(shard_count, queries, list[Frame])
-            results = await self._reader.read_shards(manifest, read)
-            coverages.append(len(results) / shard_count)
-            return [frame for frames in results for frame in frames]
-
-        frames = await search_defects(
-            self, rank_units, view, manifest.count_frames(), encoder, classifier, limit
-        )
-        timeout_seconds, coverage = deadline - time.monotonic(), min(coverages, default=0.0)
-        if is_exhaustive or timeout_seconds <= 0:
-            return frames, coverage, is_exhaustive
-        queries = dict.fromkeys(range(shard_count), DefectQuery(view, classifier, None, limit))
-        read = ShardRead(shard_count, queries, list[Frame], timeout_seconds, is_long_running=True)
-        for shard_frames in await self._reader.read_shards(manifest, read):
-            frames += shard_frames
-        frames = await asyncio.to_thread(rank_frames, frames, classifier, limit)
-        return (frames, coverage, False) if read.list_unanswered() else (frames, 1.0, True)
+    ) -> tuple[list[Frame], float]:
+        return await search_defects(self, self._reader, encoder, classifier, limit, deadline)
 
     async def run_maintenance(
         self, verify_store: Callable[[], Awaitable[None]] | None = None

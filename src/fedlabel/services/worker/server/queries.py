@@ -14,7 +14,7 @@ from fedlabel.services.worker import messages
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool.cache import EncodedCache
-from fedlabel.storage.pool.defect_ranking import rank_shard_frames
+from fedlabel.storage.pool.defect_ranking import bound_shard_units, rank_shard_frames
 from fedlabel.storage.pool.interface import ScanRequest
 from fedlabel.storage.pool.lookup import count_units, find_frames, list_unit_frames, sample_features
 from fedlabel.storage.pool.probe import probe_segments
@@ -38,7 +38,10 @@ class _CachedScan:
 
 
 def _query_segments(
-    segments: list[Segment], query: messages.SegmentQuery, on_chunk: Callable[[], None]
+    segments: list[Segment],
+    query: messages.SegmentQuery,
+    cache: EncodedCache,
+    on_chunk: Callable[[], None],
 ) -> object:
     match query:
         case messages.ProbeQuery(probe):
@@ -49,8 +52,8 @@ def _query_segments(
             return sample_features(segments, view, sample_rate, salt, feature_count)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
-        case messages.DefectQuery(view, classifier, None, limit):
-            return rank_shard_frames(segments, view, classifier, None, limit, on_chunk)
+        case messages.DefectBoundsQuery(view, classifier, limit):
+            return bound_shard_units(segments, view, classifier, limit, cache.find_frames, on_chunk)
         case messages.DefectQuery(view, classifier, shortlist, limit):
             return rank_shard_frames(segments, view, classifier, shortlist, limit)
         case messages.UnitFramesQuery(units):
@@ -75,7 +78,7 @@ class QueryRunner:
         self._cache = cache
         self._executor = ThreadPoolExecutor(count_usable_cpus(), "query")
         self._small_probe_executor = ThreadPoolExecutor(1, "probe")
-        self._ranking_executor = ThreadPoolExecutor(1, "rank")
+        self._ranking_executor = ThreadPoolExecutor(count_usable_cpus(), "rank")
         self._request_finished = threading.Condition()
         self._scan_request_count = 0
         self._scans: dict[int, defaultdict[int, _CachedScan]] = {}
@@ -87,7 +90,7 @@ class QueryRunner:
     def _get_executor(self, task: messages.ShardTask) -> ThreadPoolExecutor:
         """Parallel small probes spend their time handing over the GIL, twice for each call."""
         query = task.query
-        if isinstance(query, messages.DefectQuery) and query.units is None:
+        if isinstance(query, messages.DefectBoundsQuery):
             return self._ranking_executor  # It must not occupy the threads of a round's scan.
         is_small = (
             isinstance(query, messages.ProbeQuery)
@@ -152,7 +155,7 @@ class QueryRunner:
     ) -> object:
         try:
             if isinstance(task.query, messages.SegmentQuery):
-                return _query_segments(self._open_segments(task), task.query, on_chunk)
+                return _query_segments(self._open_segments(task), task.query, self._cache, on_chunk)
             return _query_scan(self._get_scan(task, request, cached), task.query)
         except (NotFoundError, OSError) as error:
             _logger.info("cannot read shard %d: %s", task.index, error)
