@@ -22,6 +22,8 @@ _PRIOR_DEVIATIONS = np.array([0.5, 1.0, 1.0])
 """Of the threshold's log odds, the logarithm of the slope, and the error rate's log odds."""
 _PRIOR_DEGREES_OF_FREEDOM = 4
 """Student's t ignores a few odd labels, but yields to many that contradict it."""
+_MAX_UNSUPPORTED_THRESHOLD = 0.5
+"""A higher default needs the support of the labels of every class."""
 _RECALL_CONFIDENCE = 0.8
 
 
@@ -109,9 +111,9 @@ def estimate_default_threshold(probabilities: np.ndarray, labels: np.ndarray) ->
     """
     threshold = estimate_threshold(probabilities, labels)
     for label in range(1, probabilities.shape[1]):
-        if threshold > FALLBACK_THRESHOLD:
+        if threshold > _MAX_UNSUPPORTED_THRESHOLD:
             limit = _find_class_limit(probabilities, labels, label)
-            threshold = min(threshold, max(limit, FALLBACK_THRESHOLD))
+            threshold = min(threshold, max(limit, _MAX_UNSUPPORTED_THRESHOLD))
     is_found = compute_defect_probabilities(probabilities[labels > 0]) >= threshold
     if is_found.sum() < MIN_RECALL * len(is_found):
         return min(threshold, _find_label_threshold(probabilities, labels))

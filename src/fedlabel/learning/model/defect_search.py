@@ -7,8 +7,6 @@ from fedlabel.learning.model.classifier import Classifier, compute_logits
 from fedlabel.learning.model.embedding import (
     DIRECTION_GAIN,
     Embedding,
-    compress_features,
-    compute_squared_norms,
 )
 from fedlabel.learning.model.encoder import Encoder, encode_features
 from fedlabel.learning.model.scorer import MAX_STRATUM_COUNT, Scorer
@@ -62,7 +60,7 @@ def create_similarity_classifier(encoder: Encoder, example: np.ndarray) -> Class
 
 
 def compute_distances(encoder: Encoder, features: np.ndarray, example: np.ndarray) -> np.ndarray:
-    """Return Euclidean distances of all compressed features, also of those that `encoder` drops."""
-    embedding = Embedding(*msgspec.structs.astuple(encoder))
-    differences = compress_features(embedding, features) - compress_features(embedding, example)
-    return np.asarray(np.sqrt(compute_squared_norms(differences)[:, 0]))
+    """Return Euclidean distances of the standardized features, before `encoder` compresses them."""
+    return np.asarray(
+        np.linalg.norm((features.astype(np.float64) - example) / encoder.scales, axis=1)
+    )

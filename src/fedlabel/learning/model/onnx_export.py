@@ -1,10 +1,12 @@
 """Exports a classifier as an ONNX model that takes raw features."""
 
+import importlib.util
 import json
+from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
-from onnx import ModelProto, NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
 
 from fedlabel.learning.model.classifier import Classifier, KernelTerm
 from fedlabel.learning.model.embedding import (
@@ -24,24 +26,47 @@ _OPSET_VERSION = 17
 _IR_VERSION = 8
 
 
+def _load_messages() -> Any:
+    """Load onnx's generated protobuf module without its package.
+
+    Importing the package holds the GIL for over a second, which would stall a server's requests.
+    """
+    package: Any = importlib.util.find_spec("onnx")
+    path = Path(package.origin).with_name("onnx_ml_pb2.py")
+    spec: Any = importlib.util.spec_from_file_location("onnx.onnx_ml_pb2", path)
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    return module
+
+
+_messages = _load_messages()
+
+
 class _GraphBuilder:
     def __init__(self) -> None:
-        self.nodes: list[NodeProto] = []
-        self.initializers: list[TensorProto] = []
+        self.graph = _messages.GraphProto(name="fedlabel")
 
     def add_node(
-        self, operator: str, *inputs: str | float | np.ndarray, **attributes: object
+        self, operator: str, *inputs: str | float | np.ndarray, **attributes: int | list[int]
     ) -> str:
         """Return the name of the node's output. An input is a value name or a float32 constant."""
         names = [value if isinstance(value, str) else self._add_constant(value) for value in inputs]
-        node = helper.make_node(operator, names, [f"{operator.lower()}_{len(self.nodes)}"])
-        node.attribute.extend(helper.make_attribute(*item) for item in attributes.items())
-        self.nodes.append(node)
-        return str(node.output[0])
+        output = f"{operator.lower()}_{len(self.graph.node)}"
+        node = self.graph.node.add(op_type=operator, input=names, output=[output])
+        for name, value in attributes.items():
+            if isinstance(value, list):
+                node.attribute.add(name=name, type="INTS", ints=value)
+            else:
+                node.attribute.add(name=name, type="INT", i=value)
+        return output
 
     def _add_constant(self, value: float | np.ndarray) -> str:
-        name = f"constant_{len(self.initializers)}"
-        self.initializers.append(numpy_helper.from_array(np.asarray(value, np.float32), name))
+        name, array = f"constant_{len(self.graph.initializer)}", np.asarray(value, "<f4")
+        self.graph.initializer.add(
+            name=name,
+            dims=array.shape,
+            data_type=_messages.TensorProto.FLOAT,
+            raw_data=array.tobytes(),
+        )
         return name
 
 
@@ -87,26 +112,27 @@ def _add_probabilities(graph: _GraphBuilder, classifier: Classifier, embedded: s
     return add_node("Min", add_node("MatMul", softmax, classifier.create_class_indicators()), 1.0)
 
 
-def _describe_matrix(name: str, column_count: int) -> ValueInfoProto:
-    return helper.make_tensor_value_info(name, TensorProto.FLOAT, ["N", column_count])
+def _describe_matrix(name: str, column_count: int) -> dict[str, object]:
+    shape = {"dim": [{"dim_param": "N"}, {"dim_value": column_count}]}
+    return {
+        "name": name,
+        "type": {"tensor_type": {"elem_type": _messages.TensorProto.FLOAT, "shape": shape}},
+    }
 
 
 def export_onnx(classifier: Classifier) -> bytes:
     """Return a model from float32 `[N, feature_count]` to `[N, class_count]` probabilities."""
     builder = _GraphBuilder()
     output = _add_probabilities(builder, classifier, _add_embedding(builder, classifier.embedding))
-    graph = helper.make_graph(
-        [*builder.nodes, helper.make_node("Identity", [output], [OUTPUT_NAME])],
-        "fedlabel",
-        [_describe_matrix(INPUT_NAME, classifier.feature_count)],
-        [_describe_matrix(OUTPUT_NAME, classifier.class_count)],
-        builder.initializers,
-    )
-    model = helper.make_model(
-        graph,
+    graph = builder.graph
+    graph.node.add(op_type="Identity", input=[output], output=[OUTPUT_NAME])
+    graph.input.add(**_describe_matrix(INPUT_NAME, classifier.feature_count))
+    graph.output.add(**_describe_matrix(OUTPUT_NAME, classifier.class_count))
+    model = _messages.ModelProto(
+        graph=graph,
         producer_name="fedlabel",
         ir_version=_IR_VERSION,
-        opset_imports=[helper.make_opsetid("", _OPSET_VERSION)],
+        opset_import=[{"domain": "", "version": _OPSET_VERSION}],
     )
     return bytes(model.SerializeToString())
 
@@ -115,6 +141,6 @@ def add_metadata(content: bytes, key: str, value: object) -> bytes:
     """Return the ONNX file `content` with `value`, unless it is empty, as JSON under `key`."""
     if not value and value != 0:
         return content
-    model = ModelProto.FromString(content)
+    model = _messages.ModelProto.FromString(content)
     model.metadata_props.add(key=key, value=json.dumps(msgspec.to_builtins(value)))
     return bytes(model.SerializeToString())

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.metadata import ModelMetadata
+from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.models import Approval
 from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.services import SiteServices
@@ -63,9 +64,6 @@ async def describe_version(
 
 
 def export_classifier(classifier: Classifier, metadata: ModelMetadata) -> bytes:
-    # Imported on first use, because most site servers never need the onnx library.
-    from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
-
     content = export_onnx(classifier)
     for key, value in msgspec.to_builtins(metadata).items():
         content = add_metadata(content, key, value)

@@ -24,6 +24,8 @@ from fedlabel.services.web.documents import ModelVersion, convert_time, describe
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, Download, Index, WritePolicy, endpoint
 from fedlabel.services.web.fencing import get_request_fence
 
+APPROVAL_LEASE_SECONDS = 1.0
+"""A replica predicts by an approval for this long after reading it. A new one waits as long."""
 _DELIVERY_POLL_COUNT = 40
 _DELIVERY_POLL_SECONDS = 0.05
 
@@ -107,6 +109,7 @@ class ModelApi:
     async def approve_model(self, account: Account, body: ApprovalRequest) -> ApprovedVersion:
         """Choose this site's production version and threshold. Its weights are never deleted."""
         if get_request_fence().is_repeat:
+            await asyncio.sleep(APPROVAL_LEASE_SECONDS)
             return await self.get_approved_model()
         services, classes = self._services, await self._services.list_model_classes()
         classifier = await self._models.get_classifier(body.version)
@@ -118,6 +121,7 @@ class ModelApi:
         )
         approval = Approval(body.version, account.name, services.clock(), *review)
         await self._models.save_approval(approval, profile)
+        await asyncio.sleep(APPROVAL_LEASE_SECONDS)
         return await self._describe_approval(approval)
 
     @endpoint("GET", "/v1/site-model/onnx", OPERATOR, download_type=ONNX_TYPE)

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import hashlib
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ from fedlabel.services.site.api.exports import (
     export_classifier,
     get_public_metadata,
 )
+from fedlabel.services.site.api.models import APPROVAL_LEASE_SECONDS
 from fedlabel.services.site.api.services import SiteApi, SiteServices
 from fedlabel.services.web.bodies import MAX_SMALL_CONTENT_BYTES
 from fedlabel.services.web.concurrency import CoalescedRead
@@ -57,6 +59,7 @@ class PredictionApi(SiteApi):
     def __init__(self, services: SiteServices) -> None:
         super().__init__(services)
         self._approved: _ApprovedModel | None = None
+        self._expiry_time = 0.0
         self._refresh = CoalescedRead(self._refresh_model)
         # A pack must not queue behind a large file, or behind the threads of a round.
         self._small_executor = ThreadPoolExecutor(1, "predict")
@@ -71,7 +74,7 @@ class PredictionApi(SiteApi):
         Gives 409 unless a trained version is approved, and 400 if any row is invalid. `extractor`
         is that of an upload.
         """
-        model = (await self._refresh.read()).model
+        model = (await self._get_approved()).model
         check_extractor(self._services, model.metadata, extractor)
         is_small = len(content) <= MAX_SMALL_CONTENT_BYTES
         executor = self._small_executor if is_small else self._large_executor
@@ -81,13 +84,21 @@ class PredictionApi(SiteApi):
     @endpoint("GET", "/v1/predictions/model", OPERATOR + EXPERT, download_type=ONNX_TYPE)
     async def download_production_model(self, known_digest: str = "") -> Download | None:
         """Return the approved version as ONNX, or 204 if its SHA-256 in hex is `known_digest`."""
-        approved = await self._refresh.read()
+        approved = await self._get_approved()
         content, digest = await asyncio.to_thread(lambda: approved.exported)
         return None if digest == known_digest else Download(content, ONNX_TYPE)
 
+    async def _get_approved(self) -> _ApprovedModel:
+        """Under steady traffic the lease never expires, so no request waits for the store."""
+        remaining_seconds = self._expiry_time - time.monotonic()
+        if self._approved is None or remaining_seconds <= 0:
+            return await self._refresh.read()
+        if remaining_seconds < APPROVAL_LEASE_SECONDS / 2:
+            self._refresh.start_read()
+        return self._approved
+
     async def _refresh_model(self) -> _ApprovedModel:
-        """Read the store for each request, so that a new approval applies at every replica."""
-        services = self._services
+        services, start_time = self._services, time.monotonic()
         approval, revision = await services.models.read_approval()
         if approval is None:
             raise ConflictError("this site has approved no version; run `fedlabel model approve`")
@@ -103,4 +114,5 @@ class PredictionApi(SiteApi):
             predict = functools.partial(predict_probabilities, classifier)
             model = ProductionModel(predict, classifier.feature_count, metadata)
             self._approved = _ApprovedModel(inputs, classifier, model)
+        self._expiry_time = start_time + APPROVAL_LEASE_SECONDS
         return self._approved
