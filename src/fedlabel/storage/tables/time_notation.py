@@ -34,14 +34,16 @@ _REPLACEMENTS = {
     r"^(\d{8})[_-](\d{6})$": r"\1\2",
     r"^(\d{4}):(\d\d):(\d\d) ": r"\1-\2-\3 ",  # Exif
     rf"^({_NUMERIC_DATE})[T _](\d\d)[.-](\d\d)[.-](\d\d)($|[^-])": r"\1 \2:\3:\4\5",
-    rf"^({_NUMERIC_DATE})_": r"\1 ",
+    rf"^({_NUMERIC_DATE})(?:_|\.,? )": r"\1 ",
+    rf"(?i)^({_DATE})-(\d\d:\d\d:\d\d|\d{{6}})": r"\1 \2",  # Without seconds, it may be an offset.
+    r"(\d)h(\d\d)": r"\1:\2",
     r"(:\d\d\S* \S*[+-]\d\d:?\d\d) (?:[A-Z]{3,5}|\([\pL ]+\))$": r"\1",  # The offset decides.
 }
 _ISO_TIME = rf"^\d{{4}}-\d\d-\d\d(?:[T ]\d\d:\d\d(?::\d\d{_FRACTION})?(?:Z|{_OFFSET})?)?$"
 
 
 def normalize_times(texts: pa.Array) -> pa.Array:
-    """Rewrite the separators of Exif and of file names, and drop a zone name after an offset."""
+    """Rewrite local and file name separators, and drop a zone name after an offset."""
     if pc.match_substring_regex(texts, _ISO_TIME).false_count:
         for pattern, replacement in _REPLACEMENTS.items():
             texts = pc.replace_substring_regex(texts, pattern, replacement)
