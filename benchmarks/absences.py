@@ -51,7 +51,7 @@ SCENARIOS = {
         seed=302,
         data=geometries.ClusterGenerator,
         defect_rates=number_rates(8e-3, 5e-3, 3e-3, 2e-3, 1e-3),
-        pool_ratio=2.5,
+        pool_ratio=1,
     ),
     "heating": _create_scenario(
         seed=303,
@@ -131,8 +131,7 @@ def measure_outputs(dataset: Dataset, output_directory: Path) -> dict[str, float
         "Defect labels a day": is_defect.sum() / day_count,
     }
     if "weight" in labels.column_names:
-        weights = labels["weight"].fill_null(0).to_numpy()
-        is_full = weights == weights.max(initial=1)
+        is_full = labels["weight"].to_numpy() == 1
         measures["Full-weight labels a day"] = is_full.sum() / day_count
         measures["Full-weight defect labels a day"] = (is_full & is_defect).sum() / day_count
     return {name: float(value) for name, value in measures.items()}
