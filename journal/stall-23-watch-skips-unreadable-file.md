@@ -5,4 +5,4 @@
 - **Cause.** A failed file counted as finished until its size or time changed.
 - **Fix.** It is retried after 1, 2, 4 and more intervals, whatever the error was.
 - **Cost.** An invalid file is sent about 15 times on its first day.
-- **Test.** `test_watch_retries_a_file_that_was_unreadable`.
+- **Test.** `test_failed_upload_is_retried`.

@@ -9,4 +9,4 @@ took.
 **Fix.** The version is compared after each chunk is read and before it is sent, so that the request of a
 changed file never completes. A batch of images is compared after it is read. Cost: one `stat` for each chunk.
 
-**Test.** `tests/cli/test_input_files.py::test_watch_sends_no_file_that_changed_during_an_earlier_upload`.
+**Test.** `tests/cli/test_watcher.py::test_no_file_is_sent_that_changed_during_an_earlier_request`.

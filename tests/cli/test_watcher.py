@@ -1,15 +1,17 @@
 """`ingest --watch` misses no file, sends no unfinished value, and rereads no old directory."""
 
+import errno
 import gzip
 import os
 import random
 import shutil
+from unittest.mock import Mock
 
 import pytest
 import tifffile
 
 from fedlabel.cli.extractor_options import ImageOptions
-from fedlabel.cli.ingestion import scanner
+from fedlabel.cli.ingestion import scanner, uploader
 from fedlabel.cli.ingestion.images import ImageUploader
 from fedlabel.cli.ingestion.notifications import Notifications
 from fedlabel.errors import FedlabelError, ForbiddenError, UnavailableError
@@ -209,6 +211,29 @@ def test_failed_upload_is_retried(tmp_path, error):
     with watch_paths(site, [tmp_path]) as watch:
         watch.run_polls(50)
     assert (site.request_count, site.sent_ids, watch.uploader.failed_files) == (3, ["a"], {})
+
+
+def test_share_that_fails_during_a_request_does_not_end_the_watcher(tmp_path, site, monkeypatch):
+    write_rows(tmp_path / "a.csv", "a")
+    with watch_paths(site, [tmp_path]) as watch:
+        with monkeypatch.context() as patch:
+            error = OSError(errno.ESTALE, "Stale file handle")
+            patch.setattr(uploader, "get_file_version", Mock(side_effect=error))
+            watch.run_polls(3)
+        watch.run_polls(1)
+    assert site.sent_ids == ["a"]
+
+
+@pytest.mark.usefixtures("tiny_budgets")
+def test_large_directory_that_is_recreated_is_watched_again(tmp_path, site):
+    with watch_paths(site, [tmp_path]) as watch:
+        for name in "ab":
+            for index in range(10):
+                write_rows(tmp_path / f".next/{name}{index}.csv", f"{name}{index}")
+            shutil.rmtree(tmp_path / "large", ignore_errors=True)
+            (tmp_path / ".next").rename(tmp_path / "large")
+            watch.run_polls(20)
+    assert sorted(site.sent_ids) == [f"{name}{index}" for name in "ab" for index in range(10)]
 
 
 def test_invalid_file_is_retried_at_doubling_intervals(tmp_path, site):

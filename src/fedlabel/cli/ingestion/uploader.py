@@ -49,7 +49,7 @@ class Uploader(ABC):
         expected = self.expected_versions.get(path)
         try:
             return expected is not None and get_file_version(path) != expected
-        except FileNotFoundError:
+        except OSError:  # The next poll reports the cause.
             return True
 
     def _record_result(self, name: str, result: IngestResult) -> None:
