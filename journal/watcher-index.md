@@ -37,6 +37,7 @@ The first scan took 51 CPU s, and the state file has 239 MB. The imports alone t
 the delay on an idle host is one to two intervals and the request.
 
 **Limit.** In one flat directory on a share, each new file waits for a listing of all the others.
+The layouts `flat` and `packs` have no figures yet: on that host their setup did not end within 26 minutes.
 
 ## A backlog
 
