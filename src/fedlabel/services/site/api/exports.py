@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.metadata import ModelMetadata
+from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.models import Approval
 from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.extractor_pin import ExtractorPin
 
 ONNX_TYPE = "application/octet-stream"
 
@@ -19,6 +21,12 @@ def get_public_metadata(services: SiteServices) -> ModelMetadata:
         feature_names=services.get_feature_order().get_names(),
         extractor=services.get_extractor_pin().get_settings(),
     )
+
+
+def check_extractor(services: SiteServices, metadata: ModelMetadata, settings_json: str) -> None:
+    """Check the extractor of a request as that of an upload, but pin none."""
+    if settings_json or services.get_federation().extractor:
+        ExtractorPin(metadata.extractor, None).check_upload(settings_json)
 
 
 async def describe_classifier(
@@ -56,9 +64,6 @@ async def describe_version(
 
 
 def export_classifier(classifier: Classifier, metadata: ModelMetadata) -> bytes:
-    # Imported on first use, because most site servers never need the onnx library.
-    from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
-
     content = export_onnx(classifier)
     for key, value in msgspec.to_builtins(metadata).items():
         content = add_metadata(content, key, value)
