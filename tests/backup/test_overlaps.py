@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.operations.backup import restore
+from fedlabel.services.worker.segment_log import SegmentLog
 from fedlabel.storage.node.config import Role
 from tests.support.api import send_request
 from tests.support.cluster import create_test_cluster, wait_until
@@ -144,9 +145,9 @@ def test_loss_of_a_one_frame_upload_is_detected_behind_a_later_upload(stopped_cl
     site.client.upload_frames(site.write_frames(1, row_count=1))
     stopped_cluster.create_coordinator_client().run_round()
     site.erase_nodes(Role.SITE_STORE)
-    for path in list(stopped_cluster.directory.rglob("*.segment")):
-        if path.name in lost_names:
-            path.unlink()
+    assert lost_names
+    for name in stopped_cluster.find_nodes(Role.WORKER, site.name):
+        SegmentLog(stopped_cluster.configs[name].data_directory).delete_segments(lost_names)
     assert restore_site(site, backup, "--workers-intact")["are_uploads_suspended"]
 
 

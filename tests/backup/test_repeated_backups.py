@@ -33,7 +33,8 @@ from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.pool_client import open_worker_links, open_worker_pool
 from fedlabel.services.worker.manifest import ManifestStore
-from fedlabel.services.worker.storage import SegmentStorage
+from fedlabel.services.worker.segment_log import SegmentLog
+from fedlabel.services.worker.storage import SegmentStorage, get_segment_path
 from fedlabel.services.worker.watermarks import ACCOUNT_TABLE_PATH
 from fedlabel.storage.node.accounts import AccountTable
 from fedlabel.storage.node.federation_file import read_federation, write_federation
@@ -61,8 +62,14 @@ class BackupSite(WorkerSite):
         async with open_worker_pool(self.config, self.store, FEATURE_COUNT) as pool:
             await pool.ingest([create_batch(seed, row_count)])
 
-    def list_segment_paths(self):
-        return {path for worker in self.workers for path in self.list_files(worker)}
+    def list_stored_names(self):
+        return set().union(*map(self.list_segment_names, self.workers))
+
+    def delete_segments(self, names):
+        for directory in map(self.get_directory, self.workers):
+            SegmentLog(directory).delete_segments(names)
+            for name in names:
+                get_segment_path(directory, name).unlink(missing_ok=True)
 
 
 @pytest.fixture(scope="module")
@@ -78,7 +85,8 @@ def site(worker_cluster, monkeypatch):
     site = BackupSite(worker_cluster, SnapshotStore())
     for module in create, restore, resume:
         monkeypatch.setattr(module, "open_store", lambda _: contextlib.nullcontext(site.store))
-    for path in *site.list_segment_paths(), *worker_cluster.directory.rglob("ledger/*.bin"):
+    site.delete_segments(site.list_stored_names())
+    for path in list(worker_cluster.directory.rglob("ledger/*.bin")):
         path.unlink()
     return site
 
@@ -145,8 +153,7 @@ async def test_skipping_lost_shards_keeps_their_backed_up_frames(site, tmp_path)
     await site.upload_frames(0)
     await create.create_backup(site.config, tmp_path)
     await site.upload_frames(1)
-    for path in site.list_segment_paths():
-        path.unlink()
+    site.delete_segments(site.list_stored_names())
     await create.create_backup(site.config, tmp_path, skips_lost_shards=True)
     assert (await restore.restore_site(site.config, tmp_path)).frame_count == 200
 
@@ -200,12 +207,11 @@ async def test_backup_and_restore_keep_few_segments_open(site, tmp_path, monkeyp
 async def test_failed_upload_whose_sequence_was_reused_can_be_repeated(site, tmp_path):
     await site.upload_frames(0)
     await create.create_backup(site.config, tmp_path)
-    old_items, old_paths = await site.store.read_snapshot(), site.list_segment_paths()
+    old_items, old_names = await site.store.read_snapshot(), site.list_stored_names()
     await site.upload_frames(1)
-    new_paths, site.store = site.list_segment_paths() - old_paths, SnapshotStore(old_items)
-    for path in new_paths:
-        if path.name == min(new_paths).name:
-            path.unlink()  # As if the server had stopped before it sent this shard's part.
+    site.store = SnapshotStore(old_items)
+    # As if the server had stopped before it sent this shard's part.
+    site.delete_segments([min(site.list_stored_names() - old_names)])
     await site.upload_frames(2)
     await restore.restore_site(site.config, tmp_path, are_workers_intact=True)
     for seed in range(3):
@@ -245,10 +251,10 @@ async def test_empty_store_accepts_only_a_backup_with_a_known_key(
     config = replace_masking_keys(site.config, tmp_path, keeps_old_key=is_same_federation)
     site.store = SnapshotStore()
     if not is_same_federation:
-        old_paths = site.list_segment_paths()
+        old_names = site.list_stored_names()
         with pytest.raises(InvalidInputError, match="another federation"):
             await restore.restore_site(config, backup)
-        assert site.list_segment_paths() == old_paths
+        assert site.list_stored_names() == old_names
     result = await restore.restore_site(config, backup, skips_key_check=not is_same_federation)
     assert result.frame_count == 200
 
@@ -287,8 +293,7 @@ async def test_second_restore_of_a_backup_keeps_uploads_suspended(site, tmp_path
     await site.upload_frames(0)
     await create.create_backup(site.config, tmp_path)
     await site.upload_frames(1)
-    for path in site.list_segment_paths():
-        path.unlink()
+    site.delete_segments(site.list_stored_names())
     site.store = SnapshotStore()
     assert (await restore.restore_site(site.config, tmp_path)).are_uploads_suspended
     async with open_worker_links(site.config) as links:

@@ -6,6 +6,7 @@ import pytest
 
 from fedlabel.errors import ConflictError
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.pool.merge import MIN_MERGE_COUNT
 from tests.support.cluster import wait_until
 from tests.support.sites import ROW_COUNT, OperatedSite, get_group_id
 from tests.support.store import copy_disks
@@ -60,6 +61,8 @@ def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster,
     for seed in (1, 2, 3):
         site.client.upload_frames(site.write_frames(seed))
     lost_groups = site.run_until_labeled(1)
+    for seed in range(20, 20 + MIN_MERGE_COUNT):
+        site.client.upload_frames(site.write_frames(seed))
     wait_until(lambda: first_segments.isdisjoint(site.list_segment_names()))  # They are merged.
     running_cluster.stop(site.servers)
     copy_disks(running_cluster, members, "copy", "data")
@@ -71,7 +74,7 @@ def test_rolled_back_store_recovers_every_unit_from_the_workers(running_cluster,
     for seed in range(5):
         site.client.upload_frames(site.write_frames(10 + seed, seed, captured_at="2099-01-01"))
     assert lost_groups.isdisjoint(site.run_until_labeled(4) | site.run_until_labeled(1))
-    assert result["recovered_frame_count"] == 4 * ROW_COUNT
+    assert result["recovered_frame_count"] == (4 + MIN_MERGE_COUNT) * ROW_COUNT
     assert site.run_command("audit")["violations"] == []
     assert "is running" in site.run_failing_command("restore", backup)
 

@@ -113,14 +113,15 @@ def test_fingerprint_count_holds_after_expiry_and_for_old_entries(overlapping_se
         assert Manifest("pool", (Shard((), tuple(segments)),)).count_fingerprints() == [expected]
 
 
-def test_merge_policy_bounds_segment_count_and_rewritten_bytes():
+@pytest.mark.parametrize("byte_count", [3000, 100_000, 4_000_000, 40_000_000])
+def test_merge_policy_bounds_segment_count_and_rewritten_bytes(byte_count):
     sizes, rewritten_bytes = [], 0
-    for _ in range(5000):
-        sizes.append(100_000)
+    for _ in range(min(20_000, 2 * 10**9 // byte_count)):
+        sizes.append(byte_count)
         while indices := select_merge(sizes):
             merged = sum(sizes.pop(index) for index in reversed(indices))
             sizes.append(merged)
             rewritten_bytes += merged
-        assert len(sizes) <= 20
+        assert len(sizes) <= 100
     assert max(sizes) <= MAX_MERGED_BYTES
-    assert rewritten_bytes <= 12 * sum(sizes)
+    assert 0 < rewritten_bytes <= 3 * sum(sizes)

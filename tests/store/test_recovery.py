@@ -300,10 +300,16 @@ async def test_a_commit_delayed_in_a_paused_member_is_not_applied_again(members)
         assert (await retry_call(members.store.get, "key")).value == b"new"
 
 
+async def flush_databases(members):
+    """etcd commits its pending batch before it computes a hash."""
+    for index in range(len(members.configs)):
+        await members.call_member(index, "/v3/maintenance/hash", {})
+
+
 async def test_writes_resume_after_history_has_exceeded_the_quota(members):
     for index in range(9):
         await members.write_key("key", bytes([index]) * 1_000_000)
-        await asyncio.sleep(0.1)  # etcd updates the database size at this interval.
+        await flush_databases(members)  # The quota applies to their size.
     logs = [get_log_file(config).read_text() for config in members.configs]
     assert "cleared its quota alarm" in "".join(logs)
 
@@ -332,7 +338,7 @@ def flip_stored_bit(members, index, text):
 async def test_a_flipped_bit_is_never_returned_and_its_member_is_replaced(members):
     await members.write_key("label", b"class 1")
     await members.assert_replicated("label")
-    await asyncio.sleep(0.5)  # etcd writes its database every 0.1 s.
+    await flush_databases(members)
     members.kill(0)
     flip_stored_bit(members, 0, b"class 1")
     members.start(0)
@@ -351,7 +357,7 @@ async def test_a_flipped_bit_is_never_returned_and_its_member_is_replaced(member
 async def test_an_intact_member_does_not_yield_to_two_equally_corrupt_ones(members):
     await members.write_key("label", b"class 1")
     await members.assert_replicated("label")
-    await asyncio.sleep(0.5)
+    await flush_databases(members)
     members.kill(0, 1, 2)
     for index in (1, 2):  # As after one of them has copied the other.
         flip_stored_bit(members, index, b"class 1")
@@ -364,7 +370,7 @@ async def test_an_intact_member_does_not_yield_to_two_equally_corrupt_ones(membe
 async def test_a_value_without_a_checksum_is_read_and_repaired(members):
     await members.call_member(1, "/v3/kv/put", {"key": b"label", "value": b"class 1"})
     await members.assert_replicated("label")
-    await asyncio.sleep(0.5)
+    await flush_databases(members)
     members.kill(0)
     flip_stored_bit(members, 0, b"class 1")
     members.start(0)

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 
+from fedlabel.services.worker.segment_log import read_logged_segments
 from fedlabel.storage.node.config import Role
 from tests.support.commands import create_labeled_table, run_command, run_json_command
 
@@ -82,5 +83,6 @@ class OperatedSite:
         self.cluster.start(set(names) - set(self.servers))
 
     def list_segment_names(self):
-        paths = (self.cluster.directory / self.name).glob("nodes/*/data/segments/*.segment")
-        return {path.name for path in paths}
+        directories = list((self.cluster.directory / self.name).glob("nodes/*/data"))
+        paths = [path for directory in directories for path in directory.glob("segments/*.segment")]
+        return {path.stem for path in paths}.union(*map(read_logged_segments, directories))

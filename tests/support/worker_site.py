@@ -16,6 +16,7 @@ from fedlabel.core import codec
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.services.worker.client.pool_client import WorkerPool, open_worker_pool
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
+from fedlabel.services.worker.segment_log import read_logged_segments
 from fedlabel.storage.node.config import Peer, Role
 from fedlabel.storage.pool.interface import PoolView, Scan, ScanRequest
 from fedlabel.storage.pool.memory import MemoryPool
@@ -127,6 +128,10 @@ class WorkerSite:
     def list_files(self, name: str) -> list[Path]:
         return sorted(self.get_directory(name).glob("segments/*.segment"))
 
+    def list_segment_names(self, name: str) -> set[str]:
+        logged = read_logged_segments(self.get_directory(name))
+        return {*logged, *(path.stem for path in self.list_files(name))}
+
     async def restart_worker(self, name: str) -> None:
         await asyncio.to_thread(self.cluster.start, [name])
 
@@ -155,7 +160,7 @@ class WorkerSite:
                 for name in shard.replicas:
                     file_names = manifest.list_file_names(shard.segments)
                     expected.setdefault(name, set()).update(file_names)
-            actual = {name: {path.stem for path in self.list_files(name)} for name in names}
+            actual = {name: self.list_segment_names(name) for name in names}
             replica_counts = {len(shard.replicas) for shard in manifest.shards}
             return actual == expected and replica_counts == {2} and not manifest.is_splitting
 

@@ -99,20 +99,6 @@ async def test_account_cache_is_refreshed_before_it_expires(registry, clock, mon
         await registry.authenticate_token("first")
 
 
-async def test_group_commit_gives_each_caller_its_result_or_the_error_of_its_group():
-    groups = []
-
-    async def invert_numbers(numbers):
-        groups.append(numbers)
-        return [1 / number for number in numbers]
-
-    submit_item = concurrency.GroupCommit(invert_numbers).submit_item
-    errors = await asyncio.gather(*map(submit_item, (1, 0)), return_exceptions=True)
-    assert list(map(type, errors)) == [ZeroDivisionError] * 2
-    assert await asyncio.gather(*map(submit_item, (2, 4))) == [0.5, 0.25]
-    assert groups == [[1, 0], [2, 4]]
-
-
 async def test_bulk_work_waits_for_requests_until_its_timeout():
     gate = concurrency.PriorityGate()
     with gate.prioritize_request():

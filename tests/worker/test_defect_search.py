@@ -73,7 +73,7 @@ async def test_ranking_pauses_during_a_scan_and_stops_at_its_timeout(monkeypatch
     pool.ingest(create_batch(0))
     monkeypatch.setattr(queries, "scan_shard", lambda *_: may_finish_scan.wait(60))
     monkeypatch.setattr(queries, "count_usable_cpus", lambda: 1)
-    storage = SimpleNamespace(open=lambda _: pool.segments[0], corrupt_count=0)
+    storage = SimpleNamespace(open_segments=lambda _: pool.segments, corrupt_count=0)
     runner = queries.QueryRunner(storage, SimpleNamespace(scan_encoding_count=0, find_frames=None))
 
     def start_query(query, timeout_seconds, scan=None):

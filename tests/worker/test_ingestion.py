@@ -8,10 +8,20 @@ import pyarrow as pa
 import pytest
 
 from fedlabel.errors import UnavailableError
+from fedlabel.services.worker.client.writes import SegmentWriter
+from fedlabel.services.worker.segment_log import get_log_path
 from fedlabel.services.worker.transport import CHUNK_BYTES
 from fedlabel.storage.pool.interface import PoolView
 from fedlabel.storage.tables.frames import IngestResult
 from tests.support.worker_site import WorkerSite, create_batch, wait_until_true
+
+
+async def allow_commit():
+    return {}
+
+
+async def count_files(results):
+    return {}, {"file_count": str(len(results)).encode()}
 
 
 async def test_duplicates_are_found_across_shards_and_servers(site: WorkerSite) -> None:
@@ -163,10 +173,11 @@ async def test_batch_without_valid_rows_does_not_end_the_upload(site: WorkerSite
     assert await site.pools[0].ingest([rejected, create_batch(1)]) == IngestResult(2000, 0, 7)
 
 
-async def test_concurrent_small_uploads_share_commits(site: WorkerSite) -> None:
+async def test_small_uploads_of_one_group_share_a_commit(site: WorkerSite) -> None:
     batches = [create_batch(seed, 1 + seed % 3) for seed in range(30)]
     batches[::2] = [dataclasses.replace(batch, group_ids=None) for batch in batches[::2]]
-    results = await asyncio.gather(*(site.pools[0].ingest([batch]) for batch in 2 * batches))
+    results, is_attached = await site.pools[0].ingest_group(2 * batches, allow_commit, count_files)
+    assert is_attached and (await site.store.get("file_count")).value == b"60"
     for batch, first, repeat in zip(batches, results[:30], results[30:], strict=True):
         ungrouped_count = len(batch) * (batch.group_ids is None)
         assert {first, repeat} == {
@@ -176,7 +187,59 @@ async def test_concurrent_small_uploads_share_commits(site: WorkerSite) -> None:
         (frame,) = await site.pools[1].find_frames([batch.frame_ids[0].as_py()])
         np.testing.assert_array_equal(frame.features, batch.features[0])
         assert frame.group_id == (batch.group_ids and batch.group_ids[0].as_py())
-    assert await site.pools[0].get_sequence() <= 10
+    assert await site.pools[0].get_sequence() == 1
+    assert not any(map(site.list_files, site.workers))
+    assert not (await site.pools[0].ingest_group(batches, allow_commit, count_files)).is_attached
+
+
+async def test_groups_of_both_servers_do_not_conflict(site, monkeypatch):
+    await site.upload_batch(create_batch(100, 5))
+    append_segments, write_counts = SegmentWriter.append_segments, []
+
+    async def count_and_append(*arguments):
+        write_counts.append(1)
+        return await append_segments(*arguments)
+
+    async def upload_groups(pool, seeds):
+        for seed in seeds:
+            await pool.ingest_group([create_batch(seed, 5)], allow_commit, count_files)
+
+    monkeypatch.setattr(SegmentWriter, "append_segments", count_and_append)
+    await asyncio.gather(*map(upload_groups, site.pools, [range(20), range(20, 40)]))
+    assert await site.pools[0].get_sequence() == 41
+    assert len(write_counts) < 50  # A lease can expire on a slow machine.
+
+
+@pytest.mark.parametrize("crash_point", ["one_append", "both_appends", "commit"])
+async def test_small_upload_is_atomic_if_all_processes_crash(site, monkeypatch, crash_point):
+    await site.upload_batch(create_batch(0, 100))
+    batch, workers, commit = create_batch(1, 100), site.workers[:2], site.store.commit
+
+    async def crash(expected, writes):
+        if crash_point == "commit":
+            await commit(expected, writes)
+        site.cluster.kill(workers)
+        raise UnavailableError("the server has crashed")
+
+    if crash_point == "one_append":
+        site.cluster.kill(workers[:1])
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="crashed"):
+        patch.setattr(site.store, "commit", crash)
+        await site.pools[0].ingest([batch])
+    for worker in workers:
+        with get_log_path(site.get_directory(worker)).open("ab") as file:
+            file.write(b"FLOG torn")
+        await site.restart_worker(worker)
+    if crash_point == "commit":
+        site.reference.ingest(batch)
+    await site.assert_matches_reference()
+    assert await site.pools[1].ingest([batch]) == site.reference.ingest(batch)
+    site.start_maintenance()
+    await site.wait_until_replicated(workers)
+    for worker in workers:
+        site.cluster.kill([worker])
+        await site.assert_matches_reference()
+        await site.restart_worker(worker)
 
 
 async def test_upload_waits_for_a_repaired_replica_instead_of_a_lost_host(site: WorkerSite) -> None:

@@ -24,9 +24,8 @@ async def wait_for_two_copies(site: WorkerSite) -> None:
     """Wait until every file is on two nodes, so that the loss of one disk is survivable."""
 
     async def has_two_copies() -> bool:
-        names = [
-            path.stem for node in site.workers + site.servers for path in site.list_files(node)
-        ]
+        nodes = site.workers + site.servers
+        names = [name for node in nodes for name in site.list_segment_names(node)]
         return all(names.count(name) >= 2 for name in (await site.read_manifest()).locate_files())
 
     await wait_until_true(has_two_copies)

@@ -11,6 +11,7 @@ import pytest
 from fedlabel.services.worker.client.pool_client import open_worker_links
 from fedlabel.services.worker.manifest import KEY_PREFIX
 from fedlabel.services.worker.messages import HEARTBEAT_PATH, Assignment, Heartbeat, WorkerReport
+from fedlabel.storage.pool.merge import MIN_MERGE_COUNT
 from tests.support.worker_site import WorkerSite, assert_equal_scans, create_batch, wait_until_true
 
 
@@ -28,20 +29,21 @@ async def assert_repaired(site: WorkerSite) -> None:
     await site.assert_matches_reference()
 
 
+@pytest.mark.parametrize("row_count", [2000, 100], ids=["files", "log"])
 @pytest.mark.parametrize("is_empty", [True, False])
 async def test_stale_disk_never_answers_and_is_repaired(
-    site: WorkerSite, tmp_path: Path, is_empty: bool
+    site: WorkerSite, tmp_path: Path, is_empty: bool, row_count: int
 ) -> None:
     worker = site.workers[0]
-    await site.upload_batch(create_batch(0))
+    await site.upload_batch(create_batch(0, row_count))
     shutil.copytree(site.get_directory(worker), tmp_path / "old")
-    await site.upload_batch(create_batch(1))
+    await site.upload_batch(create_batch(1, row_count))
     site.cluster.kill([worker])
     site.erase_disk(worker)
     if not is_empty:
         shutil.copytree(tmp_path / "old", site.get_directory(worker))
     await site.restart_worker(worker)
-    await site.upload_batch(create_batch(1))
+    await site.upload_batch(create_batch(1, row_count))
     await site.assert_matches_reference()
     await assert_repaired(site)
 
@@ -58,10 +60,13 @@ async def test_files_corrupted_during_a_round_are_repaired(site: WorkerSite) -> 
     await assert_repaired(site)
 
 
-async def test_merge_detects_corruption_with_unchanged_metadata(site: WorkerSite) -> None:
-    for seed in range(4):
-        await site.upload_batch(create_batch(seed))
-    for path in site.list_files(site.workers[0]):
+@pytest.mark.parametrize("row_count", [2000, 500], ids=["files", "log"])
+async def test_merge_detects_corruption_with_unchanged_metadata(
+    site: WorkerSite, row_count: int
+) -> None:
+    for seed in range(MIN_MERGE_COUNT):
+        await site.upload_batch(create_batch(seed, row_count))
+    for path in site.get_directory(site.workers[0]).glob("segments/*"):
         status = path.stat()
         corrupt_file(path)
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
@@ -75,13 +80,15 @@ async def test_merge_detects_corruption_with_unchanged_metadata(site: WorkerSite
     await assert_repaired(site)
 
 
+@pytest.mark.parametrize("row_count", [2000, 100], ids=["files", "log"])
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 async def test_upload_to_one_worker_survives_the_loss_of_its_disk(
-    site: WorkerSite, signal_number: int
+    site: WorkerSite, signal_number: int, row_count: int
 ) -> None:
     await site.upload_batch(create_batch(0))
     site.cluster.send_signal(site.workers[0], signal_number)
-    await site.upload_batch(create_batch(1))
+    for seed in 1, 2:
+        await site.upload_batch(create_batch(seed, row_count))
     site.cluster.kill(site.workers[:2])
     site.erase_disk(site.workers[1])
     for name in site.workers[:2]:

@@ -39,7 +39,12 @@ from fedlabel.services.site.restore import (
 )
 from fedlabel.services.site.state import SiteState, open_site_log
 from fedlabel.services.worker.ledger_replica import LedgerReplica
-from fedlabel.services.worker.manifest import MANIFEST_KEY, REVISION_KEY, Manifest
+from fedlabel.services.worker.manifest import (
+    MANIFEST_KEY,
+    REVISION_KEY,
+    Manifest,
+    read_stored_manifest,
+)
 from fedlabel.storage.store.interface import Item, Store, iterate_items
 from fedlabel.storage.store.log import HEAD_KEY
 from fedlabel.storage.store.memory import MemoryStore
@@ -185,8 +190,7 @@ class StagedRestore:
         # A store that cannot be read is what a restore is for.
         with self.unreadable.skip_record(_LOG_NAME):
             await migrate_site_store(self.other)
-            item = await self.other.get(MANIFEST_KEY)
-            current = codec.decode(item.value, Manifest) if item else _NO_POOL
+            current = await read_stored_manifest(self.other) or _NO_POOL
             is_related = backup.pool_id in (current.pool_id, *current.obsolete_pool_ids)
             if not is_related:
                 await _check_same_federation(self.staging, self.other)

@@ -1,6 +1,6 @@
 """Ingests frame files in a child process, so that they never hold the site server's GIL.
 
-The two processes exchange JSON lines over a socket pair. The child exits when that socket closes.
+The two processes exchange messages over a socket pair. The child exits when that socket closes.
 """
 
 import asyncio
@@ -10,53 +10,66 @@ import logging
 import os
 import signal
 import socket
+import time
+from functools import partial
 from multiprocessing.context import ForkProcess, SpawnProcess
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, TypeVar
 
 import msgspec
 import pyarrow as pa
 import uvloop
+from msgspec.structs import replace
 
+from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
+from fedlabel.services.site.upload_queue import Sender, SmallFile, UploadQueue
+from fedlabel.services.site.upload_totals import UploadCounter
 from fedlabel.services.web.accounts import Account, AccountRegistry
 from fedlabel.services.web.problems import Problem, create_error, describe_error
 from fedlabel.services.worker.client.pool_client import WorkerPool, open_worker_pool
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY
+from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.heap import IdleTrimmer, trim_heap
 from fedlabel.storage.node.logs import configure_logging
 from fedlabel.storage.store.etcd import open_store
+from fedlabel.storage.store.interface import Store
 from fedlabel.storage.tables.feature_order import FeatureOrder
-from fedlabel.storage.tables.frames import IngestResult
+from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 from fedlabel.storage.tables.partial_file import PartialFile
 from fedlabel.storage.tables.source import TableSource
 
-_MAX_LINE_BYTES = 1 << 24
+_BUFFER_BYTES = 1 << 24
+_SIZE_BYTES = 4
+
+T = TypeVar("T")
 
 _logger = logging.getLogger(__name__)
 
 
 class _Request(msgspec.Struct, frozen=True):
     request_id: int
-    account: Account
+    sender: Sender
     path: bytes
     feature_names: tuple[str, ...]
     partial_sizes: tuple[int, int] | None
     """The `byte_count` and `footer_bytes` of a `PartialFile`."""
     content: bytes | None
     """Replaces `path` for a small file."""
-    format_version: Literal[1] = 1
+    arrival_time: float = msgspec.field(default_factory=time.monotonic)
+    """The monotonic clock is the same for all processes of a host."""
+    format_version: Literal[2] = 2
 
     @classmethod
     def from_source(
-        cls, request_id: int, account: Account, source: TableSource, names: tuple[str, ...]
+        cls, request_id: int, sender: Sender, source: TableSource, names: tuple[str, ...]
     ) -> Self:
         if isinstance(source, bytes):
-            return cls(request_id, account, b"", names, None, source)
+            return cls(request_id, sender, b"", names, None, source)
         path, sizes = (source, None) if isinstance(source, Path) else (source.path, source[1:])
-        return cls(request_id, account, os.fsencode(path), names, sizes, None)
+        return cls(request_id, sender, os.fsencode(path), names, sizes, None)
 
     def get_source(self) -> TableSource:
         if self.content is not None:
@@ -71,14 +84,14 @@ class _Reply(msgspec.Struct, frozen=True):
     problem: Problem | None = None
 
 
-class _AccountPrecondition(msgspec.Struct, frozen=True):
-    """Lets a commit succeed only while `account` is valid."""
+async def _read_message(reader: asyncio.StreamReader, message_type: type[T]) -> T:
+    size = int.from_bytes(await reader.readexactly(_SIZE_BYTES))
+    return codec.decode(await reader.readexactly(size), message_type)
 
-    accounts: AccountRegistry
-    account: Account
 
-    async def __call__(self) -> dict[str, int]:
-        return {ACCOUNTS_KEY: await self.accounts.confirm_account(self.account)}
+def _write_message(writer: asyncio.StreamWriter, message: _Request | _Reply) -> None:
+    data = codec.encode(message)
+    writer.write(len(data).to_bytes(_SIZE_BYTES) + data)
 
 
 def _release_memory() -> None:
@@ -86,21 +99,69 @@ def _release_memory() -> None:
     trim_heap()
 
 
+def _add_omitted_rows(results: list[IngestResult], senders: list[Sender]) -> list[IngestResult]:
+    return [
+        replace(result, rejected_count=result.rejected_count + sender.omitted_count)
+        for result, sender in zip(results, senders, strict=True)
+    ]
+
+
+class _UploadHandler:
+    def __init__(
+        self, config: NodeConfig, feature_count: int, store: Store, pool: WorkerPool
+    ) -> None:
+        self._feature_order_file = config.feature_order_file
+        self._feature_count = feature_count
+        self._pool = pool
+        self._accounts = AccountRegistry(store, config.initial_tokens, key_id=config.key_id)
+        self._counter = UploadCounter(store, create_clock(config.clock_file))
+        self.queue = UploadQueue(self._write_group, feature_count)
+
+    async def ingest_file(self, request: _Request) -> IngestResult:
+        order, sender = (
+            FeatureOrder(request.feature_names, self._feature_order_file),
+            request.sender,
+        )
+        if request.content is not None:
+            file = SmallFile(request.content, order, sender, request.arrival_time)
+            if result := await self.queue.ingest_file(file):
+                return result
+        batches = order.read_batches(request.get_source(), self._feature_count)
+        result = await self._pool.ingest(batches, partial(self._confirm_accounts, {sender.account}))
+        await self._counter.record_uploads(_add_omitted_rows([result], [sender]))
+        return result
+
+    async def _write_group(
+        self, batches: list[FrameBatch], senders: list[Sender]
+    ) -> list[IngestResult]:
+        results, is_attached = await self._pool.ingest_group(
+            batches,
+            partial(self._confirm_accounts, {sender.account for sender in senders}),
+            lambda results: self._counter.prepare_write(_add_omitted_rows(results, senders)),
+        )
+        if not is_attached:
+            await self._counter.record_uploads(_add_omitted_rows(results, senders))
+        return results
+
+    async def _confirm_accounts(self, accounts: set[Account]) -> dict[str, int]:
+        """Let a commit succeed only while all `accounts` are valid. The first call reads them."""
+        revisions = [
+            await self._accounts.confirm_account(account, allows_cache=index > 0)
+            for index, account in enumerate(accounts)
+        ]
+        return {ACCOUNTS_KEY: revisions[0]}
+
+
 async def _serve_requests(config: NodeConfig, feature_count: int, channel: socket.socket) -> None:
-    reader, writer = await asyncio.open_unix_connection(sock=channel, limit=_MAX_LINE_BYTES)
+    reader, writer = await asyncio.open_unix_connection(sock=channel, limit=_BUFFER_BYTES)
     trimmer = IdleTrimmer(_release_memory)
 
-    async def answer_request(
-        pool: WorkerPool, accounts: AccountRegistry, request: _Request
-    ) -> None:
-        source, precondition = request.get_source(), _AccountPrecondition(accounts, request.account)
-        order = FeatureOrder(request.feature_names, config.feature_order_file)
+    async def answer_request(handler: _UploadHandler, request: _Request) -> None:
         try:
-            batches = order.read_batches(source, feature_count)
-            reply = _Reply(request.request_id, await pool.ingest(batches, precondition))
+            reply = _Reply(request.request_id, await handler.ingest_file(request))
         except Exception as error:
             reply = _Reply(request.request_id, problem=describe_error(error, "an upload"))
-        writer.write(msgspec.json.encode(reply) + b"\n")
+        _write_message(writer, reply)
         trimmer.schedule_trim()
 
     async with (
@@ -108,11 +169,11 @@ async def _serve_requests(config: NodeConfig, feature_count: int, channel: socke
         open_worker_pool(config, store, feature_count) as pool,
         asyncio.TaskGroup() as tasks,
     ):
-        accounts = AccountRegistry(store, config.initial_tokens, key_id=config.key_id)
-        with contextlib.suppress(ConnectionError):
-            async for line in reader:
-                request = msgspec.json.decode(line, type=_Request)
-                tasks.create_task(answer_request(pool, accounts, request))
+        handler = _UploadHandler(config, feature_count, store, pool)
+        tasks.create_task(handler.queue.run_commits())
+        with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+            while True:
+                tasks.create_task(answer_request(handler, await _read_message(reader, _Request)))
         os._exit(0)  # Without the server, no running upload can be acknowledged.
 
 
@@ -144,12 +205,12 @@ class _Child:
         self.task = asyncio.create_task(self._read_replies(reader))
 
     async def ingest_file(
-        self, source: TableSource, feature_names: tuple[str, ...], account: Account
+        self, source: TableSource, feature_names: tuple[str, ...], sender: Sender
     ) -> IngestResult:
-        request = _Request.from_source(next(self._request_ids), account, source, feature_names)
+        request = _Request.from_source(next(self._request_ids), sender, source, feature_names)
         reply = self._replies[request.request_id] = asyncio.Future[_Reply]()
         if not self._writer.is_closing():
-            self._writer.write(msgspec.json.encode(request) + b"\n")
+            _write_message(self._writer, request)
         outcomes: list[asyncio.Future[Any]] = [reply, self.task]
         await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
         if not reply.done():
@@ -163,7 +224,7 @@ class _Child:
     async def _read_replies(self, reader: asyncio.StreamReader) -> None:
         try:
             while True:
-                reply = msgspec.json.decode(await reader.readuntil(), type=_Reply)
+                reply = await _read_message(reader, _Reply)
                 self._replies.pop(reply.request_id).set_result(reply)
         except (ConnectionError, asyncio.IncompleteReadError):
             _logger.error("the upload process %s has exited", self._process.pid)
@@ -191,13 +252,13 @@ class UploadProcess:
         await asyncio.wait([self._child.task])
 
     async def ingest_file(
-        self, source: TableSource, feature_names: tuple[str, ...], account: Account
+        self, source: TableSource, feature_names: tuple[str, ...], sender: Sender
     ) -> IngestResult:
         """Return once every new frame of the file is durable on two nodes."""
         async with self._start_lock:
             if self._child.task.done():
                 self._child = await self._start_child(SpawnProcess)
-        return await self._child.ingest_file(source, feature_names, account)
+        return await self._child.ingest_file(source, feature_names, sender)
 
     async def _start_child(self, process_class: type[BaseProcess]) -> _Child:
         channel, child_channel = socket.socketpair()
@@ -205,5 +266,5 @@ class UploadProcess:
             arguments = self._config, self._feature_count, child_channel, channel
             process = process_class(target=_run_child, args=arguments)
             process.start()
-        reader, writer = await asyncio.open_unix_connection(sock=channel, limit=_MAX_LINE_BYTES)
+        reader, writer = await asyncio.open_unix_connection(sock=channel, limit=_BUFFER_BYTES)
         return _Child(process, reader, writer)

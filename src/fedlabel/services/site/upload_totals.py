@@ -1,12 +1,13 @@
 """Running totals of the frame files that a site has received, for its dashboard."""
 
+from collections.abc import Mapping
 from datetime import datetime
 
 import msgspec
 
 from fedlabel.core import codec
-from fedlabel.services.web.concurrency import GroupCommit
 from fedlabel.services.web.documents import convert_time
+from fedlabel.services.worker.manifest import Transaction
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.store.interface import ABSENT, Item, Store
 from fedlabel.storage.tables.frames import IngestResult
@@ -34,33 +35,32 @@ async def read_upload_totals(store: Store) -> UploadTotals:
 
 
 class UploadCounter:
-    """Concurrent uploads share one write, because their comparisons would fail each other."""
-
     def __init__(self, store: Store, clock: Clock) -> None:
-        async def add_group(results: list[IngestResult]) -> list[IngestResult]:
-            await _add_results(store, results, clock())
-            return results
+        self._store = store
+        self._clock = clock
 
-        self.record_upload = GroupCommit(add_group).submit_item
+    async def prepare_write(self, results: list[IngestResult]) -> Transaction:
+        """Return the transaction that adds `results`, one for each file."""
+        return self._create_transaction(await self._store.get(_TOTALS_KEY), results)
 
+    async def record_uploads(self, results: list[IngestResult]) -> None:
+        writes: Mapping[str, bytes] = {}
+        while True:
+            item = await self._store.get(_TOTALS_KEY)
+            if item and item.value == writes.get(_TOTALS_KEY):
+                return  # A resent commit failed its comparison against its own write.
+            expected, writes = self._create_transaction(item, results)
+            if await self._store.commit(expected, writes):
+                return
 
-async def _add_results(store: Store, results: list[IngestResult], now: float) -> None:
-    result, value = sum(results, IngestResult()), None
-    while True:
-        item = await store.get(_TOTALS_KEY)
-        if item and item.value == value:
-            return  # A resent commit failed its comparison against its own write.
-        totals = _decode_totals(item)
-        value = codec.encode(
-            UploadTotals(
-                totals.file_count + len(results),
-                totals.accepted_count + result.accepted_count,
-                totals.duplicate_count + result.duplicate_count,
-                totals.rejected_count + result.rejected_count,
-                convert_time(now),
-                result.rejected_count,
-            )
+    def _create_transaction(self, item: Item | None, results: list[IngestResult]) -> Transaction:
+        result, old = sum(results, IngestResult()), _decode_totals(item)
+        totals = UploadTotals(
+            old.file_count + len(results),
+            old.accepted_count + result.accepted_count,
+            old.duplicate_count + result.duplicate_count,
+            old.rejected_count + result.rejected_count,
+            convert_time(self._clock()),
+            result.rejected_count,
         )
-        expected = {_TOTALS_KEY: item.revision if item else ABSENT}
-        if await store.commit(expected, {_TOTALS_KEY: value}):
-            return
+        return {_TOTALS_KEY: item.revision if item else ABSENT}, {_TOTALS_KEY: codec.encode(totals)}

@@ -27,7 +27,7 @@ MAX_JSON_BYTES = 16 * 1024
 MAX_ACTIVE_UPLOAD_COUNT = 4
 MAX_UPLOAD_COUNT = 64
 """Active and queued uploads at one replica."""
-MAX_SMALL_UPLOAD_BYTES = 128 * 1024
+MAX_SMALL_UPLOAD_BYTES = 512 * 1024
 MAX_SMALL_UPLOAD_COUNT = 512
 """Small uploads stay in memory and never queue behind large ones."""
 MAX_SMALL_CONTENT_BYTES = 1024**2

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import ssl
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator
 from contextvars import Context
 from typing import Generic, NoReturn, TypeVar
 
@@ -12,8 +13,8 @@ from fedlabel.errors import FedlabelError
 from fedlabel.services.web.problems import RateLimitError
 
 T = TypeVar("T")
-R = TypeVar("R")
 
+HANDSHAKES_PER_SECOND = 200
 _BURST_SECONDS = 2
 
 logger = logging.getLogger(__name__)
@@ -36,6 +37,29 @@ class TokenBucket:
         if self._token_count < 1:
             raise RateLimitError(f"more than {self._rate} {self._event_name} per second")
         self._token_count -= 1
+
+
+class HandshakeLimiter:
+    """Refuses TLS handshakes before their key exchange, while too many arrive.
+
+    Clients that get no reply open further connections, whose handshakes delay the replies further.
+    """
+
+    def __init__(self) -> None:
+        self._bucket = TokenBucket(HANDSHAKES_PER_SECOND, "handshakes")
+        self._has_spare_time = True
+        """Each iteration of the event loop may exceed the rate by one handshake."""
+
+    def admit_handshake(self, *_: object) -> int | None:
+        """An `SSLContext.sni_callback`, which OpenSSL also calls without a server name."""
+        try:
+            self._bucket.take_token()
+        except RateLimitError:
+            if not self._has_spare_time:
+                return ssl.ALERT_DESCRIPTION_INTERNAL_ERROR
+            self._has_spare_time = False
+            asyncio.get_running_loop().call_soon(setattr, self, "_has_spare_time", True)
+        return None
 
 
 class CoalescedRead(Generic[T]):
@@ -63,27 +87,6 @@ class CoalescedRead(Generic[T]):
         async with self._lock:
             self._next_task = None
             return await self._read()
-
-
-class GroupCommit(Generic[T, R]):
-    """Writes the items that arrive during one commit together in the next.
-
-    `commit` returns one result for each item. Its error is raised for every item of the group.
-    """
-
-    def __init__(self, commit: Callable[[list[T]], Awaitable[Sequence[R]]]) -> None:
-        self._commit = commit
-        self._items: list[T] = []
-        self._commits = CoalescedRead(self._commit_items)
-
-    async def submit_item(self, item: T) -> R:
-        index = len(self._items)
-        self._items.append(item)
-        return (await self._commits.read())[index]
-
-    async def _commit_items(self) -> Sequence[R]:
-        items, self._items = self._items, []
-        return await self._commit(items)
 
 
 class PriorityGate:

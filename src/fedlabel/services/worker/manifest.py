@@ -1,7 +1,7 @@
 """The manifest: which segments form each shard, and which workers hold them.
 
-It is one value in the site store. A segment file is part of the pool only while the manifest lists
-it, so every upload, merge and move takes effect with one compare-and-swap.
+It is a checkpoint and a delta in the site store. A segment is part of the pool only while the
+manifest lists it, so every upload, merge and move takes effect with one compare-and-swap.
 """
 
 import asyncio
@@ -9,25 +9,34 @@ import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from datetime import datetime
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from fedlabel.core import codec
-from fedlabel.errors import ConflictError, UnavailableError
+from fedlabel.errors import ConflictError, FormatError, UnavailableError
 from fedlabel.services.worker.erased_units import list_erased_units
 from fedlabel.storage.pool.segment import Segment
-from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_BYTES, Store
+from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_BYTES, Item, Store
 
 Precondition = Callable[[], Awaitable[Mapping[str, int]]]
 """Raises to refuse a change, or returns further revisions that its commit must compare."""
 
+Transaction = tuple[Mapping[str, int], Mapping[str, bytes]]
+"""The arguments of `Store.commit`."""
+Attachment = Callable[[], Awaitable[Transaction]]
+"""Returns further comparisons and writes, which commit atomically with a change."""
+
 KEY_PREFIX = "pool/"
 MANIFEST_KEY = f"{KEY_PREFIX}manifest"
 REVISION_KEY = f"{KEY_PREFIX}revision"
-"""Written together with the manifest, so that a poll for changes reads one byte."""
-MAX_MANIFEST_BYTES = MAX_TRANSACTION_BYTES - 1000
+"""Holds the `_Delta`. Every change writes it, so that a poll reads only this key."""
+MAX_DELTA_BYTES = 4096
+"""A page of the store. A larger delta becomes a new checkpoint."""
+MAX_MANIFEST_BYTES = MAX_TRANSACTION_BYTES - 2 * MAX_DELTA_BYTES
 REPLICA_COUNT = 2
 RECENT_UPLOAD_COUNT = 32
 EPOCH_WINDOW = 2
@@ -200,24 +209,108 @@ def create_manifest(worker_hosts: Mapping[str, str]) -> Manifest:
     return Manifest(secrets.token_hex(4), shards)
 
 
+class _Delta(msgspec.Struct, frozen=True, array_like=True):
+    """The changes since the checkpoint, if they only append segments and advance the epoch."""
+
+    checkpoint_digest: int
+    sequence: int
+    epoch: int
+    recent_upload_ids: tuple[int, ...]
+    waiting_server: str | None
+    added_segments: list[tuple[int, tuple[SegmentEntry, ...]]]
+    """Each with its shard index."""
+
+    @classmethod
+    def from_manifests(cls, checkpoint: Manifest, digest: int, manifest: Manifest) -> Self:
+        """The result is valid only if `apply_changes(checkpoint)` equals `manifest`."""
+        pairs = zip(checkpoint.shards, manifest.shards, strict=False)
+        added = [
+            (index, new.segments[len(old.segments) :])
+            for index, (old, new) in enumerate(pairs)
+            if len(new.segments) > len(old.segments)
+        ]
+        upload_ids, server = manifest.recent_upload_ids, manifest.waiting_server
+        return cls(digest, manifest.sequence, manifest.epoch, upload_ids, server, added)
+
+    def apply_changes(self, checkpoint: Manifest) -> Manifest:
+        return replace(
+            checkpoint.add_upload(dict(self.added_segments), 0),
+            sequence=self.sequence,
+            epoch=self.epoch,
+            recent_upload_ids=self.recent_upload_ids,
+            waiting_server=self.waiting_server,
+        )
+
+
+class _Version(NamedTuple):
+    manifest: Manifest
+    revision: int
+    """Of `REVISION_KEY`."""
+    checkpoint: Manifest
+    checkpoint_digest: int | None
+    """`None` if no delta may follow the checkpoint."""
+
+
+def _decode_version(checkpoint_item: Item, delta_item: Item | None) -> _Version:
+    """A checkpoint is wrapped in a tuple, so that a release without deltas cannot read it.
+
+    Such a release would have the workers delete the segments that only the delta lists.
+    """
+    stored_type: Any = Manifest | tuple[Manifest]
+    stored = codec.decode(checkpoint_item.value, stored_type)
+    if isinstance(stored, Manifest):
+        return _Version(stored, delta_item.revision if delta_item else ABSENT, stored, None)
+    if delta_item is None:
+        raise FormatError(f"the store has {MANIFEST_KEY} without {REVISION_KEY}")
+    delta, digest = codec.decode(delta_item.value, _Delta), xxh3_64_intdigest(checkpoint_item.value)
+    if delta.checkpoint_digest != digest:
+        raise FormatError(f"{REVISION_KEY} belongs to another checkpoint than {MANIFEST_KEY}")
+    return _Version(delta.apply_changes(stored[0]), delta_item.revision, stored[0], digest)
+
+
+def _encode_delta(manifest: Manifest, base: _Version) -> dict[str, bytes] | None:
+    if base.checkpoint_digest is None:
+        return None
+    delta = _Delta.from_manifests(base.checkpoint, base.checkpoint_digest, manifest)
+    value = codec.encode(delta)
+    is_valid = len(value) <= MAX_DELTA_BYTES and delta.apply_changes(base.checkpoint) == manifest
+    return {REVISION_KEY: value} if is_valid else None
+
+
+def _encode_checkpoint(manifest: Manifest) -> dict[str, bytes]:
+    value = codec.encode((manifest,))
+    if len(value) > MAX_MANIFEST_BYTES:
+        raise UnavailableError(
+            f"the pool manifest would exceed {MAX_MANIFEST_BYTES} bytes; "
+            "retry after compaction, and upload fewer, larger files"
+        )
+    delta = _Delta.from_manifests(manifest, xxh3_64_intdigest(value), manifest)
+    return {MANIFEST_KEY: value, REVISION_KEY: codec.encode(delta)}
+
+
+async def read_stored_manifest(store: Store) -> Manifest | None:
+    checkpoint_item, delta_item = await store.get_many([MANIFEST_KEY, REVISION_KEY])
+    return _decode_version(checkpoint_item, delta_item).manifest if checkpoint_item else None
+
+
 class ManifestStore:
     """Reads and changes the manifest, and creates it on first use."""
 
     def __init__(self, store: Store, get_worker_hosts: Callable[[], Mapping[str, str]]) -> None:
         self._store = store
         self._get_worker_hosts = get_worker_hosts
-        self._cached: tuple[Manifest, int] | None = None
+        self._cached: _Version | None = None
         self._update_lock = asyncio.Lock()
         self._erased_units: dict[int, np.ndarray] = {}
 
     async def read(self) -> Manifest:
         """Return the current manifest. The read is linearizable."""
-        return (await self._read_with_revision())[0]
+        return (await self._read_version()).manifest
 
     async def read_at_least(self, sequence: int) -> Manifest:
         """Return a manifest that includes upload `sequence`, without a store read if possible."""
-        if self._cached is not None and self._cached[0].sequence >= sequence:
-            return self._cached[0]
+        if self._cached is not None and self._cached.manifest.sequence >= sequence:
+            return self._cached.manifest
         return await self.read()
 
     async def read_erased_units(self, manifest: Manifest) -> np.ndarray:
@@ -235,45 +328,63 @@ class ManifestStore:
         return units
 
     async def update(
-        self, change: Callable[[Manifest], Manifest], precondition: Precondition | None = None
+        self,
+        change: Callable[[Manifest], Manifest],
+        precondition: Precondition | None = None,
+        attachment: Attachment | None = None,
     ) -> Manifest:
         """Store `change(current)` and return it.
 
         `change` runs again after a conflict, possibly on its own result, so it must be idempotent.
-        It returns its argument to write nothing.
+        It returns its argument to write nothing. `attachment` applies only to a new sequence.
         """
         async with self._update_lock:
             while True:
-                current, revision = await self._read_with_revision()
-                changed = change(current)
-                expected = await precondition() if precondition else {}
-                if changed == current or await self._commit(changed, revision, expected):
+                current = await self._read_version()
+                changed = change(current.manifest)
+                expected = {**await precondition()} if precondition else {}
+                if changed == current.manifest:
+                    return changed
+                writes: Mapping[str, bytes] = {}
+                if attachment and changed.sequence > current.manifest.sequence:
+                    comparisons, writes = await attachment()
+                    expected |= comparisons
+                if await self._commit(changed, current, expected, writes):
                     return changed
 
-    async def _read_with_revision(self) -> tuple[Manifest, int]:
-        cached = self._cached
-        if cached is not None:
-            marker = await self._store.get(REVISION_KEY)
-            if marker is not None and marker.revision == cached[1]:
+    async def _read_version(self) -> _Version:
+        if (cached := self._cached) and (item := await self._store.get(REVISION_KEY)):
+            if item.revision == cached.revision:
                 return cached
-        while (item := await self._store.get(MANIFEST_KEY)) is None:
-            await self._commit(create_manifest(self._get_worker_hosts()), ABSENT, {})
-        self._cached = codec.decode(item.value, Manifest), item.revision
-        return self._cached
+            if cached.checkpoint_digest is not None:
+                delta = codec.decode(item.value, _Delta)
+                if delta.checkpoint_digest == cached.checkpoint_digest:
+                    manifest = delta.apply_changes(cached.checkpoint)
+                    self._cached = cached._replace(manifest=manifest, revision=item.revision)
+                    return self._cached
+        while True:
+            checkpoint_item, delta_item = await self._store.get_many([MANIFEST_KEY, REVISION_KEY])
+            if checkpoint_item:
+                self._cached = _decode_version(checkpoint_item, delta_item)
+                return self._cached
+            manifest = create_manifest(self._get_worker_hosts())
+            await self._store.commit({MANIFEST_KEY: ABSENT}, _encode_checkpoint(manifest))
 
     async def _commit(
-        self, manifest: Manifest, expected_revision: int, expected: Mapping[str, int]
+        self,
+        manifest: Manifest,
+        base: _Version,
+        expected: Mapping[str, int],
+        further_writes: Mapping[str, bytes],
     ) -> bool:
-        value = codec.encode(manifest)
-        if len(value) > MAX_MANIFEST_BYTES:
-            raise UnavailableError(
-                f"the pool manifest would exceed {MAX_MANIFEST_BYTES} bytes; "
-                "retry after compaction, and upload fewer, larger files"
-            )
+        writes = _encode_delta(manifest, base) or _encode_checkpoint(manifest)
         revision = await self._store.commit(
-            {**expected, MANIFEST_KEY: expected_revision},
-            {MANIFEST_KEY: value, REVISION_KEY: value[:1]},
+            {**expected, REVISION_KEY: base.revision}, {**further_writes, **writes}
         )
-        if revision is not None:
-            self._cached = manifest, revision
-        return revision is not None
+        if revision is None:
+            return False
+        if MANIFEST_KEY in writes:
+            digest = xxh3_64_intdigest(writes[MANIFEST_KEY])
+            base = base._replace(checkpoint=manifest, checkpoint_digest=digest)
+        self._cached = base._replace(manifest=manifest, revision=revision)
+        return True

@@ -13,6 +13,8 @@ MERGE_PATH = "/v1/merge"
 HEARTBEAT_PATH = "/v1/heartbeat"
 SCORER_PATH = "/v1/scorer"
 SEGMENTS_PATH = "/v1/segments"
+APPEND_PATH = "/v1/append"
+"""Stores small segments, keyed by name, with one sync."""
 
 
 class ProbeQuery(msgspec.Struct, frozen=True, tag="probe"):

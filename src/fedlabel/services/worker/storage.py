@@ -7,7 +7,7 @@ import re
 import secrets
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -70,7 +70,7 @@ class SegmentStorage:
         self._directory = get_segment_path(data_directory, "").parent
         self._open_files: dict[str, _OpenFile] = {}
         self._unwritable_until = 0.0
-        self._write_deadlines: dict[Path, float] = {}
+        self._write_deadlines: dict[object, float] = {}
         self.corrupt_count = 0
         for path in self._directory.glob("*.tmp"):
             path.unlink()
@@ -114,26 +114,49 @@ class SegmentStorage:
             raise self._discard_corrupt(name, error) from error
         return segment
 
+    def open_segments(self, names: Collection[str]) -> list[Segment]:
+        return [self.open(name) for name in names]
+
     def write(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
         """Store a segment durably. Raises `FormatError` if its content does not match `name`."""
+        with self._track_write():
+            opened = self._create_file(name, chunks)
+            sync_directory(self._directory)
+            self._open_files[name] = opened
+
+    def write_files(self, contents: Mapping[str, bytes | memoryview]) -> None:
+        """Like `write` for each name, with one sync of the directory. No file stays open."""
+        with self._track_write():
+            for name, data in contents.items():
+                self._create_file(name, [data])
+            sync_directory(self._directory)
+
+    def _create_file(self, name: str, chunks: Iterable[bytes | memoryview]) -> _OpenFile:
         path = get_segment_path(self._data_directory, str(parse_file_name(name)))
         temporary_path = self._directory / f"{secrets.token_hex(8)}.tmp"
-        self._write_deadlines[temporary_path] = time.monotonic() + WRITE_TIMEOUT_SECONDS
         try:
-            self._create_directory()
             with temporary_path.open("wb") as file:
                 write_synced(file, chunks)
             opened = _open_verified(temporary_path, name)
             temporary_path.replace(path)
-            sync_directory(self._directory)
-            self._open_files[name] = opened._replace(path=path)
+            return opened._replace(path=path)
+        finally:
+            with contextlib.suppress(OSError):
+                temporary_path.unlink()
+
+    @contextlib.contextmanager
+    def _track_write(self) -> Iterator[None]:
+        """Report the directory as not writable if the block hangs or raises `OSError`."""
+        key = object()
+        self._write_deadlines[key] = time.monotonic() + WRITE_TIMEOUT_SECONDS
+        try:
+            self._create_directory()
+            yield
         except OSError as error:
             self._unwritable_until = time.monotonic() + WRITE_FAILURE_SECONDS
             raise UnavailableError(f"cannot write to {self._directory}: {error}") from error
         finally:
-            del self._write_deadlines[temporary_path]
-            with contextlib.suppress(OSError):
-                temporary_path.unlink()
+            del self._write_deadlines[key]
 
     def close(self, name: str) -> None:
         self._open_files.pop(name, None)

@@ -51,7 +51,8 @@ class MemoryPool:
             return batch.create_result(0)
         self._sequence += 1
         self.segments = [*self.segments, segment]
-        while indices := select_merge([segment.byte_count for segment in self.segments]):
+        # In memory, a merge costs less than scanning many segments.
+        while indices := select_merge([item.byte_count for item in self.segments], 4, 2):
             self._merge_segments([self.segments[index] for index in indices])
         return batch.create_result(len(accepted.list_live_indices(self._min_sequence)))
 

@@ -10,27 +10,31 @@ from fedlabel.storage.pool.segment import ExpiredUnits, Segment, build_segment
 
 MAX_MERGED_BYTES = 256 * 2**20
 """A merge needs about three times its output in memory."""
-MIN_MERGE_COUNT = 4
+MIN_MERGE_COUNT = 32
+MIN_GROWTH_FACTOR = 16
+_MIN_FINAL_GROWTH_FACTOR = 3
+"""For an output of over half the maximum, which is never merged again."""
 
-_SMALL_SEGMENT_BYTES = 64 * 2**10
-"""Below this size, fixed costs dominate, so all segments count as equally large."""
-_MIN_GROWTH_FACTOR = 2
 
-
-def select_merge(byte_counts: Sequence[int]) -> list[int]:
+def select_merge(
+    byte_counts: Sequence[int],
+    min_count: int = MIN_MERGE_COUNT,
+    min_growth_factor: int = MIN_GROWTH_FACTOR,
+) -> list[int]:
     """Return the indices of the segments to merge next, or none.
 
-    The output is at least twice as large as the largest input, so the number of times that a row
-    is rewritten is logarithmic in the size of the shard.
+    The output is at least `min_growth_factor` times as large as the largest input. That is the
+    base of the logarithm in the number of times that a row is rewritten.
     """
     order = sorted(range(len(byte_counts)), key=byte_counts.__getitem__)
     selected_count = total = 0
     for count, index in enumerate(order, start=1):
-        size = max(byte_counts[index], _SMALL_SEGMENT_BYTES)
+        size = byte_counts[index]
         total += size
         if total > MAX_MERGED_BYTES:
             break
-        if count >= MIN_MERGE_COUNT and total >= _MIN_GROWTH_FACTOR * size:
+        is_final = 2 * total > MAX_MERGED_BYTES and total >= _MIN_FINAL_GROWTH_FACTOR * size
+        if is_final or (count >= min_count and total >= min_growth_factor * size):
             selected_count = count
     return sorted(order[:selected_count])
 

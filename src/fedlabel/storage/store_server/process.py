@@ -77,6 +77,9 @@ def _build_flags(config: NodeConfig, version: EtcdVersion) -> list[str]:
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "1m",
         "snapshot-count": 1000,  # etcd keeps this many entries, plus 5,000, in memory.
+        # The WAL makes a write durable. By default, two more syncs of the database follow each.
+        "backend-batch-interval": "30s",
+        "backend-batch-limit": 1000,
         "max-snapshots": 2,
         "max-wals": 2,
         "max-txn-ops": 8 * MAX_TRANSACTION_OPERATIONS,  # The client adds some for each key.

@@ -22,6 +22,7 @@ _INDEX_NAMES = {"frame_id", "group_id", "captured_at"}
 _READ_BUFFER_BYTES = 16 << 20
 """For all columns together."""
 _MAX_CHUNK_BYTES = 48 << 20
+_MIN_THREADED_BYTES = 1 << 20
 _MAX_NUMBER_BYTES = 8
 _MAX_EXCESS_VALUE_COUNT = 1 << 24
 """Of one column in one row group, beyond the values of valid lists."""
@@ -108,10 +109,12 @@ class ParquetTable:
         leaves = [index for index, owner in enumerate(self._leaf_owners) if owner in owners]
         file = self._open_file(len(leaves), None)
         for index in range(self._metadata.num_row_groups):
-            if self._metadata.row_group(index).num_rows:
+            if group_row_count := self._metadata.row_group(index).num_rows:
                 row_bytes = sum(self._estimate_row_bytes(index, leaf) for leaf in leaves)
-                row_count = min(max_row_count, 1 + _MAX_CHUNK_BYTES // max(1, row_bytes))
-                yield from file.iter_batches(row_count, [index], schema.names)
+                row_count = 1 + _MAX_CHUNK_BYTES // max(1, row_bytes)
+                row_count = min(row_count, max_row_count, group_row_count)
+                use_threads = row_bytes * group_row_count > _MIN_THREADED_BYTES
+                yield from file.iter_batches(row_count, [index], schema.names, use_threads)
 
     def _estimate_row_bytes(self, group_index: int, leaf: int) -> int:
         """Return a column's decoded size for each row. Its stored size can be far lower."""

@@ -65,25 +65,30 @@ class Table(Protocol):
 @contextlib.contextmanager
 def open_table(source: TableSource, text_columns: Collection[str]) -> Iterator[Table]:
     """Read errors in the block become `InvalidInputError`. `text_columns` mark a CSV header."""
+    with translate_read_errors(), _open_stream(source) as stream:
+        signature = stream.read(_SIGNATURE_BYTES)
+        for signatures, description in _UNSUPPORTED_FORMATS.items():
+            if signature.startswith(signatures):
+                raise InvalidInputError(f"the file is {description}")
+        if isinstance(source, PartialFile):
+            check_parquet_start(signature, source.footer_bytes)
+        if signature.startswith(PARQUET_SIGNATURE):
+            table: Table = ParquetTable(stream)
+        else:
+            compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
+            table = CsvTable(functools.partial(_open_stream, source, compression), text_columns)
+        if "group_id" not in table.column_types and (name := _find_group_partition(source)):
+            raise InvalidInputError(
+                f"group_id is only in the directory name {name!r}, so the frames would lose "
+                "their group; write the data set without partitioning it by group_id"
+            )
+        yield table
+
+
+@contextlib.contextmanager
+def translate_read_errors() -> Iterator[None]:
     try:
-        with _open_stream(source) as stream:
-            signature = stream.read(_SIGNATURE_BYTES)
-            for signatures, description in _UNSUPPORTED_FORMATS.items():
-                if signature.startswith(signatures):
-                    raise InvalidInputError(f"the file is {description}")
-            if isinstance(source, PartialFile):
-                check_parquet_start(signature, source.footer_bytes)
-            if signature.startswith(PARQUET_SIGNATURE):
-                table: Table = ParquetTable(stream)
-            else:
-                compression = "gzip" if signature.startswith(b"\x1f\x8b") else None
-                table = CsvTable(functools.partial(_open_stream, source, compression), text_columns)
-            if "group_id" not in table.column_types and (name := _find_group_partition(source)):
-                raise InvalidInputError(
-                    f"group_id is only in the directory name {name!r}, so the frames would lose "
-                    "their group; write the data set without partitioning it by group_id"
-                )
-            yield table
+        yield
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise InvalidInputError(

@@ -16,6 +16,8 @@ class RowErrors:
     def reject_rows(self, mask: np.ndarray | pa.Array, reason: str | Callable[[int], str]) -> None:
         """Mark the rows where `mask` is true. A callable `reason` receives the row index."""
         if not isinstance(mask, np.ndarray):
+            if not mask.true_count:
+                return
             mask = np.asarray(mask.fill_null(False))
         if mask.any():
             self.is_invalid |= mask

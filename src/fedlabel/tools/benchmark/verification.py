@@ -23,6 +23,7 @@ from fedlabel.services.site import pool_sums
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
+from fedlabel.services.worker.segment_log import read_logged_segments
 from fedlabel.services.worker.storage import get_segment_path
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.masking_keys import read_masking_keys
@@ -124,7 +125,10 @@ class SiteVerifier:
     def _find_complete_replica(self, replicas: Sequence[str], names: list[str]) -> str | None:
         """Any replica may be lost or still being copied, also the first."""
         for worker in filter(self._directories.__contains__, replicas):
-            if all(get_segment_path(self._directories[worker], name).exists() for name in names):
+            directory = self._directories[worker]
+            logged = read_logged_segments(directory)
+            if all(name in logged or get_segment_path(directory, name).exists() for name in names):
+                self._segments |= logged
                 return worker
         if self._directories.keys() >= set(replicas):
             raise FileNotFoundError(f"none of {replicas} has all of its shard's segments")

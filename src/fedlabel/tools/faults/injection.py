@@ -196,13 +196,13 @@ def fill_disk(target: Target) -> Iterator[None]:
 
 @contextmanager
 def corrupt_segments(target: Target) -> Iterator[None]:
-    """Invert one byte in every segment file of a worker while it restarts."""
+    """Invert one byte in every segment file and the log of a worker while it restarts."""
     directory = target.cluster.configs[target.nodes[0]].data_directory
     with kill_nodes(target):
-        for path in sorted(directory.rglob("*.segment")):
-            content = bytearray(path.read_bytes())
-            content[target.random.randrange(len(content))] ^= 0xFF
-            path.write_bytes(content)
+        for path in sorted([*directory.rglob("*.segment"), *directory.glob("segments/*.log")]):
+            if content := bytearray(path.read_bytes()):
+                content[target.random.randrange(len(content))] ^= 0xFF
+                path.write_bytes(content)
     yield
 
 

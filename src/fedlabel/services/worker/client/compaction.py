@@ -1,6 +1,5 @@
 """Rewrites segments: merges small ones, drops expired frames and halves them for a split."""
 
-import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -9,10 +8,6 @@ from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
 from fedlabel.services.worker.manifest import Manifest, ManifestStore, SegmentEntry
 from fedlabel.services.worker.messages import MergeRequest
 from fedlabel.storage.pool.merge import select_merge
-
-BUSY_MERGE_COUNT = 32
-"""The minimum number of sources while uploads arrive, so that a bulk load is rewritten once."""
-BUSY_SECONDS = 2.0
 
 
 def _is_mostly_expired(entry: SegmentEntry, min_sequence: int) -> bool:
@@ -27,19 +22,13 @@ class Compactor:
         self._writer = writer
         self.active_epochs: dict[int, int] = {}
         """The epoch of the running rewrite of each shard."""
-        self._last_sequence = 0
-        self._busy_until = 0.0
 
     def select_sources(self, manifest: Manifest, index: int) -> list[SegmentEntry]:
         """Return the segments of shard `index` to rewrite next, if any."""
-        if manifest.sequence > self._last_sequence:
-            self._last_sequence = manifest.sequence
-            self._busy_until = time.monotonic() + BUSY_SECONDS
         entries = manifest.shards[index].segments
         if manifest.is_splitting:
             return [entry for entry in entries if entry.half is None][:1]
-        positions = select_merge([entry.byte_count for entry in entries])
-        if len(positions) >= (BUSY_MERGE_COUNT if time.monotonic() < self._busy_until else 1):
+        if positions := select_merge([entry.byte_count for entry in entries]):
             return [entries[position] for position in positions]
         return [entry for entry in entries if _is_mostly_expired(entry, manifest.min_sequence)][:1]
 

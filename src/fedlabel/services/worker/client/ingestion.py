@@ -7,23 +7,28 @@ prepared on the assumption that they commit, and is prepared again if one does n
 
 import asyncio
 import functools
-import itertools
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.errors import UnavailableError
-from fedlabel.services.web.concurrency import GroupCommit, discard_result, run_inline
+from fedlabel.services.web.concurrency import discard_result, run_inline
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
 from fedlabel.services.worker.client.upload_index import IndexCache, StaleIndexError
-from fedlabel.services.worker.client.writes import SegmentWriter, WrittenSegment
-from fedlabel.services.worker.manifest import Manifest, ManifestStore, Precondition
+from fedlabel.services.worker.client.writes import NewSegment, SegmentWriter, WrittenSegment
+from fedlabel.services.worker.manifest import (
+    Attachment,
+    Manifest,
+    ManifestStore,
+    Precondition,
+    Transaction,
+)
 from fedlabel.services.worker.messages import ProbeQuery
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
@@ -38,14 +43,22 @@ BUILDER_THREAD_COUNT = 3
 MAX_PENDING_BATCH_COUNT = 6
 MAX_READER_COUNT = 6
 """Files that are being decoded. It exceeds the number of large uploads that a server admits."""
-MAX_SMALL_BATCH_ROW_COUNT = 128
-"""Concurrent uploads of up to this many rows are committed together."""
+MAX_SMALL_BATCH_ROW_COUNT = 1000
+"""A batch of up to this many rows goes to the workers' logs, and may share a commit."""
 CONFLICT_SECONDS = 5.0
 """For this long after a conflict, batches are not pipelined, because most would be discarded."""
 PRIORITY_TIMEOUT_SECONDS = 2.0
 PRIORITY_POLL_SECONDS = 0.02
 
 T = TypeVar("T")
+ResultAttachment = Callable[[list[IngestResult]], Awaitable[Transaction]]
+"""Returns what to commit together with the batches that have these results."""
+
+
+class GroupResult(NamedTuple):
+    results: list[IngestResult]
+    is_attached: bool
+    """False if every row was a duplicate or rejected, so that nothing was committed."""
 
 
 class _Attempt:
@@ -98,22 +111,17 @@ def _count_parts(manifest: Manifest) -> int:
     return manifest.shard_count * (2 if manifest.is_splitting else 1)
 
 
+def _place_segment(manifest: Manifest, part: int, segment: Segment) -> NewSegment:
+    index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
+    return NewSegment(index, segment, half)
+
+
 def _split_probe(probe: Probe, part_count: int) -> list[Probe]:
     fingerprints, units = (
         np.split(hashes, np.searchsorted(get_shards(hashes, part_count), range(1, part_count)))
         for hashes in (probe.fingerprints, probe.units)
     )
     return list(map(Probe, fingerprints, units))
-
-
-def _read_first_batches(batches: Iterator[FrameBatch]) -> list[FrameBatch]:
-    """Return the first batch, and also the second if the first is small."""
-    first = list(itertools.islice(batches, 1))
-    return [*first, *itertools.islice(batches, 1)] if _is_small(first) else first
-
-
-def _is_small(batches: Sequence[FrameBatch]) -> bool:
-    return len(batches) == 1 and len(batches[0]) <= MAX_SMALL_BATCH_ROW_COUNT
 
 
 def _split_result(batches: Sequence[FrameBatch], indices: np.ndarray) -> list[IngestResult]:
@@ -142,36 +150,35 @@ class Ingestor:
         self._attempts: list[_Attempt] = []
         self._serial_until = 0.0
         self._reader_slots = asyncio.Semaphore(MAX_READER_COUNT)
-        self._small_uploads: dict[Precondition | None, GroupCommit[FrameBatch, IngestResult]] = {}
 
     async def ingest(
         self, batches: Iterable[FrameBatch], precondition: Precondition | None = None
     ) -> IngestResult:
         """Commit each batch atomically. After an error, the earlier batches stay committed."""
         async with self._reader_slots:
-            remaining = iter(batches)
-            first = await asyncio.to_thread(_read_first_batches, remaining)
-            if not _is_small(first):
-                return await self._run_pipeline(itertools.chain(first, remaining), precondition)
-        if precondition not in self._small_uploads:
-            commit = functools.partial(self._commit_batches, precondition=precondition)
-            self._small_uploads[precondition] = GroupCommit(commit)
-        return await self._small_uploads[precondition].submit_item(first[0])
+            return await self._run_pipeline(batches, precondition)
+
+    async def ingest_group(
+        self, batches: list[FrameBatch], precondition: Precondition, attach: ResultAttachment
+    ) -> GroupResult:
+        """Commit small `batches` as one sequence."""
+        async with self._writer.hold_upload_lock():
+            return await self._commit_batches(batches, precondition, attach)
 
     async def _run_pipeline(
         self, batches: Iterable[FrameBatch], precondition: Precondition | None
     ) -> IngestResult:
         result = IngestResult()
         parsed = prefetch_items(batches)
-        commits: list[asyncio.Task[list[IngestResult]]] = []
+        commits: list[asyncio.Task[GroupResult]] = []
         try:
             while (batch := await asyncio.to_thread(next, parsed, None)) is not None:
                 await self._batch_slots.acquire()
                 commits.append(asyncio.create_task(self._commit_batches([batch], precondition)))
                 commits[-1].add_done_callback(lambda _: self._batch_slots.release())
                 if len(commits) >= MAX_PENDING_BATCH_COUNT:
-                    result = sum(await commits.pop(0), result)
-            return sum(itertools.chain(*await asyncio.gather(*commits)), result)
+                    result = sum((await commits.pop(0)).results, result)
+            return sum((group.results[0] for group in await asyncio.gather(*commits)), result)
         finally:
             _cancel_tasks(commits)
 
@@ -199,16 +206,19 @@ class Ingestor:
             writes = []
             for part, (probe, result) in enumerate(zip(probes, results, strict=True)):
                 if segment := build_segment(probe, result, manifest.sequence + 1):
-                    index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
-                    writes.append(self._writer.write_segment(manifest, index, segment, half))
+                    placed = _place_segment(manifest, part, segment)
+                    writes.append(self._writer.write_segment(manifest, *placed))
             written = await asyncio.gather(*writes)
             if not written or await self._commit_segments(manifest, manifest.sequence + 1, written):
                 return concatenate_results(results)
         raise UnavailableError(f"the write conflicted with {MAX_ATTEMPT_COUNT} uploads; retry it")
 
     async def _commit_batches(
-        self, batches: list[FrameBatch], precondition: Precondition | None
-    ) -> list[IngestResult]:
+        self,
+        batches: list[FrameBatch],
+        precondition: Precondition | None,
+        attach: ResultAttachment | None = None,
+    ) -> GroupResult:
         """Commit `batches` as one sequence."""
         for _ in range(MAX_ATTEMPT_COUNT):
             earlier, attempt = list(self._attempts), _Attempt()
@@ -217,7 +227,7 @@ class Ingestor:
                 if time.monotonic() < self._serial_until:
                     while earlier:
                         await earlier.pop().is_finished.wait()
-                result = await self._run_attempt(batches, attempt, earlier, precondition)
+                result = await self._run_attempt(batches, attempt, earlier, precondition, attach)
                 if result is not None:
                     attempt.is_committed = True
                     return result
@@ -248,39 +258,43 @@ class Ingestor:
         attempt: _Attempt,
         earlier: Sequence[_Attempt],
         precondition: Precondition | None,
-    ) -> list[IngestResult] | None:
+        attach: ResultAttachment | None,
+    ) -> GroupResult | None:
         """Return the result once it is valid and durable, or `None` after a conflict."""
         manifest = await self._wait_for_priority()
         manifest.check_not_suspended()
         batch = concatenate_batches(batches)
+        is_small = max(map(len, batches)) <= MAX_SMALL_BATCH_ROW_COUNT
         # For a small batch, the switch to a thread takes longer than the step.
-        run_step = run_inline if _is_small([batch]) else self._run_in_thread
+        run_step = run_inline if is_small else self._run_in_thread
         erased_units = await self._manifests.read_erased_units(manifest)
         snapshot, part_count = await self._indexes.read_snapshot(), _count_parts(manifest)
         upload = await run_step(lambda: Upload(batch, part_count, erased_units, snapshot.index))
         await snapshot.register_upload(upload)
         precondition = snapshot.extend_precondition(upload, precondition)
-        results = await self._probe_upload(manifest, upload)
+        probe_results = await self._probe_upload(manifest, upload)
         predecessors = await _find_predecessors(earlier, manifest)
         pending = list(predecessors.values())
         # This step is serial across batches, so it must not queue behind the builders.
-        run_serial_step = run_inline if _is_small([batch]) else asyncio.to_thread
+        run_serial_step = run_inline if is_small else asyncio.to_thread
         accepted = await run_serial_step(
-            lambda: _accept_rows(upload, results, manifest.sequence, pending)
+            lambda: _accept_rows(upload, probe_results, manifest.sequence, pending)
         )
         if len(accepted.fingerprints):
             attempt.outcome = manifest, accepted
         attempt.is_deduplicated.set()
-        written = await self._write_rows(manifest, upload, accepted, run_step)
+        written = await self._write_rows(manifest, upload, accepted, is_small)
         for predecessor in predecessors:
             await predecessor.is_finished.wait()
             if not predecessor.is_committed:
                 return None
+        results = _split_result(batches, accepted.list_live_indices(manifest.min_sequence))
+        attachment = functools.partial(attach, results) if attach else None
         if written and not await self._commit_segments(
-            manifest, accepted.sequence, written, precondition
+            manifest, accepted.sequence, written, precondition, attachment
         ):
             return None
-        return _split_result(batches, accepted.list_live_indices(manifest.min_sequence))
+        return GroupResult(results, bool(written))
 
     async def _run_in_thread(self, step: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._builders.submit(step))
@@ -292,20 +306,16 @@ class Ingestor:
         return await self._reader.read_all_shards(manifest, read)
 
     async def _write_rows(
-        self,
-        manifest: Manifest,
-        upload: Upload,
-        accepted: AcceptedRows,
-        run_step: Callable[[Callable[[], Any]], Awaitable[Any]],
+        self, manifest: Manifest, upload: Upload, accepted: AcceptedRows, is_small: bool
     ) -> list[WrittenSegment]:
-        """Send each segment while the next one is built."""
-        segments, writes = upload.serialize_rows(accepted), []
+        """Send each large segment while the next one is built."""
+        segments = (_place_segment(manifest, *item) for item in upload.serialize_rows(accepted))
+        if is_small:
+            return await self._writer.append_segments(manifest, list(segments))
+        writes = []
         try:
-            while item := await run_step(lambda: next(segments, None)):
-                part, segment = item
-                index, half = divmod(part, 2) if manifest.is_splitting else (part, None)
-                write = self._writer.write_segment(manifest, index, segment, half)
-                writes.append(asyncio.create_task(write))
+            while placed := await self._run_in_thread(lambda: next(segments, None)):
+                writes.append(asyncio.create_task(self._writer.write_segment(manifest, *placed)))
             return await asyncio.gather(*writes)
         finally:
             _cancel_tasks(writes)
@@ -316,6 +326,7 @@ class Ingestor:
         sequence: int,
         written: Sequence[WrittenSegment],
         precondition: Precondition | None = None,
+        attachment: Attachment | None = None,
     ) -> bool:
         upload_id = secrets.randbits(63)
         entries = defaultdict(list)
@@ -337,5 +348,5 @@ class Ingestor:
                 current = replace(current, waiting_server=None)
             return current.add_upload(entries, upload_id)
 
-        manifest = await self._manifests.update(add_upload, precondition)
+        manifest = await self._manifests.update(add_upload, precondition, attachment)
         return upload_id in manifest.recent_upload_ids

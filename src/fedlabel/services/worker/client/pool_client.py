@@ -13,7 +13,7 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.encoder import Encoder
 from fedlabel.services.worker.client.defect_search import search_defects
 from fedlabel.services.worker.client.erasure import PoolEraser
-from fedlabel.services.worker.client.ingestion import Ingestor
+from fedlabel.services.worker.client.ingestion import GroupResult, Ingestor, ResultAttachment
 from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.client.maintenance import Maintenance
 from fedlabel.services.worker.client.reads import ShardRead, ShardReader
@@ -69,6 +69,12 @@ class WorkerPool:
     ) -> IngestResult:
         """Return once every new frame is durable on two nodes. `batches` may block."""
         return await self._ingestor.ingest(batches, precondition)
+
+    async def ingest_group(
+        self, batches: list[FrameBatch], precondition: Precondition, attach: ResultAttachment
+    ) -> GroupResult:
+        """Like `ingest` for the small batches of several uploads, in one atomic commit."""
+        return await self._ingestor.ingest_group(batches, precondition, attach)
 
     async def register_units(self, units: np.ndarray) -> np.ndarray:
         """Store the sorted, distinct `units` as hashes. Return their sequences, or 0 if new."""

@@ -34,6 +34,7 @@ from fedlabel.services.worker.server.background_encoding import lower_thread_pri
 from fedlabel.services.worker.server.queries import QueryRunner
 from fedlabel.services.worker.server.replica import Replica
 from fedlabel.services.worker.storage import FileName, parse_file_name
+from fedlabel.services.worker.upload_lock import ACQUIRE_PATH, RELEASE_PATH, UploadLock
 from fedlabel.services.worker.watermarks import (
     ACCOUNT_TABLE_PATH,
     WATERMARK_PATH,
@@ -111,13 +112,16 @@ class _WorkerApi:
         application = web.Application(
             middlewares=[_translate_errors], client_max_size=MAX_REQUEST_BYTES
         )
-        segment_path = transport.get_segment_url_path("{name}")
+        segment_path, upload_lock = transport.get_segment_url_path("{name}"), UploadLock()
         application.add_routes(
             [
                 web.get("/health", self._get_health),
                 _create_route(messages.READ_PATH, messages.ReadRequest, self._read_shards),
                 _create_route(messages.MERGE_PATH, messages.MergeRequest, self._merge_segments),
+                _create_route(messages.APPEND_PATH, dict[str, bytes], self._append_segments),
                 _create_route(messages.HEARTBEAT_PATH, messages.Heartbeat, self._handle_heartbeat),
+                _create_route(ACQUIRE_PATH, int, upload_lock.acquire_lease),
+                _create_route(RELEASE_PATH, int, upload_lock.release_lease),
                 *_create_recovery_routes(config),
                 web.get(messages.SCORER_PATH, self._get_scorer),
                 web.get(messages.SEGMENTS_PATH, self._list_segments),
@@ -142,7 +146,7 @@ class _WorkerApi:
         return self._replica.handle_heartbeat(heartbeat)
 
     async def _list_segments(self, _: web.Request) -> web.Response:
-        return _create_response(await asyncio.to_thread(self._storage.list_names))
+        return _create_response(await asyncio.to_thread(self._storage.list_stored_names))
 
     async def _get_segment(self, request: web.Request) -> web.Response:
         segment = await asyncio.to_thread(self._storage.verify, request.match_info["name"])
@@ -158,6 +162,9 @@ class _WorkerApi:
         await asyncio.wrap_future(self._writers.submit(self._storage.write, name, chunks))
         self._trimmer.schedule_trim()
         return _create_response(None)
+
+    async def _append_segments(self, contents: dict[str, bytes]) -> None:
+        await asyncio.wrap_future(self._writers.submit(self._storage.append_segments, contents))
 
     async def _merge_segments(self, merge_request: messages.MergeRequest) -> SegmentEntry:
         entry = await asyncio.wrap_future(self._merger.submit(self._write_merged, merge_request))

@@ -162,7 +162,7 @@ class QueryRunner:
             return None
 
     def _open_segments(self, task: messages.ShardTask) -> list[Segment]:
-        return [self._storage.open(name) for name in task.file_names]
+        return self._storage.open_segments(task.file_names)
 
     def _get_scan(
         self, task: messages.ShardTask, request: ScanRequest | None, cached: _CachedScan

@@ -15,7 +15,8 @@ from fedlabel.learning.model.scorer import Scorer
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.messages import SCORER_PATH, Assignment, Heartbeat, WorkerReport
 from fedlabel.services.worker.server.background_encoding import BackgroundEncoder
-from fedlabel.services.worker.storage import SegmentStorage, is_fenced, parse_file_name
+from fedlabel.services.worker.server.logged_storage import LoggedStorage
+from fedlabel.services.worker.storage import is_fenced, parse_file_name
 from fedlabel.services.worker.transport import get_segment_url_path, send_request
 from fedlabel.storage.pool.cache import CACHE_DIRECTORY_NAME, EncodedCache
 
@@ -32,7 +33,7 @@ _logger = logging.getLogger(__name__)
 class Replica:
     def __init__(self, data_directory: Path, session: aiohttp.ClientSession) -> None:
         cache_directory = data_directory / CACHE_DIRECTORY_NAME
-        self.storage = SegmentStorage(data_directory)
+        self.storage = LoggedStorage(data_directory)
         self.cache = EncodedCache(cache_directory)
         self.encoder = BackgroundEncoder(self.storage, self.cache, cache_directory)
         self._session = session
@@ -126,6 +127,7 @@ class Replica:
             if name in self._previously_listed or is_fenced(name, assignment.epoch)
         }
         garbage.update(*map(self.storage.list_names, assignment.obsolete_pool_ids))
+        self.storage.delete_logged(garbage)
         for name in garbage:
             time.sleep(self.storage.delete(name) / DELETED_BYTES_PER_SECOND)
         uncommitted = unlisted - garbage
