@@ -71,7 +71,8 @@ async def test_imports_pause_for_an_upload_whose_commit_they_preempt(site, monke
             await asyncio.wait([imports[-1], is_paused], return_when=asyncio.FIRST_COMPLETED)
         return {}
 
-    monkeypatch.setattr(frame_registry, "asyncio", SimpleNamespace(sleep=wait_for_upload))
+    patched_module = SimpleNamespace(sleep=wait_for_upload, to_thread=asyncio.to_thread)
+    monkeypatch.setattr(frame_registry, "asyncio", patched_module)
     result = await site.pools[0].ingest([create_batch(0, 200)], import_before_commit)
     is_uploaded.set()
     assert result.accepted_count == 200

@@ -21,6 +21,7 @@ from fedlabel.services.site.assignments import (
     LAST_ERASURE_KEY,
     Assignment,
     format_assignment_id,
+    iterate_assignments,
     read_assignments,
     update_assignments,
 )
@@ -40,12 +41,21 @@ from fedlabel.services.worker.frame_registry import (
 )
 from fedlabel.services.worker.manifest import REPLICA_COUNT
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex, build_index, hash_frame_ids
+from fedlabel.storage.pool.frame_index import (
+    EMPTY_INDEX,
+    FrameHashes,
+    FrameIndex,
+    hash_frames,
+    join_hashes,
+    merge_indexes,
+)
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import ABSENT, Item, Store, iterate_items
 from fedlabel.storage.store.log_redaction import redact_log
 from fedlabel.storage.store.purge import purge_history
 
+_MAX_LOOKUP_COUNT = 50_000
+"""For more units, a listing of all assignments is faster than a read of each."""
 _POLL_SECONDS = 2.0
 _EXCHANGE_SECONDS = 15.0
 """A new node, or one that has lost its list of erased units, gets it within this time."""
@@ -137,7 +147,8 @@ class Eraser:
         if not await self._store.get(_format_key(OPEN_ERASURE_PREFIX, unit)):
             files, errors = await self._pool.locate_frames([unit])
             frames = await self._list_frames([unit], files)
-            if not (frames or await self._list_linked_units([unit], frames)):
+            is_stored = files or await self._has_assignment(unit)
+            if not (is_stored or await self._list_linked_units([unit], frames)):
                 held_out = await read_held_out(self._store)
                 test_rows = held_out.select_unit(unit)
                 if check_test_frames and test_rows.frame_ids:
@@ -157,7 +168,7 @@ class Eraser:
             await add_index_part(self._store, await self._pool.read_index())
             lost_units = np.setdiff1d(known_units, await list_erased_units(self._store)).tolist()
             frames = await self._list_frames(lost_units, files)
-            units = sorted({*lost_units, *(frame.unit for frame in frames)})
+            units = sorted({*lost_units, *np.unique(frames.ids.units).tolist()})
             await self._open_erasures(units, frames, "restore", now)
             await self._pool.rewrite_files(list(files), units)
 
@@ -196,25 +207,32 @@ class Eraser:
             except FedlabelError as error:
                 await self._update_erasures(units, last_error=str(error))
 
-    async def _list_frames(
-        self, units: Sequence[int], files: dict[str, list[Frame]]
-    ) -> list[Frame]:
-        assignments = await read_assignments(self._store, list(map(format_assignment_id, units)))
-        pool_frames = [frame for frames in files.values() for frame in frames]
-        return pool_frames + [assignment.frame for assignment in assignments]
+    async def _has_assignment(self, unit: int) -> bool:
+        return bool(await read_assignments(self._store, [format_assignment_id(unit)]))
 
-    async def _list_linked_units(self, units: Sequence[int], frames: Sequence[Frame]) -> list[int]:
+    async def _list_frames(
+        self, units: Sequence[int], files: dict[str, FrameHashes]
+    ) -> FrameHashes:
+        assignments = await read_assignments(self._store, list(map(format_assignment_id, units)))
+        assigned = hash_frames([assignment.frame for assignment in assignments])
+        return await asyncio.to_thread(join_hashes, [*files.values(), assigned])
+
+    async def _list_linked_units(self, units: Sequence[int], frames: FrameHashes) -> list[int]:
         """Return the other unerased units in which frames of `units` were imported."""
         links = await read_group_links(self._store)
         linked = links[np.isin(links[:, 0], np.array(units, np.uint64)), 1]
         # Earlier releases stored no link, and kept such a frame in both units.
-        linked = np.union1d(linked, hash_frame_ids([frame.frame_id for frame in frames]))
+        linked = np.concatenate([linked, frames.ids.fingerprints])
+        if len(linked) > _MAX_LOOKUP_COUNT:
+            items = iterate_assignments(self._store, "")
+            stored_units = np.array([item.frame.unit async for item in items], np.uint64)
+            linked = stored_units[np.isin(stored_units, linked)]
         found = await read_assignments(
-            self._store, list(map(format_assignment_id, linked.tolist()))
+            self._store, list(map(format_assignment_id, set(linked.tolist())))
         )
         return sorted({item.frame.unit for item in found if item.state != "erased"} - set(units))
 
-    async def _open_linked_erasures(self, units: Sequence[int], frames: Sequence[Frame]) -> bool:
+    async def _open_linked_erasures(self, units: Sequence[int], frames: FrameHashes) -> bool:
         """Return whether `units` had unerased linked units."""
         if linked := await self._list_linked_units(units, frames):
             request = await self.get_erasure(units[0])
@@ -227,15 +245,13 @@ class Eraser:
     async def _open_erasures(
         self,
         units: Sequence[int],
-        frames: Sequence[Frame],
+        frames: FrameHashes,
         operator: str,
         now: float,
         *,
         is_linked: bool = False,
     ) -> None:
-        frame_counts = Counter(
-            {frame.frame_id: frame.unit for frame in frames if frame.frame_id}.values()
-        )
+        frame_counts = Counter(frames.ids.units.tolist())
         for unit in units:
             key, erasure = (
                 _format_key(OPEN_ERASURE_PREFIX, unit),
@@ -259,9 +275,10 @@ class Eraser:
         )
         return [*unit_errors, *index_errors]
 
-    async def _erase_records(self, units: Sequence[int], frames: Sequence[Frame]) -> None:
-        await add_index_part(self._store, build_index(frames))
-        await remove_held_out_rows(self._store, [*frames, *map(_create_empty_frame, units)])
+    async def _erase_records(self, units: Sequence[int], frames: FrameHashes) -> None:
+        index = await asyncio.to_thread(merge_indexes, [frames.ids, frames.vectors])
+        await add_index_part(self._store, index)
+        await remove_held_out_rows(self._store, list(map(_create_empty_frame, units)), index)
         assignment_ids = list(map(format_assignment_id, units))
         await update_assignments(self._store, assignment_ids, _create_tombstone)
         await self._store.commit({}, {LAST_ERASURE_KEY: b""})
@@ -272,7 +289,9 @@ class Eraser:
         frames = await self._list_frames(units, files)
         await self._erase_records(units, frames)
         requested = [unit for unit in units if not (await self.get_erasure(unit)).is_linked]
-        frames = [frame for frame in frames if frame.unit in requested]
+        is_requested = np.isin(frames.ids.units, np.array(requested, np.uint64))
+        ids = FrameIndex(frames.ids.fingerprints[is_requested], frames.ids.units[is_requested])
+        frames = FrameHashes(ids)
         has_links = await self._open_linked_erasures(requested, frames)
         await self._pool.rewrite_files(list(files), units)
         _check_workers(errors)

@@ -154,9 +154,11 @@ async def _delete_unused_chunks(store: Store, chunk_prefix: str) -> None:
         await store.commit({HELD_OUT_KEY: item.revision}, dict.fromkeys(keys))
 
 
-async def remove_held_out_rows(store: Store, frames: Sequence[Frame]) -> None:
+async def remove_held_out_rows(
+    store: Store, frames: Sequence[Frame], other_frames: FrameIndex = EMPTY_INDEX
+) -> None:
     """Remove the rows of the units of `frames`, and unused chunks."""
-    index = merge_indexes([build_index(frames), await read_frame_index(store)])
+    index = merge_indexes([build_index(frames), other_frames, await read_frame_index(store)])
     item = await store.get(HELD_OUT_KEY)
     held_out = await _read_value(store, item)
     units = np.array([frame.unit for frame in frames], np.uint64)

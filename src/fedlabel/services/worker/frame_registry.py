@@ -79,7 +79,7 @@ async def read_frame_index(store: Store, after_revision: int = ABSENT) -> FrameI
     parts = [
         await _read_part(store, item) async for item in items if item.revision > after_revision
     ]
-    return merge_indexes(parts)
+    return await asyncio.to_thread(merge_indexes, parts) if parts else EMPTY_INDEX
 
 
 async def add_group_links(store: Store, links: np.ndarray) -> None:

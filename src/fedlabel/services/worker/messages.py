@@ -36,6 +36,10 @@ class UnitFramesQuery(msgspec.Struct, frozen=True, tag="unit_frames"):
     units: np.ndarray
 
 
+class UnitHashesQuery(msgspec.Struct, frozen=True, tag="unit_hashes"):
+    units: np.ndarray
+
+
 class DefectQuery(msgspec.Struct, frozen=True, tag="defects"):
     view: PoolView
     classifier: Classifier
@@ -77,6 +81,7 @@ SegmentQuery = (
     | SampleQuery
     | FindQuery
     | UnitFramesQuery
+    | UnitHashesQuery
     | DefectQuery
     | DefectBoundsQuery
 )

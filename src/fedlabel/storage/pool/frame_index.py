@@ -8,7 +8,10 @@ import numpy as np
 from fedlabel.storage.pool.hash_segment import NO_HASHES
 from fedlabel.storage.pool.hashing import Domain, hash_text, hash_vectors, match_sorted
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.storage.pool.text import TextColumn
+from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.pool.text import TextColumn, expand_ranges
+
+_HASHED_ROW_COUNT = 16_384
 
 
 class FrameIndex(msgspec.Struct, frozen=True):
@@ -26,6 +29,30 @@ class FrameIndex(msgspec.Struct, frozen=True):
 EMPTY_INDEX = FrameIndex()
 
 
+class FrameHashes(msgspec.Struct, frozen=True):
+    """Stands for stored frames without an object for each. The indexes are not sorted."""
+
+    ids: FrameIndex = EMPTY_INDEX
+    vectors: FrameIndex = EMPTY_INDEX
+
+
+def hash_unit_frames(segments: Sequence[Segment], units: np.ndarray) -> FrameHashes:
+    """Return the hashes of every stored frame of `units`, including expired ones."""
+    row_units, ids, vectors = [NO_HASHES], [NO_HASHES], [NO_HASHES]
+    for segment in segments:
+        starts, ends = (
+            segment.run_offsets[segment.run_units.searchsorted(units, side)]
+            for side in ("left", "right")
+        )
+        rows = expand_ranges(starts, ends)
+        row_units.append(np.repeat(units, ends - starts))
+        ids.append(hash_text(segment.frame_ids.take_rows(rows), Domain.FRAME_ID))
+        for start in range(0, len(rows), _HASHED_ROW_COUNT):
+            vectors.append(hash_vectors(segment.features[rows[start:][:_HASHED_ROW_COUNT]]))
+    joined_units = np.concatenate(row_units)
+    return FrameHashes(*(FrameIndex(np.concatenate(part), joined_units) for part in (ids, vectors)))
+
+
 def hash_frame_ids(frame_ids: Sequence[str]) -> np.ndarray:
     return hash_text(TextColumn.from_strings(frame_ids), Domain.FRAME_ID)
 
@@ -38,12 +65,36 @@ def merge_indexes(parts: Sequence[FrameIndex]) -> FrameIndex:
     return FrameIndex(fingerprints, units[indices])
 
 
-def build_index(frames: Sequence[Frame]) -> FrameIndex:
-    """Index the ids and vectors of `frames`. A tombstone has neither."""
+def join_hashes(parts: Sequence[FrameHashes]) -> FrameHashes:
+    """Drop the repeats that replicas cause. A fingerprint stays once for each of its units."""
+
+    def join_indexes(indexes: Sequence[FrameIndex]) -> FrameIndex:
+        fingerprints = np.concatenate([NO_HASHES, *(index.fingerprints for index in indexes)])
+        units = np.concatenate([NO_HASHES, *(index.units for index in indexes)])
+        order = np.lexsort((units, fingerprints))
+        fingerprints, units = fingerprints[order], units[order]
+        is_first = np.ones(len(order), bool)
+        is_first[1:] = (fingerprints[1:] != fingerprints[:-1]) | (units[1:] != units[:-1])
+        return FrameIndex(fingerprints[is_first], units[is_first])
+
+    return FrameHashes(
+        join_indexes([part.ids for part in parts]), join_indexes([part.vectors for part in parts])
+    )
+
+
+def hash_frames(frames: Sequence[Frame]) -> FrameHashes:
+    """A tombstone has no id and no vector."""
     frames = [frame for frame in frames if frame.frame_id]
     units = np.array([frame.unit for frame in frames], np.uint64)
-    parts = [FrameIndex(hash_frame_ids([frame.frame_id for frame in frames]), units)]
+    vectors = EMPTY_INDEX
     if rows := [row for row, frame in enumerate(frames) if len(frame.features)]:
-        vectors = hash_vectors(np.stack([frames[row].features for row in rows]))
-        parts.append(FrameIndex(vectors, units[rows]))
-    return merge_indexes(parts)
+        features = np.stack([frames[row].features for row in rows])
+        vectors = FrameIndex(hash_vectors(features), units[rows])
+    ids = hash_frame_ids([frame.frame_id for frame in frames])
+    return FrameHashes(FrameIndex(ids, units), vectors)
+
+
+def build_index(frames: Sequence[Frame]) -> FrameIndex:
+    """Index the ids and vectors of `frames`."""
+    hashes = hash_frames(frames)
+    return merge_indexes([hashes.ids, hashes.vectors])

@@ -22,12 +22,10 @@ from fedlabel.services.worker.erased_units import (
     read_erased_frames,
 )
 from fedlabel.services.worker.manifest import Manifest, ManifestStore
-from fedlabel.services.worker.messages import READ_PATH, ReadRequest, ShardTask, UnitFramesQuery
+from fedlabel.services.worker.messages import READ_PATH, ReadRequest, ShardTask, UnitHashesQuery
 from fedlabel.services.worker.storage import SegmentStorage, parse_file_name
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameIndex, merge_indexes
-from fedlabel.storage.pool.interface import Frame
-from fedlabel.storage.pool.lookup import list_unit_frames
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX, FrameHashes, FrameIndex, merge_indexes
 
 _QUERY_TIMEOUT_SECONDS = 30.0
 
@@ -101,13 +99,14 @@ class PoolEraser:
         )
         return merge_indexes([await asyncio.to_thread(read_erased_frames, self._config), *copies])
 
-    async def locate_frames(self, units: Sequence[int]) -> tuple[dict[str, list[Frame]], list[str]]:
+    async def locate_frames(self, units: Sequence[int]) -> tuple[dict[str, FrameHashes], list[str]]:
         """Return the frames of `units` by file name, and the errors of unreachable workers."""
-        query = UnitFramesQuery(np.array(sorted(units), np.uint64))
+        query = UnitHashesQuery(np.array(sorted(units), np.uint64))
         results, errors = await self._call_workers(lambda name: self._query_worker(name, query))
         if any(frames is None for result in results for frames in result.values()):
             raise UnavailableError("the files of a worker changed during the search")
-        return {name: frames for item in results for name, frames in item.items() if frames}, errors
+        files = {name: hashes for result in results for name, hashes in result.items()}
+        return {name: item for name, item in files.items() if item and len(item.ids.units)}, errors
 
     async def rewrite_files(self, file_names: Sequence[str], units: Sequence[int]) -> None:
         """Replace the listed ones of `file_names` by copies without `units`."""
@@ -142,7 +141,7 @@ class PoolEraser:
         """Return whether this site server's own disk holds a frame of `unit`. This blocks."""
         for name in self._hints.list_names():
             with contextlib.suppress(NotFoundError):
-                if list_unit_frames([self._hints.open(name)], np.array([unit], np.uint64)):
+                if np.uint64(unit) in self._hints.open(name).run_units:
                     return True
         return False
 
@@ -154,14 +153,14 @@ class PoolEraser:
         return [result for result in results if not isinstance(result, BaseException)], errors
 
     async def _query_worker(
-        self, worker: str, query: UnitFramesQuery
-    ) -> dict[str, list[Frame] | None]:
+        self, worker: str, query: UnitHashesQuery
+    ) -> dict[str, FrameHashes | None]:
         names = await self._links.list_segments(worker)
         if not names:
             return {}
         tasks = [ShardTask(index, [name], query) for index, name in enumerate(names)]
         request = ReadRequest(tasks, _QUERY_TIMEOUT_SECONDS)
         results = await self._links.call(
-            worker, READ_PATH, request, list[list[Frame] | None], 2 * _QUERY_TIMEOUT_SECONDS
+            worker, READ_PATH, request, list[FrameHashes | None], 2 * _QUERY_TIMEOUT_SECONDS
         )
         return dict(zip(names, results, strict=True))

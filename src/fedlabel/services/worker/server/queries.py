@@ -15,6 +15,7 @@ from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.node.resources import count_usable_cpus
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.defect_ranking import bound_shard_units, rank_shard_frames
+from fedlabel.storage.pool.frame_index import hash_unit_frames
 from fedlabel.storage.pool.interface import ScanRequest
 from fedlabel.storage.pool.lookup import count_units, find_frames, list_unit_frames, sample_features
 from fedlabel.storage.pool.probe import probe_segments
@@ -58,6 +59,8 @@ def _query_segments(
             return rank_shard_frames(segments, view, classifier, shortlist, limit)
         case messages.UnitFramesQuery(units):
             return list_unit_frames(segments, units)
+        case messages.UnitHashesQuery(units):
+            return hash_unit_frames(segments, units)
 
 
 def _query_scan(scan: ShardScan, query: messages.ScanQuery) -> object:
