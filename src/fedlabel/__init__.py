@@ -1,11 +1,15 @@
 """Private cross-site active learning. Python programs use `Client` and `Predictor`."""
 
 import importlib
+import os
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from fedlabel.client import Client
     from fedlabel.predictor import Predictor
+
+# ONNX Runtime reads this when it is imported. By default, it sends usage events to its vendor.
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 
 __all__ = ["Client", "Predictor"]
 
