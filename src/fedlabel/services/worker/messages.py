@@ -13,6 +13,8 @@ MERGE_PATH = "/v1/merge"
 HEARTBEAT_PATH = "/v1/heartbeat"
 SCORER_PATH = "/v1/scorer"
 SEGMENTS_PATH = "/v1/segments"
+APPEND_PATH = "/v1/append"
+"""Stores small segments, keyed by name, with one sync."""
 
 
 class ProbeQuery(msgspec.Struct, frozen=True, tag="probe"):
@@ -31,6 +33,10 @@ class SampleQuery(msgspec.Struct, frozen=True, tag="sample"):
 
 
 class UnitFramesQuery(msgspec.Struct, frozen=True, tag="unit_frames"):
+    units: np.ndarray
+
+
+class UnitHashesQuery(msgspec.Struct, frozen=True, tag="unit_hashes"):
     units: np.ndarray
 
 
@@ -75,6 +81,7 @@ SegmentQuery = (
     | SampleQuery
     | FindQuery
     | UnitFramesQuery
+    | UnitHashesQuery
     | DefectQuery
     | DefectBoundsQuery
 )
