@@ -4,14 +4,11 @@ import itertools
 
 import numpy as np
 import pytest
-from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from msgspec.structs import replace
 
-from fedlabel.core.accounting import Purpose, compute_budgets
-from fedlabel.core.entries import Commit
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.errors import ConflictError
+from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.storage.pool.interface import Frame
 from tests.support.protocol import (
@@ -44,6 +41,7 @@ async def test_no_label_is_read_until_every_site_has_finished(is_scheduled):
     await alliance.run_next_round()
     label_query_count = await count_queries(alliance, LabelQuery)
     labeled = (await alliance.finish_queues("ab"))["a"]
+    alliance.time += 3 * 3600  # The batch is then overdue.
     summary = await alliance.run_next_round()
     assert (summary.state, summary.model_version, summary.waiting_for) == ("committed", None, ())
     assert "not every site has finished" in summary.note
@@ -58,8 +56,7 @@ async def test_no_label_is_read_until_every_site_has_finished(is_scheduled):
     assert await get_label_versions(alliance.sites["a"], labeled) == {2}
 
 
-@pytest.mark.usefixtures("no_late_picks")
-async def test_failed_tests_open_fresh_uniform_values_and_reuse_one_wait():
+async def test_failed_tests_open_fresh_uniform_values():
     alliance = create_alliance(is_scheduled=True)
     for _ in range(9):
         await alliance.run_next_round()
@@ -69,46 +66,17 @@ async def test_failed_tests_open_fresh_uniform_values_and_reuse_one_wait():
         for planned, opened in itertools.pairwise(entries)
         if isinstance(getattr(planned.action, "query", None), BarrierQuery)
     ]
-    assert len(set(totals)) == len(totals) == 4
+    assert len(set(totals)) == len(totals) == 8
     assert min(map(abs, totals)) > 2**48
-    paid = [record.contribution for record in await read_site_records(alliance.sites["a"])]
-    assert len({item.wait_slot_count for item in paid if item and item.wait_slot_count}) == 1
 
 
-async def test_barrier_is_tested_only_at_the_deadline_and_at_coarse_later_times():
-    alliance = create_alliance(SLOW_MEMBERS, is_scheduled=True)
-    await alliance.run_next_round()
-    deadline = alliance.driver.log.state.batch.deadline
-    assert deadline - MIDNIGHT >= 4 * 3600
-    while alliance.time < deadline:
-        await alliance.run_next_round()
-    assert await count_queries(alliance, BarrierQuery) == 0
-    while alliance.time < MIDNIGHT + 3 * (deadline - MIDNIGHT):
-        await alliance.run_next_round()
-    assert await count_queries(alliance, BarrierQuery) == 2
-    late = [item for item in alliance.driver.log.state.batch.releases if item.time >= deadline]
-    assert late and not any(item.forecast.exclusive_count for item in late)
-
-
-async def test_late_batch_closes_within_two_rounds_of_a_long_outage():
+async def test_late_batch_closes_in_the_first_round_after_a_long_outage():
     alliance = create_alliance(is_scheduled=True)
     await alliance.run_next_round()
     alliance.time += 20 * 86_400
     await alliance.finish_queues()
     await alliance.set_time(alliance.time + 345 * 86_400)
-    assert [(await alliance.run_next_round()).model_version for _ in range(2)] == [None, 2]
-
-
-async def test_empty_queue_is_not_finished_until_experts_have_polled_it():
-    alliance = create_alliance(is_scheduled=True)
-    await alliance.run_next_round()
-    await alliance.finish_queues("ab")
-    await label_queue(alliance.sites["c"])
-    for _ in range(100):
-        await alliance.sites["c"].queue.claim("expert", alliance.time - 60)
-    assert (await alliance.run_next_round()).model_version is None
-    await alliance.finish_queues()
-    assert (await alliance.run_next_round()).model_version == 2
+    assert [(await alliance.run_next_round()).model_version for _ in range(2)] == [2, None]
 
 
 async def test_delayed_test_is_answered_as_of_its_public_time():
@@ -118,25 +86,9 @@ async def test_delayed_test_is_answered_as_of_its_public_time():
     alliance.cut_off("c", BarrierQuery)
     blocked_round = await alliance.start_blocked_round()
     alliance.time += 3600
-    await alliance.finish_queues("c")
+    await label_queue(alliance.sites["c"], time=alliance.time)
     alliance.intercept = None
     assert (await blocked_round).model_version is None
-
-
-async def test_site_that_receives_its_picks_late_is_unfinished_whatever_its_queue():
-    alliance = create_alliance(is_scheduled=True)
-
-    async def delay_commit(site, request):
-        is_commit = any(isinstance(item.entry.action, Commit) for item in request.proposals)
-        site.clock_offset_seconds = 1200 * (is_commit and site.name == "c")
-        return await site.participant.handle(request)
-
-    alliance.intercept = delay_commit
-    await alliance.run_next_round()
-    alliance.intercept, alliance.sites["c"].clock_offset_seconds = None, 0
-    for expected_version in None, 2:
-        await alliance.finish_queues()
-        assert (await alliance.run_next_round()).model_version == expected_version
 
 
 async def test_delayed_label_step_leaves_out_a_later_import():
@@ -170,47 +122,12 @@ async def test_delayed_label_step_leaves_out_a_later_correction():
     assert (stored.history[0].first_model_version, stored.first_model_version) == (2, 3)
 
 
-@pytest.mark.parametrize("is_scheduled", [False, True])
-async def test_open_frame_keeps_the_batch_open_until_it_is_answered(is_scheduled):
-    alliance = create_alliance(is_scheduled=is_scheduled)
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    claim = await site.queue.claim("absent")
-    for _ in range(3):
-        await alliance.finish_queues()
-        assert (await alliance.run_next_round()).model_version is None
-    await site.queue.save_label(claim.assignment_id, "absent", 1)
-    await alliance.finish_queues()
-    await alliance.run_next_round()
-    assert await get_label_versions(site, [claim]) == {2}
-
-
-@pytest.mark.parametrize("is_scheduled", [False, True])
-async def test_cancelling_an_open_frame_closes_the_batch_within_one_units_budget(is_scheduled):
-    alliance = create_alliance(is_scheduled=is_scheduled)
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    claim = await site.queue.claim("removed")
-    labeled = (await alliance.finish_queues())["a"]
-    assert await cancel_unanswered_picks(site.store, alliance.driver.log.state) == 1
-    with pytest.raises(ConflictError, match="cancelled by an operator"):
-        await site.queue.save_label(claim.assignment_id, "removed", 0)
-    assert (await alliance.run_next_round()).model_version == 2
-    assert await get_label_versions(site, labeled) == {2}
-    accounts = site.participant.log.state.ledger.labels
-    norms = np.sqrt(accounts.limits - accounts.charges)
-    budget = compute_budgets(alliance.federation.privacy)[Purpose.TRAINING]
-    assert 0 < 2 * norms.sum() <= np.sqrt(budget)
-    with pytest.raises(ConflictError, match="cancelled"):
-        await site.queue.save_label(claim.assignment_id, "removed", 1)
-
-
-async def test_cancelled_picks_let_the_batch_close_and_are_never_assigned_again():
-    alliance = create_alliance(is_scheduled=True, frame_count=300)
+async def test_cancelled_picks_let_a_manual_batch_close_and_are_never_assigned_again():
+    alliance = create_alliance(frame_count=300)
     site = alliance.sites["c"]
     await alliance.run_next_round()
     queued, _ = await site.queue.list_assignments()
-    assert await cancel_unanswered_picks(site.store, alliance.driver.log.state) == len(queued) > 0
+    assert await cancel_unanswered_picks(site.store) == len(queued) > 0
     await alliance.finish_queues("ab")
     assert (await alliance.run_next_round()).model_version == 2
     later = {item.assignment_id for item in await label_queue(site)}

@@ -1,4 +1,4 @@
-"""Promises that the design does not keep. Each test asserts the promised behavior."""
+"""Promises at the limits of the design. Each test asserts the promised behavior."""
 
 import asyncio
 import contextlib
@@ -48,7 +48,6 @@ async def test_pool_of_30_frames_gets_picks():
     assert await list_assignments(alliance)
 
 
-@mark_known_issue("DESIGN-4: the default calendar gets about one model a day")
 async def test_finished_queues_are_trained_on_in_the_next_scheduled_round():
     members = tuple(create_member(name, shifts=(), daily_label_capacity=500) for name in SITE_NAMES)
     alliance = create_alliance(members, is_scheduled=True)
@@ -57,7 +56,6 @@ async def test_finished_queues_are_trained_on_in_the_next_scheduled_round():
     assert (await alliance.run_next_round()).model_version == 2
 
 
-@mark_known_issue("DESIGN-5: the noise of the private count takes a part of the budget")
 async def test_day_uses_95_percent_of_its_label_budget():
     alliance = create_alliance(frame_count=5000, daily_label_budget=200)
     for _ in range(48):
@@ -66,7 +64,6 @@ async def test_day_uses_95_percent_of_its_label_budget():
     assert len(await list_assignments(alliance)) >= 190
 
 
-@mark_known_issue("DESIGN-6: the barrier waits for every open frame")
 async def test_one_open_frame_does_not_delay_the_model_of_all_other_labels():
     alliance = create_alliance()
     await alliance.run_next_round()

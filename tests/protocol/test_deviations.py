@@ -51,6 +51,11 @@ def change_query(request, **changes):
     return set_query(request, QueryGroup(tuple(queries)))
 
 
+def change_slots(request, **changes):
+    sites = request.proposal.entry.action.query.sites
+    return change_query(request, sites=sites | {"a": replace(sites["a"], **changes)})
+
+
 def change_group(request, change_queries):
     queries = change_queries(request.proposal.entry.action.query.queries)
     return set_query(request, QueryGroup(queries))
@@ -95,7 +100,9 @@ def opens(query_type):
 
 
 def is_late(state, request):
-    return state.batch.is_late and has_query(request, DrawQuery)
+    return (
+        state.batch.failed_test_time and not state.batch.is_closed and has_query(request, DrawQuery)
+    )
 
 
 DEVIATIONS = {
@@ -125,15 +132,18 @@ DEVIATIONS = {
         opens(LabelQuery),
         lambda r: change_entry(r, action=Abort(), total=np.zeros(0, int)),
     ),
-    "and at no others": (is_late, lambda r: set_query(r, BarrierQuery(0, True))),
-    "tested at its public times": (plans(BarrierQuery), lambda r: change_query(r, is_timed=True)),
+    "at its own time, or never": (is_late, lambda r: set_query(r, BarrierQuery(0, True))),
+    "tests the barrier first": (plans(BarrierQuery), lambda r: change_query(r, is_timed=True)),
     "while the batch is open": (is_late, lambda r: set_query(r, LabelQuery("x", 0.1, 4))),
     "must include the saved labels": (
         plans(LabelQuery),
         lambda r: set_query(r, ConfirmationQuery()),
     ),
-    "too little noise": (plans(DrawQuery), lambda r: change_query(r, noise_level=0)),
-    "noise_level -1 is out": (plans(DrawQuery), lambda r: change_query(r, noise_level=-1)),
+    "exceed daily_label_budget": (plans(DrawQuery), lambda r: change_slots(r, claim_allowance=700)),
+    "has invalid slots": (plans(DrawQuery), lambda r: change_slots(r, filler_weight=129)),
+    "not the budget's day": (plans(DrawQuery), lambda r: change_query(r, day=1)),
+    "only manual rounds": (plans(DrawQuery), lambda r: change_query(r, padding="blanks")),
+    "not follow from the public": (plans(DrawQuery), lambda r: change_slots(r, slot_count=1)),
     "tails must have": (
         plans(DrawQuery),
         lambda r: change_query(r, tails=Tails(np.zeros(2), np.zeros(1))),

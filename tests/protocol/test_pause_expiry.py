@@ -89,7 +89,7 @@ async def test_rounds_with_clocks_ahead_spend_no_budget_on_an_excluded_pool(day_
             await alliance.run_next_round()
     alliance.time = true_time
     summary = await alliance.run_next_round()
-    assert alliance.sites["a"].participant.log.state.public.budget.carried_bound == 0
+    assert alliance.sites["a"].participant.log.state.public.budget.drawn.carried_count == 0
     assert summary.releases_picks
 
 

@@ -33,7 +33,7 @@ async def test_site_restarted_after_each_step_resends_its_message_despite_new_da
     alliance.intercept = restart_and_repeat
     for _ in range(3):
         assert (await alliance.run_next_round()).state == "committed"
-    assert query_types >= {"BarrierQuery", "TailQuery", "LabelQuery", "ReservationQuery"}
+    assert query_types >= {"BarrierQuery", "TailQuery", "LabelQuery", "DrawQuery"}
 
 
 async def test_round_retried_100_times_equals_round_without_retries():

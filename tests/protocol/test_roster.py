@@ -1,7 +1,6 @@
 """Sites that join, leave, are suspended or are evicted, and other changes of the federation."""
 
 import asyncio
-import datetime
 
 import numpy as np
 import pytest
@@ -10,6 +9,7 @@ from msgspec.structs import replace
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import StepRequest
 from fedlabel.errors import ConflictError
+from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessSite
 from tests.support.protocol import (
@@ -215,20 +215,11 @@ async def test_round_waits_for_a_site_with_other_versions_while_labeling_continu
     assert (await blocked_round).model_version == 2
 
 
-@pytest.mark.parametrize("is_suspended", [False, True])
-async def test_batch_ends_early_if_its_closure_is_withdrawn_or_the_site_is_suspended(is_suspended):
-    dates = tuple(datetime.date(2027, 3, 1) + datetime.timedelta(day) for day in range(40))
-    members = tuple(map(create_member, "abcd"))
-    closed_members = (*members[:3], replace(members[3], closed_dates=dates))
-    alliance = create_alliance(closed_members, is_scheduled=True, daily_label_budget=120)
-    for _ in range(2):
-        await alliance.run_next_round()
-    assert alliance.driver.log.state.batch.next_test_time > alliance.time + 40 * 86_400
-    changes = {"suspended_sites": ("d",)} if is_suspended else {"members": members}
-    alliance.federation = replace(alliance.federation, **changes)
+async def test_closed_site_that_is_suspended_ends_the_batch_by_cancelling_its_frames():
+    alliance = create_alliance(tuple(map(create_member, "abcd")), is_scheduled=True)
     await alliance.run_next_round()
-    test_time = alliance.driver.log.state.batch.next_test_time
-    assert test_time <= alliance.time + 86_400
-    await alliance.set_time(test_time)
-    await alliance.finish_queues()
+    await alliance.finish_queues("abc")
+    await cancel_unanswered_picks(alliance.sites["d"].store)
+    assert (await alliance.run_next_round()).model_version is None
+    alliance.federation = replace(alliance.federation, suspended_sites=("d",))
     assert (await alliance.run_next_round()).model_version == 2

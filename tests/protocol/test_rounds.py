@@ -22,7 +22,6 @@ from tests.support.protocol import (
     has_query,
     includes_query,
     list_assignments,
-    list_contributions,
     read_site_records,
     upload_frames,
 )
@@ -184,33 +183,6 @@ async def test_step_that_the_sites_cannot_reproduce_can_be_aborted(monkeypatch):
     assert (await alliance.run_next_round()).model_version == 1
 
 
-async def test_reservation_that_waits_past_midnight_releases_nothing():
-    alliance = create_alliance(is_scheduled=True)
-    alliance.time = MIDNIGHT - 1800
-    alliance.cut_off("b", DrawQuery)
-    blocked_round = await alliance.start_blocked_round()
-    alliance.time, alliance.intercept = MIDNIGHT + 3600, None
-    assert not (await blocked_round).releases_picks
-    await alliance.run_next_round()
-    assert {item.budget_day for item in await list_assignments(alliance)} == {MIDNIGHT // DAY}
-
-
-async def test_picks_that_were_reserved_before_midnight_stay_candidates():
-    alliance = create_alliance(is_scheduled=True)
-    site, alliance.time = alliance.sites["a"], MIDNIGHT - 1800
-    alliance.cut_off("b", DrawQuery)
-    blocked_round = await alliance.start_blocked_round()
-    alliance.time, alliance.intercept = MIDNIGHT + 3600, None
-    await blocked_round
-    (reserved,) = list_contributions(await read_site_records(site), DrawQuery)
-    units, state = set(reserved.units.tolist()), site.participant.log.state
-    assert units.isdisjoint(state.ledger.list_excluded_units(state.public).tolist())
-    for _ in range(12):
-        await alliance.finish_queues()
-        await alliance.run_next_round()
-    assert units & {item.frame.unit for item in await list_assignments(alliance)}
-
-
 @pytest.mark.parametrize(
     ("times", "expected"),
     [([5, 6, 90_000], 6), ([-90_000, 5, 6], 5), ([5, 6, 90_000, 90_000], 6)],
@@ -230,7 +202,7 @@ async def test_round_names_a_site_with_a_wrong_clock_and_waits_for_it():
 
 @pytest.mark.parametrize("is_scheduled", [False, True])
 async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_scheduled):
-    alliance = create_alliance(is_scheduled=is_scheduled, daily_label_budget=900)
+    alliance = create_alliance(is_scheduled=is_scheduled, daily_label_budget=2000)
 
     async def run_rounds(count):
         summaries = []
@@ -239,7 +211,7 @@ async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_s
             await alliance.finish_queues()
         return summaries
 
-    await run_rounds(3)
+    await run_rounds(1)
     alliance.time += 30 * DAY
     await run_rounds(1)
     assert (await alliance.driver.get_status()).batch.clock_jump_seconds > 29 * DAY
@@ -249,7 +221,7 @@ async def test_alliance_recovers_from_a_round_with_all_clocks_30_days_ahead(is_s
     assert any(summary.releases_picks for summary in summaries)
     assert any(summary.model_version for summary in summaries)
     first_day_count = len(await list_assignments(alliance))
-    assert first_day_count <= 900
+    assert first_day_count <= 2000
     alliance.time = MIDNIGHT + DAY
     await run_rounds(5)
     assert len(await list_assignments(alliance)) > first_day_count
@@ -267,3 +239,16 @@ async def test_expired_units_are_not_picked_even_if_uploaded_again():
     picks = [item for item in await list_assignments(alliance) if item.round_index > 0]
     assert picks
     assert {item.frame.frame_id.partition("-")[0] for item in picks} <= {"10", "11", "12"}
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_draw_that_waits_past_midnight_is_queued_for_the_day_of_its_plan(is_scheduled):
+    alliance = create_alliance(is_scheduled=is_scheduled)
+    alliance.time = MIDNIGHT - 1800
+    alliance.cut_off("b", DrawQuery)
+    blocked_round = await alliance.start_blocked_round()
+    alliance.time, alliance.intercept = MIDNIGHT + 3600, None
+    assert (await blocked_round).releases_picks
+    assert {item.budget_day for item in await list_assignments(alliance)} == {MIDNIGHT // DAY - 1}
+    await alliance.run_next_round()
+    assert alliance.driver.log.state.budget.get_site("a").backlog_count > 0

@@ -23,6 +23,7 @@ def hide_pool(monkeypatch, pool):
 
 async def run_until_picks(alliance):
     for _ in range(96):
+        await alliance.finish_queues()
         if (await alliance.run_next_round()).releases_picks:
             return
     pytest.fail("no round released picks")

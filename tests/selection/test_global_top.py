@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.learning import batching
-from fedlabel.learning.interface import PickLimits
+from fedlabel.learning import slot_plans
 from fedlabel.learning.selection.default_strategy import DefaultStrategy
 from fedlabel.learning.selection.selector import _read_model
 from fedlabel.learning.settings import compute_learner_settings
@@ -67,7 +66,7 @@ async def measure_recalls(allocation):
 
 @pytest.fixture(autouse=True)
 def fix_pick_limits(monkeypatch):
-    monkeypatch.setattr(batching, "compute_pick_limits", lambda *_: PickLimits(PICK_COUNT))
+    monkeypatch.setattr(slot_plans, "_MIN_MANUAL_PICK_COUNT", PICK_COUNT)
 
 
 async def test_picks_are_the_global_top_across_uneven_sites():

@@ -10,16 +10,15 @@ from examples.likely_defect_strategy.likely_defect import LikelyDefectStrategy
 from fedlabel.learning.interface import PickLimits
 from fedlabel.learning.selection import strategies
 from fedlabel.learning.selection.default_strategy import limit_by_class
-from fedlabel.learning.selection.selector import MIN_COUNT_SHARE
 from tests.support.defect_data import draw_defects
 from tests.support.learner_run import LearnerRun
 
-LIMITS = PickLimits(600, np.array([90.0]), np.array([1 / 9]))
-SMALL_LIMITS = PickLimits(300, np.array([45.0]), np.array([1 / 9]))
+LIMITS = PickLimits(400, 51)
+SMALL_LIMITS = PickLimits(200, 25)
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin", "random"])
-def test_batches_have_the_expected_size_and_late_ones_fill_the_limit(monkeypatch, strategy):
+def test_batches_have_the_expected_size_and_fill_the_limit(monkeypatch, strategy):
     features, labels = draw_defects(60_000, defect_rate=0.04)
     run, expected_counts, errors = LearnerRun(features, labels, strategy=strategy), [], []
     fetched_counts, compute_probabilities = [], run.learner.compute_pick_probabilities
@@ -32,23 +31,21 @@ def test_batches_have_the_expected_size_and_late_ones_fill_the_limit(monkeypatch
     for _ in range(22):
         fetched_counts.append(0)
         rows = run.run_round(LIMITS, days=1 / 3)
-        expected_counts.append(run.forecast.pick_count)
-        errors.append(len(rows) - run.forecast.pick_count)
+        expected_counts.append(run.draw.pick_count)
+        errors.append(len(rows) - run.draw.pick_count)
         assert 0 < fetched_counts[-1] < 50_000
-    assert min(expected_counts) > 0.999 * MIN_COUNT_SHARE * LIMITS.max_count
-    assert np.diff(expected_counts).min() > -1e-6
-    assert expected_counts[-4:] == pytest.approx([LIMITS.max_count] * 4)
-    assert np.abs(errors).max() < 3.5 * np.hypot(10, 600**0.5)
+    assert expected_counts == pytest.approx([LIMITS.max_count] * 22)
+    assert np.abs(errors).max() < 3.5 * np.hypot(14, LIMITS.max_count**0.5)
     assert abs(sum(errors)) < 0.05 * sum(expected_counts)
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin", "random"])
-def test_every_batch_fills_the_limit_if_fewer_picks_would_not_raise_the_class_limit(strategy):
+def test_every_batch_fills_the_limit_without_a_class_limit(strategy):
     features, labels = draw_defects(20_000, defect_rate=0.04)
     run = LearnerRun(features, labels, strategy=strategy)
     for _ in range(8):
-        rows = run.run_round(LIMITS._replace(site_capacities=np.array([1e4])), days=1 / 3)
-        assert run.forecast.pick_count == pytest.approx(LIMITS.max_count)
+        rows = run.run_round(PickLimits(LIMITS.max_count), days=1 / 3)
+        assert run.draw.pick_count == pytest.approx(LIMITS.max_count)
         assert abs(len(rows) - LIMITS.max_count) < 3.5 * np.hypot(10, 600**0.5)
 
 
@@ -58,22 +55,13 @@ def count_class_picks(run, labels, round_count, limits, **options):
     for _ in range(round_count):
         rows = run.run_round(limits, days=1 / 3, **options)
         counts.append(np.bincount(labels[rows], minlength=labels.max() + 1)[1:])
-        class_limits.append([limits.compute_exclusive_limit(run.forecast.pick_count)])
+        class_limits.append([limits.compute_exclusive_limit(run.draw.pick_count)])
     return np.array(counts), np.array(class_limits)
 
 
-def test_class_with_few_labels_keeps_the_high_limit():
-    features, labels = draw_defects(20_000, feature_count=48, defect_rate=0.003, severity=3)
-    limits = PickLimits(800, np.array([96.0, 60]), np.array([1 / 9, 0]))
-    run = LearnerRun(features, labels)
-    for _ in range(6):
-        run.run_round(limits, days=2)
-        assert run.forecast.exclusive_count > 5 * limits.compute_exclusive_limit(800)
-
-
 def compute_spare_count(limits):
-    """A site's capacity leaves three standard deviations of its load unused."""
-    return 3 * limits.site_capacities[0] ** 0.5
+    """One of nine sites has slots for three standard deviations of its load."""
+    return 3 * (limits.class_limit + (limits.max_count - limits.class_limit) / 9) ** 0.5
 
 
 @pytest.mark.parametrize("strategy", ["default", "margin"])
@@ -106,9 +94,9 @@ def test_class_limit_of_zero_gives_no_class_more_than_its_share_of_the_pool(stra
     features, labels = draw_defects(20_000, feature_count=48, defect_rate=0.02, severity=8)
     run = LearnerRun(features, labels, strategy=strategy)
     run.run_rounds(round_count, LIMITS)
-    limits = LIMITS._replace(site_capacities=np.zeros(1))
+    limits = PickLimits(600, 0)
     rows = run.run_round(limits, is_training_round=False)
-    assert (run.forecast.pick_count, run.forecast.exclusive_count) == pytest.approx((600, 0))
+    assert run.draw.pick_count == pytest.approx(600)
     assert np.bincount(labels[rows], minlength=3)[1:].max() < 12 + 3 * 12**0.5
 
 
@@ -119,7 +107,7 @@ def test_unknown_defect_that_fills_the_outer_bands_stays_within_the_limit(featur
     for seed in range(4):
         run = LearnerRun(features, labels, seed)
         counts.append(labels[run.run_round(SMALL_LIMITS)].sum())
-        limits.append(run.forecast.exclusive_count)
+        limits.append(SMALL_LIMITS.class_limit)
     assert 0.3 * np.mean(limits) < np.mean(counts) < 1.3 * np.mean(limits)
 
 

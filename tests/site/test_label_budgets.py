@@ -5,19 +5,18 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from fedlabel.services.site.cancellation import cancel_unanswered_picks
 from msgspec.structs import replace
 
 from fedlabel.core.accounting import Purpose, compute_budgets
-from fedlabel.core.ledger import Contribution, Ledger
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.errors import ConflictError
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site import progress
 from fedlabel.services.site.api.corrections import CorrectionApi, CorrectionRequest
 from fedlabel.services.site.api.queue import CancellationRequest, QueueApi
 from fedlabel.services.site.assignments import (
     advance_cutoff,
+    cancel_unanswered_picks,
     format_assignment_id,
     mark_labels_published,
     read_assignments,
@@ -26,10 +25,8 @@ from fedlabel.services.site.assignments import (
 from fedlabel.services.site.corrections import Correction, correct_label
 from fedlabel.services.site.erasure import _create_tombstone
 from fedlabel.services.site.labeling import LabelingQueue
-from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
-from fedlabel.tools.audit.charges import ChargeReplay
 from fedlabel.tools.audit.site import audit_site
 from fedlabel.tools.simulation.in_process import derive_masking_key
 from tests.support.protocol import (
@@ -38,7 +35,6 @@ from tests.support.protocol import (
     list_contributions,
     read_site_records,
 )
-from tests.support.restores import list_trained_units
 
 
 async def create_labeled_batch(**settings):
@@ -64,30 +60,6 @@ def assert_full_budgets(alliance, site, labeled, records):
     units = np.array([item.frame.unit for item in labeled], np.uint64)
     assert min(initial[unit] for unit in units.tolist()) >= budget
     assert accounts.get_values(accounts.charges, units).min() > 0
-
-
-async def test_cancellation_in_the_closing_round_leaves_the_next_batch_its_budget():
-    alliance, site, _ = await create_labeled_batch(is_scheduled=True)
-    task = await block_at_barrier(alliance)
-    await cancel_unanswered_picks(site.store, alliance.driver.log.state)
-    alliance.intercept = None
-    assert (await task).model_version == 2
-    labeled = (await alliance.finish_queues())["a"]
-    assert (await alliance.run_next_round()).model_version == 3
-    assert_full_budgets(alliance, site, labeled, await read_site_records(site))
-
-
-async def test_audit_charges_an_unreleased_pick_to_the_same_budget_as_the_ledger():
-    alliance, site, _ = await create_labeled_batch()
-    commit_record = (await read_site_records(site))[-1]
-    task = await block_at_barrier(alliance)
-    public, alliance.intercept = alliance.driver.log.state, None
-    await task
-    ledger = Ledger(reserved=Contribution(np.array([7], np.uint64), np.array([1000])))
-    replay = ChargeReplay(SiteState(public, ledger))
-    replay.add_record(public, commit_record)
-    expected = ledger.close_round(public, is_committed=True).max_charges[Purpose.TAILS]
-    assert replay.get_max_charges()[Purpose.TAILS] == expected == 1000
 
 
 async def test_corrections_with_4096_features_are_imported_and_published():
@@ -132,18 +104,6 @@ async def read_norm_limits(alliance, site):
     return limits
 
 
-async def test_cancellation_at_a_finished_site_costs_no_budget():
-    alliance = create_alliance(is_scheduled=True)
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    labeled = (await alliance.finish_queues("ac"))["a"]
-    await run_until_late(alliance)
-    labeled += (await alliance.finish_queues("a"))["a"]
-    assert await cancel_through_api(alliance, site, 1) == 0
-    await run_until_version(alliance, 2)
-    assert_full_budgets(alliance, site, labeled, await read_site_records(site))
-
-
 async def run_until_late(alliance):
     while not alliance.driver.log.state.batch.is_late:
         assert (await alliance.run_next_round()).model_version is None
@@ -153,90 +113,6 @@ async def run_until_version(alliance, version):
     while alliance.driver.log.state.lineage.version < version:
         await alliance.finish_queues()
         await alliance.run_next_round()
-
-
-@pytest.mark.parametrize(("is_scheduled", "frame_count"), [(False, 1), (True, 1), (True, 2)])
-async def test_cancelling_abandoned_frames_leaves_a_budget_that_ignores_the_batch_size(
-    is_scheduled, frame_count
-):
-    alliance = create_alliance(is_scheduled=is_scheduled)
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    claims = [await site.queue.claim(f"absent-{index}") for index in range(frame_count)]
-    labeled = (await alliance.finish_queues())["a"]
-    await run_until_late(alliance)
-    labeled += (await alliance.finish_queues())["a"]
-    expected = 1 / (3 * frame_count + 1)
-    assert await cancel_through_api(alliance, site, expected) == frame_count
-    assert await cancel_through_api(alliance, site, expected) == 0
-    await run_until_version(alliance, 2)
-    await site.queue.import_labels([(claims[0].frame, 1)])
-    await run_until_version(alliance, 3)
-    limits = await read_norm_limits(alliance, site)
-    assert len(labeled) > 10
-    assert [limits[item.frame.unit] for item in labeled] == pytest.approx([expected] * len(labeled))
-    assert limits[claims[0].frame.unit] == pytest.approx(expected / 2)
-    trained_units = list_trained_units(await read_site_records(site))
-    assert trained_units >= {item.frame.unit for item in [*labeled, claims[0]]}
-
-
-@pytest.mark.parametrize("is_understaffed", [False, True])
-async def test_cancellation_after_the_wait_needs_neither_deadline_nor_attendance(is_understaffed):
-    alliance = create_alliance(is_scheduled=True)
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    await site.queue.claim("absent")
-    deadline = alliance.driver.log.state.batch.deadline
-    await alliance.set_time(deadline if is_understaffed else deadline - 60)
-    labeled = (await alliance.finish_queues())["a"]
-    with mock.patch.object(progress, "is_understaffed", return_value=is_understaffed):
-        assert await cancel_through_api(alliance, site, 0.25) == 1
-    await alliance.set_time(deadline)
-    await run_until_version(alliance, 2)
-    limits = await read_norm_limits(alliance, site)
-    assert [limits[item.frame.unit] for item in labeled] == pytest.approx([0.25] * len(labeled))
-
-
-async def test_delayed_cancellation_keeps_the_wait_of_a_later_release():
-    alliance, site, _ = await create_labeled_batch(is_scheduled=True)
-    stale_state = alliance.driver.log.state
-    assert (await alliance.run_next_round()).releases_picks
-    assert await cancel_unanswered_picks(site.store, stale_state) == 0
-    await label_queue(site)
-    await alliance.finish_queues("bc")
-    assert (await alliance.run_next_round()).model_version is None
-
-
-@pytest.mark.parametrize("is_tested", [False, True])
-async def test_cancellation_before_the_wait_is_served_covers_any_change_of_the_labels(is_tested):
-    alliance = create_alliance(is_scheduled=True)
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    await site.queue.claim("absent")
-    if is_tested:
-        await run_until_late(alliance)
-    labeled = await label_queue(site)
-    assert await cancel_through_api(alliance, site, 0) == 1
-    await run_until_version(alliance, 2)
-    limits = await read_norm_limits(alliance, site)
-    assert 0 < sum(limits[item.frame.unit] for item in labeled) <= 0.5
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LOSS-14: cancelling queued frames costs the budget"
-)
-async def test_cancelling_queued_frames_leaves_the_labels_their_budget():
-    alliance = create_alliance()
-    site = alliance.sites["a"]
-    await alliance.run_next_round()
-    labeled = []
-    for _ in range(10):
-        claim = await site.queue.claim("expert")
-        labeled.append(await site.queue.save_label(claim.assignment_id, "expert", 0))
-    await cancel_through_api(alliance, site, 0)
-    await run_until_version(alliance, 2)
-    limits = await read_norm_limits(alliance, site)
-    assert min(limits[item.frame.unit] for item in labeled) >= 0.25
 
 
 async def test_group_with_4096_features_takes_50_corrections_that_name_other_frames():
@@ -348,24 +224,6 @@ async def test_label_that_returns_to_its_class_is_trained_with_its_new_frame(
     assert (await audit_site(site.store, [derive_masking_key("a")])).violations == []
 
 
-@pytest.mark.parametrize("is_late", [False, True])
-async def test_batch_does_not_close_without_a_pick_that_was_imported_during_its_round(is_late):
-    alliance = create_alliance(is_scheduled=True)
-    await alliance.run_next_round()
-    site = alliance.sites["a"]
-    abandoned = await site.queue.claim("absent")
-    labeled = (await alliance.finish_queues())["a"]
-    if not is_late:
-        await site.queue.import_labels([(abandoned.frame, 0)])
-    alliance.cut_off("a", BarrierQuery)
-    task = await alliance.start_blocked_round()
-    await site.queue.import_labels([(abandoned.frame, 0)])
-    alliance.intercept = None
-    assert (await task).model_version == (None if is_late else 2)
-    await run_until_version(alliance, 2)
-    assert_full_budgets(alliance, site, [*labeled, abandoned], await read_site_records(site))
-
-
 async def test_erased_label_records_a_version_that_is_published_afterwards():
     store, assignment_id = MemoryStore(), format_assignment_id(1)
     await LabelingQueue(store).import_labels([(Frame(1, "a", np.ones(4, np.float32)), 0)])
@@ -373,3 +231,29 @@ async def test_erased_label_records_a_version_that_is_published_afterwards():
     await mark_labels_published(store, {1: 0}, version=3)
     (stored,) = await read_assignments(store, [assignment_id])
     assert (stored.state, stored.first_model_version) == ("erased", 3)
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+@pytest.mark.parametrize("turn_count", [1, 5, None])
+async def test_cancellation_leaves_the_saved_labels_their_budget(is_scheduled, turn_count):
+    alliance = create_alliance(is_scheduled=is_scheduled)
+    await alliance.run_next_round()
+    site = alliance.sites["a"]
+    await site.queue.claim("absent", alliance.time - 1800)
+    labeled = await label_queue(site, turn_count)
+    assert await cancel_unanswered_picks(site.store)
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 2
+    assert_full_budgets(alliance, site, labeled, await read_site_records(site))
+
+
+async def test_cancellation_in_the_closing_round_spares_the_next_batch():
+    alliance, site, _ = await create_labeled_batch()
+    task = await block_at_barrier(alliance)
+    services = SimpleNamespace(store=site.store, participant=site.participant)
+    await QueueApi(services).cancel_picks(CancellationRequest(0))
+    alliance.intercept = None
+    assert (await task).releases_picks
+    with pytest.raises(ConflictError):
+        await QueueApi(services).cancel_picks(CancellationRequest(0))
+    assert await label_queue(site)

@@ -99,16 +99,16 @@ def upload_frames(site, frame_count, seed):
         site.pool.ingest(create_batch(draw_features(frame_count, FEATURE_COUNT, seed), frame_ids))
 
 
-async def label_queue(site, max_turn_count=None):
+async def label_queue(site, max_turn_count=None, time=None):
     """Take slots as simulated experts, and return the labeled assignments.
 
-    Each turn has another expert, so all fit at the time of the site's last round.
+    Each turn has another expert, so all fit at one `time`, by default that of the last round.
     """
     labeled, public = [], site.participant.log.state.public
     for index in itertools.islice(itertools.count(), max_turn_count):
         expert = f"expert-{index}" if public.batch.is_timed else "expert"
         with contextlib.suppress(EarlyClaimError):
-            if not (assignment := await site.queue.claim(expert, public.time)):
+            if not (assignment := await site.queue.claim(expert, time or public.time)):
                 break
             label = int(assignment.frame.features[0] > 1)
             labeled.append(await site.queue.save_label(assignment.assignment_id, expert, label))

@@ -175,7 +175,7 @@ def test_each_contribution_depends_only_on_its_own_row(monkeypatch, strategy, fe
 
     for name in "compute_pool_vectors", "compute_label_vectors", "compute_pick_probabilities":
         check_rows(name)
-    run.run_rounds(4, PickLimits(300, np.array([45.0]), np.array([1 / 9])))
+    run.run_rounds(4, PickLimits(200, 25))
     assert {"ranges", "cells", "cluster", "labels", "calibration", "picks"} <= names
 
 
@@ -204,7 +204,7 @@ class PerturbedRun(LearnerRun):
 def test_planned_steps_survive_floating_point_differences_between_machines(feature_count):
     features, labels = draw_defects(9000, feature_count, defect_rate=0.05)
     run = PerturbedRun(features, labels)
-    run.run_rounds(3, PickLimits(600, np.array([90.0]), np.array([1 / 9])), pool_size=2500)
+    run.run_rounds(3, PickLimits(400, 51), pool_size=2500)
     old = run.get_classifier().embedding
     run.run_rounds(32)
     assert not np.array_equal(run.get_classifier().embedding.projection, old.projection)

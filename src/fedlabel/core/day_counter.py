@@ -1,7 +1,16 @@
 """A count for each UTC day that a wrong clock cannot reset."""
 
+from typing import NamedTuple
+
 import msgspec
 from msgspec.structs import replace
+
+
+class EarlierDay(NamedTuple):
+    day: int
+    day_count: int
+    total_count: int
+    """`DayCounter.total_count` when the clock left the day."""
 
 
 class DayCounter(msgspec.Struct, frozen=True):
@@ -11,25 +20,28 @@ class DayCounter(msgspec.Struct, frozen=True):
     count: int = 0
     carried_count: int = 0
     """The part of `count` that precedes the last change of `day`."""
-    earlier_counts: tuple[tuple[int, int], ...] = ()
-    """By day. A corrected clock may return to one of them."""
-    return_day: int = 0
-    """The day from which the clock last went back. Reaching it again may be a correction."""
+    total_count: int = 0
+    """Of all days, with nothing counted twice."""
+    earlier_days: tuple[EarlierDay, ...] = ()
 
     def move_to_day(self, day: int, is_jump: bool, retained_day_count: int) -> "DayCounter":
-        """`is_jump` tells whether the clock has advanced by more than is usual between counts."""
+        """`is_jump` tells whether the clock has advanced by more than is usual between counts.
+
+        A clock that goes back, or jumps to or past a day that it has left, may have been corrected.
+        """
         if day == self.day:
             return self
-        is_return = is_jump and self.day < self.return_day <= day
-        counts = dict(self.earlier_counts) | {self.day: self.count}
-        count = counts.pop(day, 0)
-        if day < self.day or is_return:
-            count += self.count - self.carried_count
-        nearest = sorted(counts.items(), key=lambda pair: abs(pair[0] - day))[:retained_day_count]
-        return_day = self.return_day
-        if day < self.day and not self.day < return_day <= self.day + retained_day_count:
-            return_day = self.day
-        return DayCounter(day, count, count, tuple(sorted(nearest)), return_day)
+        days = {item.day: item for item in self.earlier_days}
+        days[self.day] = EarlierDay(self.day, self.count, self.total_count)
+        start_total = self.total_count
+        if day < self.day:
+            start_total -= self.count - self.carried_count
+        first_day = day if day < self.day else self.day + 1 if is_jump else day + 1
+        if passed_days := [item for item in days.values() if first_day <= item.day <= day]:
+            start_total = max(passed_days).total_count
+        count = self.total_count - start_total + (days.pop(day).day_count if day in days else 0)
+        nearest = sorted(days.values(), key=lambda item: abs(item.day - day))[:retained_day_count]
+        return DayCounter(day, count, count, self.total_count, tuple(sorted(nearest)))
 
     def add_count(self, count: int) -> "DayCounter":
-        return replace(self, count=self.count + count)
+        return replace(self, count=self.count + count, total_count=self.total_count + count)

@@ -22,7 +22,7 @@ from fedlabel.learning.slot_plans import MIN_PICK_COUNT, SlotPlan
 _SEARCH_STEP_SECONDS = 1800
 _SEARCH_DAY_COUNTS = (8, 64, 512)
 _MIN_LAST_PICK_COUNT = 8
-_MIN_ON_CALL_SHARE = 0.8
+_MIN_ON_CALL_SHARE = 1 / 3
 """Blanks are used if they give a day at least this share of the picks that fillers would."""
 _MIN_STAFFED_SHARE = 0.99
 _EPSILON = 1e-6

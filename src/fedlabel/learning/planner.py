@@ -140,7 +140,7 @@ def count_expiry_gap_days(state: PublicState) -> int:
     """
     lifetime_days, today = state.get_federation().privacy.unit_lifetime_days, state.budget.day
     # Day 0 is the initial value of `Budget.day`, not the day of a round.
-    days = [day for day, _ in reversed(state.budget.drawn.earlier_counts) if 0 < day < today]
+    days = [day for day, *_ in reversed(state.budget.drawn.earlier_days) if 0 < day < today]
     for day, previous_day in itertools.pairwise([today, *days]):
         if day - previous_day >= max(2, lifetime_days) > today - day:
             is_empty = is_pool_empty_since(state.learner, day, state.round_index)

@@ -134,6 +134,8 @@ class FillerSearch:
         found_count = max(0, self._noisy_filler_count)
         # One deviation more than the count, so that few units are drawn in excess.
         factor = (found_count + missing_count) / (found_count + math.sqrt(found_count) + 2)
+        # The last stages must reach the units with low weights, if those are all that is left.
+        factor = max(factor, 2.0 ** (self._stage_count - MAX_STAGE_COUNT // 2))
         factor = min(max(factor, _STAGE_FACTOR_RANGE[0]), _STAGE_FACTOR_RANGE[1])
         start = self._rate
         self._rate = min(start * factor or missing_count / _FIRST_POOL_SIZE, _MAX_RATE)

@@ -1,0 +1,210 @@
+"""Scheduled batches: their slots, the experts' turns, and the weights of the labels."""
+
+import asyncio
+import contextlib
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
+from fedlabel.core.federation import SECONDS_PER_DAY, Shift
+from fedlabel.core.mechanisms.draw import DrawQuery
+from fedlabel.errors import EarlyClaimError
+from fedlabel.services.site.assignments import cancel_unanswered_picks
+from fedlabel.services.site.import_registration import list_blocked_units
+from fedlabel.services.site.imports import ImportSource
+from fedlabel.storage.pool.frame_index import build_index
+from fedlabel.storage.pool.interface import Frame
+from tests.support.protocol import (
+    MIDNIGHT,
+    create_alliance,
+    create_member,
+    get_label_versions,
+    label_queue,
+    list_assignments,
+    upload_frames,
+)
+
+ON_CALL = {
+    "expert_count": 20,
+    "shifts": (Shift(0, 8, 20),),
+    "daily_label_capacity": 800,
+    "hourly_label_capacity": 240,
+}
+
+
+async def open_batch(is_on_call=False, **settings):
+    members = tuple(create_member(name, **ON_CALL if is_on_call else {}) for name in "abc")
+    settings = {"daily_label_budget": 660, "frame_count": 3000} | settings
+    alliance = create_alliance(members, is_scheduled=True, **settings)
+    assert (await alliance.run_next_round()).releases_picks
+    return alliance, alliance.sites["a"], alliance.driver.log.state.batch
+
+
+async def count_slots(site):
+    return (await site.participant.get_status()).slot_count
+
+
+async def import_units(site, units):
+    """Import as the API does. Return the number of labels and the skipped ids."""
+
+    async def is_current():
+        return True
+
+    source = ImportSource((), build_index([]), is_current, {}, lambda: list_blocked_units(site))
+    rows = [(Frame(unit, str(unit), np.ones(4, np.float32)), 1) for unit in units]
+    return await site.queue.importer.import_labels(rows, (), source)
+
+
+@pytest.mark.parametrize("is_on_call", [False, True])
+async def test_each_site_gets_its_public_slots_whatever_its_pool(is_on_call):
+    members = tuple(create_member(name, **ON_CALL if is_on_call else {}) for name in "abc")
+    alliance = create_alliance(members, 600, is_scheduled=True, daily_label_budget=660)
+    upload_frames(alliance.sites["a"], 12_000, seed=7)
+    await alliance.run_next_round()
+    batch = alliance.driver.log.state.batch
+    assert batch.padding == ("blanks" if is_on_call else "fillers")
+    for name, site in alliance.sites.items():
+        assert await count_slots(site) == batch.sites[name].slot_count
+
+
+async def test_fillers_train_at_their_public_weight_in_a_shuffled_order():
+    alliance, site, batch = await open_batch()
+    labeled = (await alliance.finish_queues())["a"]
+    weights = [item.weight for item in labeled]
+    assert set(weights) == {FULL_WEIGHT, MAX_FILLER_WEIGHT} and weights != sorted(weights)[::-1]
+    assert len(labeled) == batch.sites["a"].slot_count
+    assert (await alliance.run_next_round()).model_version == 2
+    accounts = site.participant.log.state.ledger.labels
+    units = np.array([item.frame.unit for item in labeled], np.uint64)
+    assert accounts.get_values(accounts.weights, units).tolist() == weights
+    assert await get_label_versions(site, labeled) == {2}
+
+
+async def test_early_claim_is_refused_until_frame_seconds_have_passed():
+    _, site, _ = await open_batch()
+    first = await site.queue.claim("ann", MIDNIGHT)
+    assert (await site.queue.claim("ann", MIDNIGHT + 1)).assignment_id == first.assignment_id
+    await site.queue.save_label(first.assignment_id, "ann", 0)
+    with pytest.raises(EarlyClaimError) as refusal:
+        await site.queue.claim("ann", MIDNIGHT + 1)
+    assert 0 < refusal.value.turn_seconds < 60
+    assert await site.queue.claim("bob", MIDNIGHT + 1)
+    assert await site.queue.claim("ann", MIDNIGHT + 1.001 + refusal.value.turn_seconds)
+
+
+async def test_blank_takes_one_turn_and_no_part_of_the_allowance():
+    alliance, site, batch = await open_batch(is_on_call=True)
+    time, frame_count = MIDNIGHT, 0
+    for remaining_count in range(batch.sites["a"].slot_count, 0, -1):
+        assert await count_slots(site) == remaining_count
+        with contextlib.suppress(EarlyClaimError):
+            if claim := await site.queue.claim("ann", time := time + 60):
+                await site.queue.save_label(claim.assignment_id, "ann", 0)
+                frame_count += 1
+    assert await site.queue.claim("ann", time) is None
+    assert 0 < frame_count < batch.sites["a"].slot_count / 2
+    assert {item.weight for item in await list_assignments(alliance)} == {FULL_WEIGHT}
+
+
+async def test_teams_on_call_get_picks_and_a_model_in_every_common_round():
+    alliance, _, _ = await open_batch(is_on_call=True, daily_label_budget=900)
+    summaries = []
+    for _ in range(17):
+        await alliance.finish_queues()
+        summaries.append(await alliance.run_next_round())
+    assert [item.model_version for item in summaries] == [*range(2, 18), None]
+    assert [item.releases_picks for item in summaries] == [True] * 15 + [False] * 2
+    assert 400 < len(await list_assignments(alliance)) <= 900
+
+
+async def test_last_slot_is_finished_frame_seconds_after_its_turn():
+    alliance, site, _ = await open_batch(is_on_call=True)
+    await alliance.finish_queues("bc")
+    await label_queue(site, time=alliance.time - 59)
+    assert (await alliance.run_next_round()).model_version is None
+    assert (await alliance.run_next_round()).model_version == 2
+
+
+async def test_open_frame_delays_nothing_and_its_answer_enters_the_next_version():
+    alliance, site, _ = await open_batch()
+    forgotten = await site.queue.claim("absent", MIDNIGHT)
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 2
+    await site.queue.save_label(forgotten.assignment_id, "absent", 1)
+    await alliance.finish_queues()
+    assert (await alliance.run_next_round()).model_version == 3
+    assert await get_label_versions(site, [forgotten]) == {3}
+
+
+async def test_cancelled_slots_still_take_their_turns_and_a_late_site_gets_no_more():
+    alliance, site, batch = await open_batch()
+    await alliance.finish_queues("bc")
+    assert await cancel_unanswered_picks(site.store) == batch.sites["a"].slot_count
+    await label_queue(site, batch.sites["a"].slot_count - 1)
+    summary = await alliance.run_next_round()
+    assert (summary.model_version, summary.releases_picks, await count_slots(site)) == (
+        None,
+        False,
+        1,
+    )
+    assert not await label_queue(site)
+    assert (await alliance.run_next_round()).model_version == 2
+
+
+@pytest.mark.parametrize("budget", [24, 100, 660])
+async def test_neither_draws_nor_a_backlog_exceed_the_budget_of_a_day(budget):
+    alliance, _, _ = await open_batch(daily_label_budget=budget)
+    claim_counts = Counter()
+    for day in range(1, 13):
+        for index in range(4):
+            await alliance.set_time(MIDNIGHT + day * SECONDS_PER_DAY + 1800 * index)
+            await alliance.run_next_round()
+            for site in alliance.sites.values() if day % 3 else ():
+                claim_counts[day] += len(await label_queue(site))
+    drawn_counts = Counter(item.budget_day for item in await list_assignments(alliance))
+    assert 0.9 * budget < max(claim_counts.values()) <= budget
+    assert max(drawn_counts.values()) <= budget and alliance.driver.log.state.lineage.version > 1
+
+
+async def test_import_skips_discarded_and_queued_units_and_labels_an_open_frame():
+    alliance, site, _ = await open_batch()
+    reduced = site.participant.log.state.ledger.reduced_weights
+    discarded = reduced.units[reduced.weights == 0].tolist()
+    claimed = await site.queue.claim("absent", MIDNIGHT)
+    assignments, _ = await site.queue.list_assignments()
+    queued = next(item.frame.unit for item in assignments if item.state == "queued")
+    result = await import_units(site, [discarded[0], queued, claimed.frame.unit, 1])
+    assert result == (2, sorted(map(str, [discarded[0], queued])))
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    accounts = site.participant.log.state.ledger.labels
+    units = np.array([discarded[0], claimed.frame.unit, 1], np.uint64)
+    assert accounts.get_values(accounts.weights, units).tolist() == [0, claimed.weight, FULL_WEIGHT]
+    for _ in range(2):
+        await alliance.finish_queues()
+        await alliance.run_next_round()
+    assert {item.frame.unit for item in await list_assignments(alliance)}.isdisjoint(discarded)
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborted):
+    alliance, site, _ = await open_batch()
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    await alliance.set_time(MIDNIGHT + SECONDS_PER_DAY - 1800)
+    await alliance.run_next_round()
+    alliance.cut_off("b", DrawQuery)
+    blocked_round = await alliance.start_blocked_round()
+    units = site.participant.log.state.ledger.pending_draw.units.tolist()
+    assert (await import_units(site, units)).imported_count == 0
+    if is_aborted:
+        await alliance.rounds.request_abort(site.participant.log.state.public.round_index)
+        while alliance.driver.log.state.round:
+            await asyncio.sleep(0.01)
+    alliance.intercept = None
+    assert (await blocked_round).releases_picks != is_aborted
+    assert (await import_units(site, units)).imported_count == is_aborted * len(units)
