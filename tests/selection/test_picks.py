@@ -44,9 +44,9 @@ def test_every_batch_fills_the_limit_without_a_class_limit(strategy):
     features, labels = draw_defects(20_000, defect_rate=0.04)
     run = LearnerRun(features, labels, strategy=strategy)
     for _ in range(8):
-        rows = run.run_round(PickLimits(LIMITS.max_count), days=1 / 3)
-        assert run.draw.pick_count == pytest.approx(LIMITS.max_count)
-        assert abs(len(rows) - LIMITS.max_count) < 3.5 * np.hypot(10, 600**0.5)
+        rows = run.run_round(PickLimits(600), days=1 / 3)
+        assert run.draw.pick_count == pytest.approx(600)
+        assert abs(len(rows) - 600) < 3.5 * np.hypot(10, 600**0.5)
 
 
 def count_class_picks(run, labels, round_count, limits, **options):

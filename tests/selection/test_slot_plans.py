@@ -18,7 +18,7 @@ WEEKDAYS_ONLY = {"closed_weekdays": ("sat", "sun")}
         (create_federation([7], 8, 17, **WEEKDAYS_ONLY), 1.25, 0.55),
         (create_federation([7], 8, **WEEKDAYS_ONLY), 2, 0.95),
         (create_federation([7], 8, **ON_CALL), 16, 0.55),
-        (create_federation([5, 7, 9], 8, **ON_CALL), 8, 0.55),
+        (create_federation([5, 7, 9], 8, **ON_CALL), 8, 0.4),
         (create_federation([0, 8, 16], 8, **ON_CALL), 0.9, 0.45),
     ],
 )
