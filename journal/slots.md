@@ -1,0 +1,73 @@
+# Slots instead of the idle wait
+
+## Problem
+
+With ordinary absences, the attendance check made a reduced team late whatever its queue held, and the backoff then
+spaced the tests days apart. On `manifold` with rationed experts, macro AP fell from 0.70 to 0.02, and 7% of the working days had a
+model (journal/ordinary-absences.md). One open frame stopped all models, and a cancellation took nearly all weight from its batch.
+The cause of all three: the length of a site's queue depended on its frames, so the barrier had to hide it with noise, waits and guesses.
+
+## Decision
+
+Each site takes a public number of slots. The barrier counts turns, needs no noise, and is tested in every round.
+docs/privacy.md has the argument. The decisions below are where the code differs from the prototype, or where it had none.
+
+### The rate of fillers
+
+| Option | Result |
+|---|---|
+| The first C units by a secret hash, without a rate | Rejected by argument. A displaced filler returns to the pool and can be picked later at full weight, so one unit starts a chain. |
+| The first C + μ + Z units, all discarded | Rejected by argument. If the added unit is the last one drawn, two values of Z give the same output, and the unit pays ln 2 even when it is not drawn. |
+| A public rate, corrected by n − Z of earlier draws (the prototype) | Needs state, is wrong by up to 10 times in the first draws of undeclared pools, and discards about 70 units in each draw. |
+| A paid count of all candidates | Every candidate pays in every draw: about 15% of its tail budget for σ = 30. |
+| **Stages with their own noisy counts** | Stateless, and right in the first draw whatever the volume or coverage. A filler's label has at most 1/8 weight, so it has 73% of the cap left for a count with σ = 0.8. About 30 discards. |
+
+Two wrong guesses in the stages. A first rate of C/50,000 drew 47 surplus units at a site with 50,000 candidates; it now aims at the missing count.
+A least factor of 1.1 ran out of stages on a pool of 600 units with uneven weights (101 of 109 slots), so the last eight stages double it.
+
+Fillers continue group 0 of the strategy. A uniform sample of the pool would need no hook in the learner, but it holds known classes at their
+prevalence, which breaks the class limit on tables with common defects. The same weights rank the picks: probability divided by filler weight
+puts components first and ordinary picks last, without a second hook.
+
+### Teams on call
+
+Fillers need 17 + 22 spare units in each draw, and a round has only 14 labels for a site. Options:
+
+| Option | Result |
+|---|---|
+| Keep the idle wait and the private count on call | AP 0.60 with absences instead of 0.72, and a model on 39% of the days (two seeds). Keeps 1,700 lines. |
+| Blanks, and the private count | Uses 92% of the budget, but keeps the one-sided noise, its refusals and the pacing filter. |
+| Blanks, and one noisy cap for the day | Rejected by argument. The coupling must shift the cap before it is known whether the unit will be drawn that day. Conditioned on the cap not having been reached, the boundary case has sensitivity 2. |
+| Each pick hashes to a slot, and a collision drops both | Sensitivity 1 without noise, but loses about a third of the picks, and more at a defect's holder. |
+| Weights that fall with the number of picks | For sensitivity 9/8, the slots must be 4.5 times the picks. |
+| **Blanks, with a fresh Z in each draw, and a day's margin of 36 over the sum of the noisy counts** | Every decision reads only n − Z. It plans 59% of the budget. |
+
+The price is the unused 41%: each site keeps room for one class that it may not hold. AP did not notice (table below).
+
+### The daily budget
+
+- A batch counts whole on the day of its draw. With unequal volumes, one batch of 1,100 slots left no room for a second in 2,000, so the plan also tries the
+  largest batch of which one more fits. On `manifold`, that raised the budget use from 55% to 76%, and AP from 0.64 to 0.69.
+- Letting every batch spill into the next day would do the same, but a day's draws would then exceed the budget. Only a batch that is larger than a whole day's budget is spread.
+- A pace that lets an expert catch up after a slow frame would make the barrier less sensitive to defects. It also lets claims come closer than `frame_seconds`, so it was not built.
+
+### The budget's split and the batch's size
+
+Rationed, no absences, 15 working days, means of two seeds. In `clusters`, one class found or missed moves a seed by 0.2.
+
+| Variant | `manifold` | `heating` | `clusters` | Full-weight defect labels a day, `manifold` |
+|---|--:|--:|--:|--:|
+| Chosen: a batch is 70% of the smallest team's day, one class 30% of it, r = 1/8 | 0.69 | 0.87 | 0.61 | 118 |
+| One class 45% | 0.69 | 0.85 | 0.59 | 129 |
+| A batch is 90% of the day | 0.70 | 0.83 | 0.86 | 112 |
+| r = 1/32, training 68%, slots 9% | 0.70 | 0.86 | 0.70 | 117 |
+
+None differs beyond seed noise. The larger batch gives a model on fewer days with absences, and r = 1/32 leaves blanks less noise budget, so both lost.
+The lead in `clusters` deserves more seeds once the index is in the learner.
+
+### Imports
+
+The review asks imports to skip every drawn unit without an answer. With immutable slots, an open or cancelled frame can be imported at its slot's weight without moving
+another slot, so only unclaimed and discarded units are skipped. That keeps the recovery of exported labels after a restore.
+
+## Results
