@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import StepRequest
 from fedlabel.errors import ConflictError
-from fedlabel.services.site.assignments import cancel_unanswered_picks
+from fedlabel.services.site.slot_queue import cancel_batch
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessSite
 from tests.support.protocol import (
@@ -219,7 +219,9 @@ async def test_closed_site_that_is_suspended_ends_the_batch_by_cancelling_its_fr
     alliance = create_alliance(tuple(map(create_member, "abcd")), is_scheduled=True)
     await alliance.run_next_round()
     await alliance.finish_queues("abc")
-    await cancel_unanswered_picks(alliance.sites["d"].store)
-    assert (await alliance.run_next_round()).model_version is None
+    store = alliance.sites["d"].store
+    assert await cancel_batch(store, alliance.driver.log.state, "d")
     alliance.federation = replace(alliance.federation, suspended_sites=("d",))
+    assert (await alliance.run_next_round()).model_version is None
+    await cancel_batch(store, alliance.driver.log.state, "d")
     assert (await alliance.run_next_round()).model_version == 2

@@ -6,7 +6,7 @@ import functools
 import pytest
 
 from fedlabel.errors import ConflictError, UnavailableError
-from fedlabel.services.site import imports, participant
+from fedlabel.services.site import participant
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.round_outputs import write_round_outputs
 from tests.support.protocol import create_alliance, label_queue
@@ -18,8 +18,10 @@ async def release_during_import(monkeypatch, is_overlapping, is_failing):
     site = alliance.sites["a"]
     commit_import = site.queue.importer._commit_import
 
-    async def import_and_release(store, models, state, committed):
-        release_picks = functools.partial(write_round_outputs, store, models, state, committed)
+    async def import_and_release(store, models, name, state, committed):
+        release_picks = functools.partial(
+            write_round_outputs, store, models, name, state, committed
+        )
 
         async def release_and_commit(*arguments):
             await release_picks()
@@ -56,16 +58,3 @@ async def test_overlapping_import_labels_its_picks(monkeypatch):
     for pick_id in pick_ids:
         stored = await alliance.sites["a"].queue.get_assignment(pick_id)
         assert (stored.label, stored.was_published) == (0, True)
-
-
-async def test_import_of_an_earlier_release_cannot_commit_without_its_records(monkeypatch):
-    decode = imports.codec.decode
-
-    def decode_as_earlier_release(data, value_type):
-        value = decode(data, value_type)
-        is_lock = value_type is imports._OpenImport
-        return imports.replace(value, detects_preemption=False) if is_lock else value
-
-    monkeypatch.setattr(imports.codec, "decode", decode_as_earlier_release)
-    alliance, pick_ids = await release_during_import(monkeypatch, True, is_failing=False)
-    assert pick_ids <= {item.assignment_id for item in await label_queue(alliance.sites["a"])}

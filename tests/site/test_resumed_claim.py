@@ -4,7 +4,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
+from benchmarks.support.queues import queue_assignments
+from fedlabel.services.site.assignments import Assignment, format_assignment_id
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.rollback import GuardedStore, RollbackError
 from fedlabel.storage.pool.interface import Frame
@@ -22,7 +23,7 @@ async def save_label(store):
 @pytest.mark.parametrize("send_request", [claim_frame, save_label])
 async def test_rollback_is_detected_after_a_retry_on_another_replica(tmp_path, send_request):
     store, frame = MemoryStore(), Frame(1, "frame", np.ones(1, np.float32))
-    await create_assignments(store, [Assignment(format_assignment_id(1), frame, "queued", 0, 0)])
+    await queue_assignments(store, [Assignment(format_assignment_id(1), frame, "queued", 0, 0)])
     if send_request is save_label:
         await claim_frame(store)
     old_state = copy.deepcopy(vars(store))

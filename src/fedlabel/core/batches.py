@@ -65,6 +65,8 @@ class SiteBudget(msgspec.Struct, frozen=True):
     drawn_count: int = 0
     claim_count: int = 0
     """Those that the experts can claim, of both kinds."""
+    is_backlog_private: bool = False
+    """Whether the number of frames in the backlog is hidden among blanks."""
 
 
 class Budget(msgspec.Struct, frozen=True):
@@ -101,7 +103,7 @@ class Budget(msgspec.Struct, frozen=True):
             count = min(site.slot_count, site.claim_allowance)
             # Slots beyond one allowance belong to the following days.
             is_spread = site.filler_weight > 0 and site.slot_count > count
-            sites[name] = SiteBudget(count, count * is_spread, count)
+            sites[name] = SiteBudget(count, count * is_spread, count, not site.filler_weight)
         drawn = self.drawn.move_to_day(day, is_jump, _RETAINED_DAY_COUNT)
         drawn = drawn.add_count(sum(site.drawn_count for site in sites.values()))
         return Budget(self.period_index + 1, drawn, sites)
@@ -112,7 +114,7 @@ class Budget(msgspec.Struct, frozen=True):
             old = self.get_site(name)
             count = max(0, min(slots.slot_count, slots.draw_allowance - old.drawn_count))
             claim_count = min(slots.claim_allowance, old.claim_count + slots.slot_count)
-            sites[name] = SiteBudget(old.backlog_count, old.drawn_count + count, claim_count)
+            sites[name] = replace(old, drawn_count=old.drawn_count + count, claim_count=claim_count)
             added_count += count
         frame_count = added_count if query.padding == "fillers" else query.pick_count
         return Budget(

@@ -118,8 +118,10 @@ def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None
     plan = slot_plans.plan_filled_batch(federation)
     if (allowances := _divide_budget(federation, budget, plan.allowance_shares)) is None:
         return None
+    sites = [budget.get_site(site.name) for site in federation.staffed_members]
+    # A claim that the allowance refuses would show the number of frames among earlier blanks.
     counts = np.array(
-        [budget.get_site(site.name).drawn_count for site in federation.staffed_members]
+        [site.drawn_count + site.backlog_count * site.is_backlog_private for site in sites]
     )
     # A batch that exceeds a whole day's budget is spread over the following days.
     is_day_unused = not budget.compute_claim_bound({})

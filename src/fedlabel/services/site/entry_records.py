@@ -27,7 +27,7 @@ from fedlabel.services.site.label_sums import LabelReader
 from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReader
 from fedlabel.services.site.preparation import RoundPreparer
 from fedlabel.services.site.records import EntryRecord, SiteRecord
-from fedlabel.services.site.slot_queue import has_taken_all_slots, needs_turns
+from fedlabel.services.site.slot_queue import has_taken_all_slots
 from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
@@ -130,7 +130,7 @@ class RecordBuilder:
         return await self.pool_reader.compute_sum(state, query)
 
     async def is_batch_finished(self, state: SiteState, test: BarrierQuery) -> bool:
-        if test.is_timed and needs_turns(state.public, self._identity.name):
+        if test.is_timed:
             return await has_taken_all_slots(self._store, test, state.import_revision)
         return not await self._store.count_keys(QUEUE_PREFIX)
 

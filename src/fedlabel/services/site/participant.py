@@ -179,9 +179,7 @@ class Participant:
 
     async def get_status(self) -> ParticipantStatus:
         state, versions = await self.log.refresh(), get_versions(self._get_federation())
-        return await read_status(
-            self._store, self.name, state, self._clock(), versions, self._last_refusal
-        )
+        return await read_status(self._store, state, self._clock(), versions, self._last_refusal)
 
     def _get_hold_seconds(self, state: SiteState, request: Request) -> float:
         """`state` may precede or follow the action of `request`."""

@@ -9,7 +9,7 @@ from fedlabel.core.ledger import Ledger
 from fedlabel.core.messages import Versions
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
 from fedlabel.services.site.assignments import QUEUE_PREFIX
-from fedlabel.services.site.slot_queue import needs_turns, read_slot_progress
+from fedlabel.services.site.slot_queue import read_slot_progress
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.store.interface import Store
 
@@ -81,7 +81,6 @@ def create_privacy_report(ledger: Ledger, settings: PrivacySettings) -> PrivacyR
 
 async def read_status(
     store: Store,
-    site_name: str,
     state: SiteState,
     time: float,
     versions: Versions,
@@ -89,7 +88,7 @@ async def read_status(
 ) -> ParticipantStatus:
     public, batch = state.public, describe_batch(state.public)
     slot_count, today_count = await read_slot_progress(store, time)
-    if not needs_turns(public, site_name):
+    if not public.batch.is_timed:
         slot_count = await store.count_keys(QUEUE_PREFIX)
     return ParticipantStatus(
         log_length=public.next_index,

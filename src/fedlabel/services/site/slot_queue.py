@@ -18,6 +18,7 @@ from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import MAX_CLOCK_SKEW_SECONDS
+from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.storage.store.interface import ABSENT, MAX_TRANSACTION_OPERATIONS, Item, Store
 
 SLOT_PREFIX = "labeling/slots/"
@@ -103,11 +104,19 @@ async def read_slot_progress(store: Store, now: float) -> SlotProgress:
     return SlotProgress(slot_count, today_count)
 
 
-def needs_turns(public: PublicState, site_name: str) -> bool:
-    """Blanks need no turn where nothing hides the site, or where nobody could take them."""
-    members = public.federation.staffed_members if public.federation else []
-    is_staffed = any(member.name == site_name for member in members)
-    return public.batch.is_timed and is_staffed and site_name not in public.leaving_sites
+async def cancel_batch(store: Store, public: PublicState, site_name: str) -> int:
+    """Cancel the unanswered picks, and return their number. Their slots become blanks.
+
+    A site that is leaving, or that has no experts, drops its slots instead.
+    """
+    # An open round may queue the frames of the next batch.
+    count = await cancel_unanswered_picks(store, public.round_index - (public.round is not None))
+    is_staffed = any(site.name == site_name for site in public.get_federation().staffed_members)
+    if site_name in public.leaving_sites or not is_staffed:
+        await store.delete_range(
+            SLOT_PREFIX, _format_slot_key(public.batch.draw_round_index + 1, 0)
+        )
+    return count
 
 
 async def has_taken_all_slots(store: Store, test: BarrierQuery, prepared_revision: int) -> bool:

@@ -9,10 +9,10 @@ from fedlabel.errors import ConflictError
 from fedlabel.services.site.api.services import SiteApi
 from fedlabel.services.site.assignments import (
     QUEUE_PREFIX,
-    cancel_unanswered_picks,
     list_unanswered_ids,
 )
 from fedlabel.services.site.reports import ParticipantStatus
+from fedlabel.services.site.slot_queue import cancel_batch
 from fedlabel.services.web.documents import Schedule
 from fedlabel.services.web.endpoints import OPERATOR, STAFF, Index, endpoint
 from fedlabel.services.web.outlook import Outlook
@@ -103,12 +103,9 @@ class QueueApi(SiteApi):
         index = await self._get_first_round_index()
         if body.first_round_index != index:
             raise ConflictError(f"the queue of round {body.first_round_index} is not open")
-        public = self._services.participant.log.state.public
-        # An open round may queue the frames of the next batch.
-        last_round_index = public.round_index - (public.round is not None)
-        return Cancellation(
-            index, await cancel_unanswered_picks(self._services.store, last_round_index)
-        )
+        store, participant = self._services.store, self._services.participant
+        count = await cancel_batch(store, participant.log.state.public, participant.name)
+        return Cancellation(index, count)
 
     async def _get_first_round_index(self) -> int:
         batch = (await self._services.participant.get_status()).batch
