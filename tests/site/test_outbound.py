@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.entries import Commit
 from fedlabel.core.federation import TimingSettings
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, StepRequest
 from fedlabel.core.refusals import RefusalError
@@ -89,12 +90,16 @@ async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypa
     async def intercept(site, request):
         reply = await site.participant.handle(request)
         await site.create_participant().handle(request)
-        assert intervals[-1] == intervals[-2] >= (0.7 if has_query(request, PoolQuery) else 0.3)
+        assert (
+            intervals[-1]
+            == intervals[-2]
+            >= (0.7 if has_query(request, PoolQuery | DrawQuery) else 0.3)
+        )
         reads_labels = has_query(request, LabelQuery)
         is_commit = any(isinstance(item.entry.action, Commit) for item in request.proposals)
         # These parts of a hold cover imports, erasures and uploads.
         unplanned_seconds = reads_labels * (3 if site.name in trained_names else 18)
-        unplanned_seconds += is_commit or has_query(request, PoolQuery)
+        unplanned_seconds += is_commit or has_query(request, PoolQuery | DrawQuery)
         assert intervals[-1] < 1.5 + unplanned_seconds
         trained_names.extend([site.name] * reads_labels)
         return reply
