@@ -34,11 +34,14 @@ async def queue_assignments(store, assignments, frame_seconds=0.0, claim_allowan
     await write_slots(store, last_index + 1, slots)
 
 
-def queue_frames(cluster, site_name, frame_ids, **frame_fields):
-    """Queue one assignment for each of `frame_ids`, as a committed round would."""
+def queue_frames(cluster, site_name, frame_ids, frame_seconds=0.0, **frame_fields):
+    """Queue one slot for each of `frame_ids`, as a committed round would. `None` is a blank."""
     generator, feature_count = np.random.default_rng(0), cluster.federation.feature_count
     assignments = []
     for frame_id in frame_ids:
+        if frame_id is None:
+            assignments.append(None)
+            continue
         features = generator.standard_normal(feature_count, np.float32)
         frame = Frame(
             hash_unit(frame_id, frame_fields.get("group_id")), frame_id, features, **frame_fields
@@ -48,7 +51,7 @@ def queue_frames(cluster, site_name, frame_ids, **frame_fields):
     async def store_assignments():
         config = cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site_name)[0]]
         async with open_store(config) as store:
-            await queue_assignments(store, assignments)
+            await queue_assignments(store, assignments, frame_seconds)
 
     # Playwright's synchronous API runs an event loop in the calling thread.
     with ThreadPoolExecutor(1) as executor:

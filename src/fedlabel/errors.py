@@ -30,11 +30,14 @@ class UnavailableError(FedlabelError):
 
 
 class EarlyClaimError(UnavailableError):
-    """The expert's next turn is in `turn_seconds` (HTTP 503 with `Retry-After`)."""
+    """The expert's next turn is in `turn_seconds` (HTTP 503 with `Retry-After`).
 
-    def __init__(self, turn_seconds: float) -> None:
+    `is_blank` is true if this claim has taken a turn, whose slot had no frame.
+    """
+
+    def __init__(self, turn_seconds: float, is_blank: bool = False) -> None:
         super().__init__(f"the next frame can be claimed in {turn_seconds:.1f} s")
-        self.turn_seconds = turn_seconds
+        self.turn_seconds, self.is_blank = turn_seconds, is_blank
 
 
 class FormatError(FedlabelError):

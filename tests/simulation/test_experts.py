@@ -4,7 +4,6 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fedlabel.core.federation import PrivacySettings
 from fedlabel.tools.simulation.absences import TeamAttendance, add_ordinary_absences
 from fedlabel.tools.simulation.engine import Claim
 from fedlabel.tools.simulation.profiles import apply_profile
@@ -27,7 +26,7 @@ class RecordingQueue:
     def __init__(self, start_time):
         self.start_time, self.queued_count, self.rows, self.hours = start_time, 0, [], [0]
 
-    def claim_frame(self, expert_index, time, is_unattended):
+    def claim_frame(self, expert_index, time):
         self.hours.append((time - self.start_time) / 3600)
         if not self.queued_count:
             return None
@@ -57,7 +56,7 @@ def run_staff(
     scenario = create_scenario(
         (site,), work_probability=work_probability, forgotten_frame_rate=forgotten_frame_rate
     )
-    staff = SiteStaff(scenario, site, lambda id_: int(int(id_) % 4 == 0), PrivacySettings(), 0)
+    staff = SiteStaff(scenario, site, lambda id_: int(int(id_) % 4 == 0), 0)
     queue = RecordingQueue(scenario.get_round_time(0))
     for round_index in range(48 * day_count):
         queue.queued_count += picks_per_round

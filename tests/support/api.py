@@ -1,11 +1,14 @@
 """Raw HTTP requests to a local cluster, and queues with known content."""
 
 import functools
+import itertools
 import json
 
 import urllib3
 
 from benchmarks.support.queues import queue_frames as queue_frames
+from fedlabel.errors import EarlyClaimError
+from fedlabel.storage.node.clock import ClockSetting
 from tests.support.commands import write_frames
 
 
@@ -27,6 +30,23 @@ def finish_queue(cluster, site_name, label="normal"):
     expert = cluster.create_site_client(site_name, 0)
     while claim := expert.claim_assignment():
         expert.save_label(claim["assignment_id"], label)
+
+
+def take_slots(cluster, site_name, time, first_expert_index=0):
+    """Take a scheduled round's slots from `time` on a fixed clock. Return the clock's new time."""
+    expert_count = len(cluster.description.get_site(site_name).expert_tokens)
+    indexes = range(first_expert_index, expert_count)
+    experts = [cluster.create_site_client(site_name, index) for index in indexes]
+    cluster.set_clock(ClockSetting(time))
+    for expert in itertools.cycle(experts):
+        try:
+            if not (claim := expert.claim_assignment(wait=False)):
+                break
+            expert.save_label(claim["assignment_id"], "normal")
+        except EarlyClaimError as error:
+            if not error.is_blank:
+                cluster.set_clock(ClockSetting(time := time + error.turn_seconds))
+    return time
 
 
 def upload_sample_frames(cluster, directory, row_count=5000):

@@ -1,7 +1,6 @@
 """The labeling page in Chromium, against a real cluster."""
 
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -497,60 +496,43 @@ def test_the_review_page_follows_new_answers_corrections_and_classes(page, clust
     expect(reviews).to_contain_text("None.")
 
 
-@pytest.mark.parametrize("absence", ["stopped", "hidden", "unattended"])
-def test_no_frame_is_claimed_for_an_absent_expert(page, cluster, absence):
-    hide_page = "(value) => Object.defineProperty(document, 'hidden', { value, writable: true })"
-    operator = cluster.create_site_client("site_0")
-    page.clock.install()
+def test_a_page_on_an_empty_queue_claims_only_after_a_key_press(page, cluster):
     open_labeling_page(page, cluster)
-    expect(page.get_by_text("No frames to label")).to_be_visible()
-    page.get_by_label("Stop after this frame").set_checked(absence == "stopped")
-    page.evaluate(hide_page, absence == "hidden")
-    page.clock.fast_forward("10:00" if absence == "unattended" else 1)
-    for index in range(4):
-        with page.expect_response("**/v1/queue"):
-            if index == 2:
-                queue_frames(cluster, "site_0", [absence])
-    assert list(operator.iterate_items("/v1/claims")) == []
-    check_layout(page, absence, "#empty-queue > *, #save-state")
-    page.evaluate(hide_page, False)
-    page.get_by_label("Stop after this frame").uncheck()
-    page.mouse.click(100, 300)
-    assert wait_for_frame(page) == absence
-
-
-def test_unattended_page_that_let_a_frame_wait_makes_no_empty_claims(page, cluster):
-    page.clock.install()
-    open_labeling_page(page, cluster)
-    expect(page.get_by_text("No frames to label")).to_be_visible()
-    page.clock.fast_forward("10:00")
-    for path in "queue", "claims?unattended=true":
-        with page.expect_response(re.compile(re.escape(f"/v1/{path}"))):
-            pass
-    queue_frames(cluster, "site_0", ["for-a-colleague"])
-    expect(page.get_by_text("Frames are waiting")).to_be_visible()
-    urls, colleague = [], cluster.create_site_client("site_0", 1)
+    expect(page.locator("#empty-reason")).to_contain_text("You can close this page")
+    urls = []
     page.on("request", lambda request: urls.append(request.url))
-    colleague.save_label(colleague.claim_assignment()["assignment_id"], CLASSES[0])
-    expect(page.get_by_text("Are you on duty?")).to_be_visible()
+    queue_frames(cluster, "site_0", ["waiting-0", "waiting-1", "waiting-2"])
+    expect(page).to_have_title("● Frames are waiting · fedlabel")
+    expect(page.locator("#remaining-slots")).to_have_text("Your team has 3 frames left today.")
+    check_layout(page, "waiting", "#empty-queue > :not(:empty, [hidden]), #save-state")
+    page.wait_for_event("response", lambda response: response.url.endswith("/v1/queue"))
     assert not any("/v1/claims" in url for url in urls)
-    with page.expect_request("**/v1/claims"):
-        page.mouse.click(100, 300)
+    page.keyboard.press("Enter")
+    wait_for_frame(page)
+    expect(page.locator("#remaining-slots")).to_have_text("Your team has 2 frames left today.")
 
 
-def test_unattended_page_leaves_a_frame_that_arrives_after_its_read_of_the_queue(page, cluster):
-    empty_queue = cluster.create_site_client("site_0", 0).get_queue()
-    page.context.route("**/v1/queue", lambda route: route.fulfill(json=empty_queue))
+@pytest.mark.parametrize("delay", ["01:00", "10:00"])
+def test_a_background_page_takes_no_turn_and_its_last_answer_expires(page, cluster, delay):
+    set_hidden = "(value) => Object.defineProperty(document, 'hidden', { value, writable: true })"
+    queue_frames(cluster, "site_0", [f"hidden-{delay}-{index}" for index in range(2)])
     page.clock.install()
     open_labeling_page(page, cluster)
-    expect(page.get_by_text("No frames to label")).to_be_visible()
-    page.clock.fast_forward("10:00")
-    for index in range(5):
-        with page.expect_response(lambda reply: "unattended" in reply.url and reply.ok) as response:
-            if index == 2:
-                queue_frames(cluster, "site_0", ["after-the-read"])
-        assert response.value.status == 204
+    wait_for_frame(page)
+    page.evaluate(set_hidden, True)
+    page.keyboard.press("1")
+    expect(page.get_by_text("Frames are waiting")).to_be_visible()
+    page.clock.fast_forward(delay)
+    for _ in range(2):
+        page.wait_for_event("response", lambda response: response.url.endswith("/v1/queue"))
     assert list_open_claims(cluster) == []
+    page.evaluate(set_hidden, False)
+    if delay == "10:00":
+        for _ in range(2):
+            page.wait_for_event("response", lambda response: response.url.endswith("/v1/queue"))
+        assert list_open_claims(cluster) == []
+        page.get_by_role("button", name="Continue").click()
+    wait_for_frame(page)
 
 
 def list_open_claims(cluster):
@@ -599,12 +581,11 @@ def test_signing_out_with_an_open_frame_needs_a_confirmation(page, cluster):
 
 
 def test_a_claim_is_not_repeated_for_an_expert_who_stopped_during_an_outage(page, cluster):
-    open_labeling_page(page, cluster)
-    expect(page.get_by_text("No frames to label")).to_be_visible()
-    with page.expect_request("**/v1/claims"):
-        page.route("**/v1/claims*", lambda route: route.abort())
-    page.get_by_label("Stop after this frame").check()
     queue_frames(cluster, "site_0", ["after-outage"])
+    page.route("**/v1/claims*", lambda route: route.abort())
+    with page.expect_request("**/v1/claims"):
+        open_labeling_page(page, cluster)
+    page.get_by_label("Stop after this frame").check()
     page.unroute("**/v1/claims*")
     expect(page.get_by_text("You have stopped")).to_be_visible(timeout=15_000)
     assert list_open_claims(cluster) == []
@@ -714,7 +695,7 @@ def test_a_refused_answer_is_explained_without_api_terms(page, cluster):
         "Could not save conflict as “normal”: "
         "the frame was already answered in another tab, or was withdrawn."
     )
-    check_layout(page, "empty-queue", "#empty-queue > *, #save-state")
+    check_layout(page, "empty-queue", "#empty-queue > :not([hidden]), #save-state")
 
 
 def test_signing_out_saves_the_pending_answer_and_claims_no_frame(page, cluster):
@@ -732,6 +713,22 @@ def test_signing_out_saves_the_pending_answer_and_claims_no_frame(page, cluster)
     assert list(cluster.create_site_client("site_0").iterate_items("/v1/claims")) == []
     open_labeling_page(page, cluster)
     label_last_frame(page)
+
+
+def test_signing_out_reports_a_pending_correction_that_the_site_refuses(page, cluster):
+    queue_frames(cluster, "site_0", ["refused-at-sign-out"])
+    open_labeling_page(page, cluster)
+    label_last_frame(page)
+    assignment_id = find_answer(cluster, "refused-at-sign-out")["assignment_id"]
+    cluster.create_site_client("site_0").correct_label(assignment_id, "cold_cell")
+    page.route("**/v1/labels/*", lambda route: route.abort())
+    page.keyboard.press("Backspace")
+    page.keyboard.press("2")
+    page.get_by_role("button", name="Sign out").click()
+    with page.expect_event("dialog") as event:
+        page.route("**/v1/labels/*", lambda route: route.continue_())
+    assert "Could not save refused-at-sign-out as “hot_spot”" in event.value.message
+    expect(page.locator("#token")).to_be_visible()
 
 
 def test_sign_in_errors_and_revocation_with_a_frame_on_screen(page, cluster):

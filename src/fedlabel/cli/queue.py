@@ -28,4 +28,4 @@ def cancel_picks(client: Client, confirm: bool) -> None:
     if not confirm:
         raise click.ClickException(f"add --confirm to cancel {preview['pick_count']:,} picks")
     result = client.cancel_picks(preview["first_round_index"])
-    print_result(result, f"Cancelled {result['pick_count']:,} picks.")
+    print_result(result, "All unanswered picks are cancelled.")

@@ -27,10 +27,10 @@ def _format_versions(versions: JsonObject | None) -> str | None:
 def _list_budget_rows(batch: JsonObject | None) -> list[tuple[str, object]]:
     if batch is None:
         return []
-    counts = batch["assigned_estimate"], *batch["assigned_range"]
+    counts = batch["assigned_estimate"], batch["assigned_range"][1]
     return [
         ("Budget day", batch["budget_day"] + (", spent" if batch["is_budget_spent"] else "")),
-        ("Assigned", "about {:,} ({:,} to {:,}) at all sites".format(*counts)),
+        ("Assigned", "about {:,} at all sites, and at most {:,}".format(*counts)),
     ]
 
 
@@ -52,6 +52,7 @@ def _format_site(status: JsonObject) -> list[str]:
     epsilon = "{epsilon_spent:.2f} of {epsilon_cap:g} at delta {delta:g}".format(**privacy)
     summary = [
         ("Site", status["site"]),
+        ("Slots left", "{slot_count:,}, of which {today_slot_count:,} today".format(**protocol)),
         ("Queue", f"{counts['queued_count']:,} queued, {counts['claimed_count']:,} with experts"),
         ("Labels", f"{counts['labeled_count']:,}, {counts['unpublished_count']:,} not in a model"),
         ("To review", f'{counts["review_count"]:,} answers of "other defect"'),

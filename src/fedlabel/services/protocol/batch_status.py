@@ -24,6 +24,7 @@ class BatchStatus(msgspec.Struct, frozen=True):
     pick_estimate: int
     slot_count: int
     """Of all sites. With fillers, each slot is a frame."""
+    has_blanks: bool
     budget_day: date
     assigned_estimate: int
     assigned_range: tuple[int, int]
@@ -66,6 +67,7 @@ def describe_batch(state: PublicState) -> BatchStatus | None:
         is_late=is_batch_late(state),
         pick_estimate=round(batch.pick_count),
         slot_count=sum(site.slot_count for site in batch.sites.values()),
+        has_blanks=batch.padding == "blanks",
         budget_day=datetime.fromtimestamp(budget.day * SECONDS_PER_DAY, UTC).date(),
         assigned_estimate=min(round(budget.frame_estimate), budget.drawn.count),
         assigned_range=(0, budget.drawn.count),

@@ -80,6 +80,7 @@ class LabelingQueue:
         # An expert whose last label was saved here usually has no claim, so the read is skipped.
         is_known_idle = expert in self._idle_experts
         self._idle_experts.discard(expert)
+        is_blank = False
         while True:
             if not is_known_idle and (assignment := await self.resume_claim(expert)):
                 return assignment
@@ -95,9 +96,10 @@ class LabelingQueue:
                 if head and is_available and not (head.slot.frame_seconds and wait_seconds):
                     if assignment := await self._take_slot(turns, expert, now):
                         return assignment
+                    is_blank = decode_turns(self._turns) != turns
                 elif is_fresh and not is_known_idle:
                     if is_available:
-                        raise EarlyClaimError(wait_seconds)
+                        raise EarlyClaimError(wait_seconds, is_blank)
                     return None
                 else:
                     self._window = []

@@ -114,7 +114,8 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
         model_time = model_time if batch.sites else times[1]
     return Outlook(
         frames,
-        f"The next model with new labels comes at {_format_time(model_time)}, {_MODEL_CONDITION}",
+        f"The next model with new labels comes at about {_format_time(model_time)}, "
+        f"{_MODEL_CONDITION}",
     )
 
 

@@ -2,6 +2,7 @@
 
 import logging
 from http import HTTPStatus
+from typing import Any
 
 import msgspec
 
@@ -73,10 +74,12 @@ class Problem(msgspec.Struct, frozen=True, omit_defaults=True):
     detail: str
     turn_seconds: float | None = None
     """For an early claim: the time until the expert's next turn."""
+    is_blank: bool = False
+    """That claim has taken a turn without a frame."""
 
 
-def create_problem(status_code: int, detail: str, turn_seconds: float | None = None) -> Problem:
-    return Problem("about:blank", HTTPStatus(status_code).phrase, status_code, detail, turn_seconds)
+def create_problem(status_code: int, detail: str, **extensions: Any) -> Problem:
+    return Problem("about:blank", HTTPStatus(status_code).phrase, status_code, detail, **extensions)
 
 
 def get_status_code(error: FedlabelError) -> int:
@@ -85,9 +88,11 @@ def get_status_code(error: FedlabelError) -> int:
 
 def describe_error(error: Exception, operation: str) -> Problem:
     """An unexpected `error` is logged and not disclosed."""
+    if isinstance(error, EarlyClaimError):
+        extensions = {"turn_seconds": error.turn_seconds, "is_blank": error.is_blank}
+        return create_problem(get_status_code(error), str(error), **extensions)
     if isinstance(error, FedlabelError):
-        seconds = error.turn_seconds if isinstance(error, EarlyClaimError) else None
-        return create_problem(get_status_code(error), str(error), seconds)
+        return create_problem(get_status_code(error), str(error))
     logger.error("%s failed", operation, exc_info=error)
     return create_problem(500, "internal error; see the server's log")
 
@@ -108,5 +113,5 @@ def parse_error(status_code: int, body: bytes) -> FedlabelError:
             return UnavailableError(f"{detail}, as from a proxy or a gateway")
         return create_error(status_code, detail)
     if problem.turn_seconds is not None:
-        return EarlyClaimError(problem.turn_seconds)
+        return EarlyClaimError(problem.turn_seconds, problem.is_blank)
     return create_error(status_code, problem.detail)

@@ -46,6 +46,8 @@ class QueueStatus(msgspec.Struct, frozen=True):
     """The turns that remain, each with a queued frame or a blank."""
     today_slot_count: int
     """Those of them that fit in the rest of the UTC day's allowance."""
+    has_blanks: bool
+    """The teams are on call, so many of those turns have no frame."""
     empty_reason: EmptyReason | None
     empty_until: datetime | None
     is_connected: bool
@@ -70,7 +72,7 @@ class QueueApi(SiteApi):
     @endpoint("GET", "/v1/queue", STAFF)
     async def get_queue(self) -> QueueStatus:
         """Tell how many frames are queued, or why none is and when more can come."""
-        # Idle labeling pages poll this endpoint, so it must not count the whole label history.
+        # Labeling pages read this at every turn, so it must not count the whole label history.
         services, uplink = self._services, self._services.uplink
         queued_count = await services.store.count_keys(QUEUE_PREFIX)
         protocol = await services.participant.get_status()
@@ -80,6 +82,7 @@ class QueueApi(SiteApi):
             queued_count,
             protocol.slot_count,
             protocol.today_slot_count,
+            bool(batch and batch.has_blanks),
             reason,
             until,
             services.is_connected(),

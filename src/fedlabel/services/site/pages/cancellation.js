@@ -15,14 +15,19 @@ export async function confirmSignOut() {
   return !error || confirm(`The cancellation failed: ${error.message}. Sign out anyway?`);
 }
 
+window.onbeforeunload = (event) => {
+  if (pendingRequests.size) event.preventDefault();
+};
+
 async function cancelPicks({ first_round_index }) {
   const request = callApi("POST", PATH, {
     body: { first_round_index },
     timeoutMs: CANCELLATION_TIMEOUT_MS,
   });
   pendingRequests.add(request);
-  const result = await request.finally(() => pendingRequests.delete(request));
-  return createNotice("good", `Cancelled ${formatCount(result.pick_count)} frames.`);
+  // The reply to a retry counts only what the first attempt has left, so no count is shown.
+  await request.finally(() => pendingRequests.delete(request));
+  return createNotice("good", "All unanswered frames are cancelled.");
 }
 
 async function loadPreview(form) {

@@ -2,6 +2,7 @@
 //
 // A class is accepted only for a frame that the expert has had time to see. Each action changes the
 // view at once, while answers are saved in order. Unacknowledged ones are resent after a reload.
+// turns.js decides when the page may claim.
 
 import {
   describeAnswer,
@@ -11,28 +12,34 @@ import {
   setActionHandler,
   showClasses,
 } from "./answers.js";
-import { ApiError, callApi, sleep, storage } from "./api.js";
+import { ApiError, EarlyClaimError, callApi, sleep, storage } from "./api.js";
 import { createBadge, formatTime, getElement } from "./dom.js";
-import { describeEmptyQueue } from "./empty-queue.js";
 import { watchRequest } from "./outage.js";
 import { showPicture } from "./picture.js";
+import { describeEmptyQueue, describeRemainingSlots } from "./queue-texts.js";
 import { startSession, waitForTick } from "./session.js";
+import {
+  confirmPresence,
+  isPresent,
+  offerConfirmation,
+  requireConfirmation,
+  showCountdown,
+  waitForPresenceChange,
+} from "./turns.js";
 
 /** A press that follows the picture sooner cannot be a reaction to it. */
 const MIN_DISPLAY_MS = 200;
-/** A frame whose picture takes longer may be discarded, so that it cannot block the batch. */
+/** A frame whose picture takes longer may be discarded, so that the expert can go on. */
 const MAX_LOADING_MS = 10_000;
 const SIGN_OUT_TIMEOUT_MS = 5000;
 const RESUME_PATH = "/v1/claims?resume_only=true";
-const UNATTENDED_MS = 5 * 60_000;
 const FRAME_ACTIONS = ["open-note", "discard", "classify", "save-note"];
 
 let viewController = new AbortController();
 let shownAssignment = null;
 let openAssignmentId = null;
-let lastInputTime = Date.now();
-let lastDeclineTime = -Infinity;
 let pendingSave = Promise.resolve();
+let lastSaveFailure = null;
 
 function showSaveState(tone, textContent) {
   Object.assign(getElement("save-state"), { className: `notice ${tone}`, textContent });
@@ -41,6 +48,8 @@ function showSaveState(tone, textContent) {
 function showSection(visibleId, title) {
   for (const id of ["frame", "empty-queue"]) getElement(id).hidden = id !== visibleId;
   document.title = `${title} · fedlabel`;
+  offerConfirmation(false);
+  getElement("countdown").hidden = true;
 }
 
 function showMessage(title, reason = "", forecast = "") {
@@ -94,42 +103,58 @@ async function callSite(method, path, signal, options) {
 /** Set after a failed claim, since a slow site may need longer than the default timeout. */
 let nextClaimTimeoutMs;
 
+function showRemainingSlots(queue) {
+  getElement("remaining-slots").textContent = describeRemainingSlots(queue);
+}
+
+/** Update the count of remaining slots without delaying the view. */
+function refreshRemainingSlots(signal) {
+  callApi("GET", "/v1/queue", { signal }).then(showRemainingSlots, () => {});
+}
+
+function takeTurn(signal) {
+  // The expert may leave during an outage, so a retry only asks for a claim that was applied.
+  const onRetry = (timeoutMs) => (nextClaimTimeoutMs = timeoutMs);
+  const options = { retryPath: RESUME_PATH, timeoutMs: nextClaimTimeoutMs, onRetry };
+  nextClaimTimeoutMs = undefined;
+  return callSite("POST", "/v1/claims", signal, options);
+}
+
 /** Return an assignment, or else show why there is none. */
 async function claimFrame(signal) {
-  // An unanswered frame delays every site's model, so none is claimed for an absent expert.
   const isStopped = getElement("stop").checked;
-  const isOffDuty = isStopped || document.hidden;
   // Only the site knows of a claim by another tab, or by a request that this page has abandoned.
   if (isStopped || openAssignmentId) {
     const assignment = await callSite("POST", RESUME_PATH, signal);
     if (assignment) return assignment;
     openAssignmentId = null;
   }
-  const mayBeAbsent = isOffDuty || Date.now() - lastInputTime > UNATTENDED_MS;
-  let queue = mayBeAbsent ? await callSite("GET", "/v1/queue", signal) : null;
-  // Only an expert who would have taken a frame may count as idle. See docs/privacy.md.
-  if (!isOffDuty && queue?.queued_count) lastDeclineTime = Date.now() - UNATTENDED_MS;
-  const hasDeclined = lastDeclineTime > lastInputTime;
-  if (!isOffDuty && !hasDeclined && !queue?.queued_count) {
-    // `idle_only` leaves a frame that was queued since the read above.
-    const path = mayBeAbsent ? "/v1/claims?unattended=true&idle_only=true" : "/v1/claims";
-    // The expert may leave during an outage, so a retry only asks for a claim that was applied.
-    const onRetry = (timeoutMs) => (nextClaimTimeoutMs = timeoutMs);
-    const options = { retryPath: RESUME_PATH, timeoutMs: nextClaimTimeoutMs, onRetry };
-    nextClaimTimeoutMs = undefined;
-    const assignment = await callSite("POST", path, signal, options);
-    if (assignment) return assignment;
-  }
-  queue ??= await callSite("GET", "/v1/queue", signal);
+  const assignment = !isStopped && isPresent() && (await takeTurn(signal));
+  if (assignment) return assignment;
+  const queue = await callSite("GET", "/v1/queue", signal);
+  showRemainingSlots(queue);
   if (isStopped) {
     showMessage("You have stopped", "Close the page, or clear “Stop after this frame” to go on.");
-  } else if (queue.queued_count) {
-    showMessage("● Frames are waiting", "Click anywhere or press Enter to start.");
-  } else if (hasDeclined) {
-    showMessage("● Are you on duty?", "Click anywhere or press Enter, so that the batch can close.");
+  } else if (queue.today_slot_count) {
+    showMessage("● Frames are waiting");
+    offerConfirmation(true);
   } else {
+    requireConfirmation();
     showMessage("No frames to label", ...describeEmptyQueue(queue));
   }
+}
+
+async function waitForTurn({ turnSeconds, isBlank }, signal) {
+  if (isBlank) {
+    requireConfirmation();
+    showMessage("● No frame in this turn", "Empty turns hide how many frames your site has.");
+  } else {
+    showMessage("Short pause", "An even pace hides which frames take you longer.");
+  }
+  offerConfirmation(isBlank);
+  enableWithCorrection([], signal);
+  refreshRemainingSlots(signal);
+  await showCountdown(turnSeconds, signal);
 }
 
 async function waitForAssignment(signal) {
@@ -140,11 +165,15 @@ async function waitForAssignment(signal) {
       openAssignmentId = assignment?.assignment_id;
       if (assignment) return assignment;
     } catch (error) {
+      if (error instanceof EarlyClaimError) {
+        await waitForTurn(error, signal);
+        continue;
+      }
       if (!(error instanceof ApiError)) throw error;
       showMessage("Labeling is suspended", "Tell your operator:", `${error.message}.`);
     }
     enableWithCorrection([], signal);
-    await waitForTick();
+    await Promise.race([waitForTick(), waitForPresenceChange()]);
   }
 }
 
@@ -152,6 +181,7 @@ async function showNextFrame(signal) {
   enableWithCorrection(["open-note"], signal);
   await pendingSave;
   const assignment = await waitForAssignment(signal);
+  refreshRemainingSlots(signal);
   const badge = createBadge("neutral", `${storage.get("savedCount") ?? 0} saved this session`);
   const display = showFrame(assignment, badge, undefined, signal).then(() => sleep(MIN_DISPLAY_MS));
   enableWithCorrection(["open-note"], signal);
@@ -194,7 +224,8 @@ async function sendOldestAnswer() {
     storage.set("savedCount", storage.get("savedCount") + (assignment.isCorrection ? 0 : 1));
     showSaveState("good", `Saved ${description}`);
   } catch (error) {
-    showSaveState("bad", `Could not save ${description}: ${describeRefusal(error, assignment)}`);
+    lastSaveFailure = `Could not save ${description}: ${describeRefusal(error, assignment)}`;
+    showSaveState("bad", lastSaveFailure);
     if (storage.get("unsavedAnswers").length === 1) storage.set("lastAnswer", { assignment });
   }
   if (assignment.assignment_id === openAssignmentId) openAssignmentId = null;
@@ -211,13 +242,16 @@ function handleAction(type, answer) {
     highlightAnswer(answer);
     scheduleSave();
   }
+  confirmPresence();
   startView(type === "correct" ? showLastFrame : showNextFrame);
 }
 
-/** Resolve with false if the expert stays to answer a frame that may be open. */
+/** Resolve with false if the expert stays, because of a refused answer or an open frame. */
 async function confirmSignOut() {
   viewController.abort();
+  lastSaveFailure = null;
   await pendingSave;
+  if (lastSaveFailure && !confirm(`${lastSaveFailure} Sign out anyway?`)) return false;
   let warning = "You still have an open frame.";
   try {
     const signal = AbortSignal.timeout(SIGN_OUT_TIMEOUT_MS);
@@ -226,11 +260,14 @@ async function confirmSignOut() {
     if (error instanceof ApiError) return true; // The site would accept no answer either.
     warning = "The site does not answer, so you may still have an open frame.";
   }
-  return confirm(`${warning} Until you answer it, no site gets a new model. Sign out anyway?`);
+  return confirm(`${warning} No other expert can answer it. Sign out anyway?`);
 }
 
 getElement("stop").checked = Boolean(storage.get("isStopped"));
-getElement("stop").onchange = ({ target }) => storage.set("isStopped", target.checked);
+getElement("stop").onchange = ({ target }) => {
+  storage.set("isStopped", target.checked);
+  confirmPresence();
+};
 const sessionStart = startSession(["expert"], "Expert token", confirmSignOut);
 // Without a valid token, the site would refuse the answers, and the page would drop them.
 pendingSave = sessionStart.then(async () => {
@@ -241,10 +278,8 @@ showClasses(session.classes);
 window.onbeforeunload = (event) => {
   if (openAssignmentId || storage.get("unsavedAnswers")?.length) event.preventDefault();
 };
-for (const type of ["keydown", "pointerdown"]) {
-  addEventListener(type, () => (lastInputTime = Date.now()));
-}
 // Chromium does not freeze a background tab that holds a Web Lock.
 navigator.locks.request("labeling", { mode: "shared" }, () => new Promise(() => {}));
 setActionHandler(handleAction);
+confirmPresence();
 startView(showNextFrame);

@@ -50,9 +50,10 @@ function renderReviewNotices({ review_count: count }) {
 function renderFigures({ labeling, pool, privacy, protocol }) {
   return [
     createFigure(
-      "Queued frames",
-      formatCount(labeling.queued_count),
-      `${formatCount(labeling.claimed_count)} more with experts`,
+      "Slots left",
+      formatCount(protocol.slot_count),
+      `${formatCount(protocol.today_slot_count)} can be taken today. ` +
+        `Open frames: ${formatCount(labeling.claimed_count)}`,
     ),
     createFigure(
       "Labels",

@@ -15,6 +15,14 @@ export class ApiError extends Error {
   }
 }
 
+/** The expert's next turn is in `turnSeconds`. With `isBlank`, the claim has taken a blank. */
+export class EarlyClaimError extends ApiError {
+  constructor({ status, detail, turn_seconds: turnSeconds, is_blank: isBlank }) {
+    super(status, detail);
+    Object.assign(this, { turnSeconds, isBlank });
+  }
+}
+
 /** JSON values that survive a reload and end with the browser tab. */
 export const storage = {
   get: (key) => JSON.parse(sessionStorage.getItem(key)),
@@ -54,10 +62,14 @@ async function sendRequest(url, options) {
     await response.text(); // An unread body would close the connection.
     return sendRequest(url, options);
   }
-  const isTemporary = response.status >= 500 || response.status === 429;
-  if (isTemporary && !reportsOutage) throw new Error(response.statusText);
   if (response.status === 204) return null;
-  if (!response.ok) throw new ApiError(response.status, (await response.json()).detail);
+  if (!response.ok) {
+    const problem = await response.json();
+    if (problem.turn_seconds != null) throw new EarlyClaimError(problem);
+    const isTemporary = response.status >= 500 || response.status === 429;
+    if (isTemporary && !reportsOutage) throw new Error(response.statusText);
+    throw new ApiError(response.status, problem.detail);
+  }
   if (response.headers.get("Content-Type").startsWith("application/json")) return response.json();
   const transform = (chunk, stream) => {
     restartTimer();

@@ -7,8 +7,8 @@ export function renderOutlook({ frames, model, advice }, batch, ...extraChildren
   const budget =
     batch &&
     `On ${batch.budget_day} (UTC), all sites together got about ` +
-      `${formatCount(batch.assigned_estimate)} frames ` +
-      `(${batch.assigned_range.map(formatCount).join(" to ")}).` +
+      `${formatCount(batch.assigned_estimate)} frames, ` +
+      `and at most ${formatCount(batch.assigned_range[1])}.` +
       (batch.is_budget_spent ? " That day's label budget is spent." : "");
   const panel = createPanel(
     "What happens next",
