@@ -61,7 +61,7 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     assert (assignments["budget_day"].astype(str) == expected_days).all()
 
     labels = pd.read_parquet(output / "labels.parquet")
-    assert list(labels) == ["frame_id", "site", "label", "first_model_version"]
+    assert list(labels) == ["frame_id", "site", "label", "first_model_version", "weight"]
     truth = pd.read_parquet(foreign_scenario / "truth.parquet")
     matched = labels.merge(truth, validate="1:1").merge(assignments, validate="1:1")
     imported = labels[labels["frame_id"].isin(IMPORTED_IDS)].dropna()

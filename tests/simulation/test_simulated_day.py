@@ -46,12 +46,15 @@ def test_day_stays_in_the_budget_without_repeating_a_group_or_a_vector(directory
 
 
 def test_site_quotas_follow_the_expert_counts(directory):
-    result = run_day(directory, "quota", round_count=15, allocation="site-quota")
+    result = run_day(directory, "quota", round_count=31, allocation="site-quota")
     expert_count = sum(site.expert_count for site in result.scenario.sites)
-    assert len(result.assignments) > 50
-    for site in result.sites:
-        expected = len(result.assignments) * site.site.expert_count / expert_count
-        assert len(site.assignments) == pytest.approx(expected, abs=1.5)
+    pick_counts = [
+        sum(row.weight == 1 and row.first_model_version == 2 for row in site.labels)
+        for site in result.sites
+    ]
+    assert sum(pick_counts) > 50
+    expected = [sum(pick_counts) * site.site.expert_count / expert_count for site in result.sites]
+    assert pick_counts == pytest.approx(expected, abs=1.5)
 
 
 def test_default_strategy_beats_random(directory, default_run):

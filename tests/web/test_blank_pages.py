@@ -1,5 +1,7 @@
 """The labeling page of a team on call, whose scheduled round has drawn picks and blanks."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect
 
@@ -19,7 +21,7 @@ FRAME_SECONDS = 20
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("blanks")
-    capacities = {"daily_label_capacity": 700, "hourly_label_capacity": 360}
+    capacities = {"daily_label_capacity": 300, "hourly_label_capacity": 360}
     calendar = Member("", "", shifts=(Shift(7, 8, 2),), frame_seconds=FRAME_SECONDS, **capacities)
     sites = [SiteSpec(f"site_{index}", expert_count=2, calendar=calendar) for index in range(3)]
     timing = TimingSettings(pool_reply_seconds=0, step_reply_seconds=0)
@@ -40,7 +42,7 @@ def test_each_turn_needs_one_input_whether_it_has_a_frame_or_a_blank(page, clust
     open_page(page, site.urls[0], site.expert_tokens[0])
     time, checked_kinds = FIRST_ROUND_TIME, set()
     for slot_count in range(queue["slot_count"] - 1, 0, -1):
-        expect(page.locator("#remaining-slots")).to_contain_text(f"has {slot_count} turn")
+        expect(page.locator("#remaining-slots")).to_have_text(re.compile(f"^{slot_count} turn"))
         is_blank = page.locator("#frame").is_hidden()
         if is_blank not in checked_kinds:
             checked_kinds.add(is_blank)

@@ -149,9 +149,9 @@ def test_an_empty_queue_under_manual_rounds_names_an_unfinished_site_as_the_caus
     finish_queue(cluster, "site_0")
     site = cluster.description.get_site("site_0")
     open_page(page, site.urls[0], site.expert_tokens[0])
-    expect(page.locator("#empty-reason")).to_have_text("Not every site has finished its frames.")
+    expect(page.locator("#empty-reason")).to_contain_text("another site has not yet")
     expect(page.locator("#empty-forecast")).to_contain_text("each may add frames")
-    check_layout(page, "manual-late", "#empty-queue > *")
+    check_layout(page, "manual-late", "#empty-queue > :not([hidden])")
 
 
 def test_a_reload_without_any_server_shows_the_last_status_as_stale(page, cluster):

@@ -503,13 +503,13 @@ def test_a_page_on_an_empty_queue_claims_only_after_a_key_press(page, cluster):
     page.on("request", lambda request: urls.append(request.url))
     queue_frames(cluster, "site_0", ["waiting-0", "waiting-1", "waiting-2"])
     expect(page).to_have_title("● Frames are waiting · fedlabel")
-    expect(page.locator("#remaining-slots")).to_have_text("Your team has 3 frames left today.")
+    expect(page.locator("#remaining-slots")).to_have_text("3 frames left today")
     check_layout(page, "waiting", "#empty-queue > :not(:empty, [hidden]), #save-state")
     page.wait_for_event("response", lambda response: response.url.endswith("/v1/queue"))
     assert not any("/v1/claims" in url for url in urls)
     page.keyboard.press("Enter")
     wait_for_frame(page)
-    expect(page.locator("#remaining-slots")).to_have_text("Your team has 2 frames left today.")
+    expect(page.locator("#remaining-slots")).to_have_text("2 frames left today")
 
 
 @pytest.mark.parametrize("delay", ["01:00", "10:00"])

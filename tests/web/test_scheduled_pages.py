@@ -1,4 +1,4 @@
-"""One batch with fillers in Chromium, from scheduled rounds on a cluster whose clock the test sets."""
+"""One batch with fillers in Chromium, from scheduled rounds on a clock that the test sets."""
 
 import re
 from datetime import UTC, datetime

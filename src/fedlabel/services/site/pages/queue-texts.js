@@ -13,14 +13,14 @@ const REASONS = {
   all_claimed: "Your site has taken all of its frames.",
 };
 
-/** With blanks, it counts turns, so that the expert cannot tell which of them have a frame. */
+/** For the whole team. With blanks it counts turns, and does not tell how many have a frame. */
 export function describeRemainingSlots(queue) {
   const { slot_count: slotCount, today_slot_count: todayCount, has_blanks: hasBlanks } = queue;
   if (!slotCount) return "";
   const noun = `${hasBlanks ? "turn" : "frame"}${todayCount === 1 ? "" : "s"}`;
-  const later = slotCount > todayCount ? `, and ${formatCount(slotCount - todayCount)} later` : "";
+  const later = slotCount > todayCount ? `, ${formatCount(slotCount - todayCount)} later` : "";
   const period = hasBlanks && !later ? "for now" : "today";
-  return `Your team has ${formatCount(todayCount)} ${noun} left ${period}${later}.`;
+  return `${formatCount(todayCount)} ${noun} left ${period}${later}`;
 }
 
 export function describeEmptyQueue(queue) {
