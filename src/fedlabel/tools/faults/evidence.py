@@ -8,13 +8,16 @@ from typing import NamedTuple
 
 from fedlabel.core import codec
 from fedlabel.core.entries import Commit, Entry
+from fedlabel.core.ledger import Draw
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState, apply_action, apply_results
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.assignments import Assignment, iterate_assignments
+from fedlabel.services.site.assignments import Assignment, format_assignment_id, iterate_assignments
 from fedlabel.services.site.records import EntryRecord, RestoreRecord, SiteRecord, SnapshotRecord
 from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.pool.segment import Segment
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.faults.history import SentMessage
@@ -41,8 +44,23 @@ class Transition(NamedTuple):
         return version if version != self.before.lineage.version else None
 
     @property
-    def releases_picks(self) -> bool:
-        return isinstance(self.entry.action, Commit) and bool(self.during.get_round().released)
+    def committed_query(self) -> DrawQuery | None:
+        """The query of the draw that this entry commits."""
+        return self.during.get_round().draw if isinstance(self.entry.action, Commit) else None
+
+
+class CommittedDraw(NamedTuple):
+    step: Transition
+    """The commit."""
+    query: DrawQuery
+    draw: Draw
+    frames: list[Frame]
+    """Of the first units, which are those with a slot."""
+
+    def index_weights(self) -> dict[str, int]:
+        """Return the weights by assignment id. A discarded unit has 0."""
+        ids = map(format_assignment_id, self.draw.units.tolist())
+        return dict(zip(ids, self.draw.weights.tolist(), strict=True))
 
 
 @dataclass
@@ -157,6 +175,18 @@ class Evidence:
             item
             for item in self.transitions
             if item.entry.index in indexes and name in item.site_names
+        ]
+
+    def list_draws(self, name: str) -> list[CommittedDraw]:
+        """Return the draws with which the site answered a round that was then committed."""
+        answers = self.sites[name].index_answers()
+        return [
+            CommittedDraw(step, query, record.contribution.draw, record.picks)
+            for step in self.transitions
+            if (query := step.committed_query)
+            and (record := answers.get(step.before.head_digest))
+            and record.contribution
+            and record.contribution.draw
         ]
 
     async def read_alliance_log(self, store: Store, was_rebuilt: bool = False) -> None:

@@ -45,6 +45,9 @@ class Claim(Operation, frozen=True):
     assignment_id: str | None = None
     frame_id: str = ""
     features: tuple[float, ...] = ()
+    start_day: int = 0
+    end_day: int = 0
+    """UTC days of the true calendar, whatever the nodes' clocks showed."""
 
 
 class LabelSave(Operation, frozen=True):
@@ -54,10 +57,15 @@ class LabelSave(Operation, frozen=True):
     assignment_id: str
     label: int | None
     is_acknowledged: bool = True
-    is_trainable: bool = True
-    """False for a correction of which the site said that no model will learn from it."""
     features: tuple[float, ...] = ()
     """Set only for an operator's import or correction, which may have no claim."""
+
+
+class SkippedImport(Operation, frozen=True):
+    """The site answered that it stored no label, because a draw holds the unit."""
+
+    site: str
+    assignment_id: str
 
 
 class Erasure(Operation, frozen=True):
@@ -135,14 +143,6 @@ class RosterChange(Event, frozen=True):
     """Operators installed a federation of `sites`. The initial one is recorded too."""
 
     sites: tuple[str, ...]
-
-
-class Cancellation(Event, frozen=True):
-    """An operator cancelled the picks of `site`. Its log had these lengths before and after."""
-
-    site: str
-    start_log_length: int
-    end_log_length: int
 
 
 class SiteRestore(Operation, frozen=True):

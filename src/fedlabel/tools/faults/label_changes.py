@@ -11,7 +11,7 @@ from fedlabel.services.site.assignments import ANSWERED_STATES, format_assignmen
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.tools.faults.clients import Clients
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT, parse_true_label
-from fedlabel.tools.faults.history import HistoryFile, LabelSave
+from fedlabel.tools.faults.history import HistoryFile, LabelSave, SkippedImport
 
 _SAMPLE_SIZE = 100
 
@@ -58,23 +58,20 @@ class LabelChanges:
             )
             item = self._clients.call(lambda site: site.get_assignment(assignment_id))[2]
         now, features = time.time(), tuple(item["features"])
-        self._record(LabelSave(now, now, self._site, assignment_id, label, False, False, features))
+        self._record(LabelSave(now, now, self._site, assignment_id, label, False, features))
         try:
-            start, end, is_trainable = self._clients.call(partial(self._send, item, classes[label]))
-            self._record(
-                LabelSave(start, end, self._site, assignment_id, label, True, is_trainable)
-            )
+            start, end, is_stored = self._clients.call(partial(self._send, item, classes[label]))
+            fields = start, end, self._site, assignment_id
+            self._record(LabelSave(*fields, label) if is_stored else SkippedImport(*fields))
         except ConflictError as error:
             if not ("privacy budget" in str(error) and "state" in item):
                 raise
 
     def _send(self, item: JsonObject, name: str, client: Client) -> bool:
-        """Return whether the site says that a model will learn from the label."""
+        """Return whether the site says that it has the label."""
         if item.get("state") in ANSWERED_STATES and self._random.random() < 0.5:
-            return bool(client.correct_label(item["assignment_id"], name)["training"] != "none")
+            return bool(client.correct_label(item["assignment_id"], name))
         header = ",".join(f"feature_{index}" for index in range(FEATURE_COUNT))
         row = ",".join(map(str, [item["frame_id"], name, *item["features"]]))
         content = f"frame_id,label,{header}\n{row}\n".encode()
-        result = client.import_labels(content, replace=True, confirm=True)
-        # A repeated request is a duplicate, which tells nothing of the unit's budget.
-        return not (result["untrainable_count"] or (result["duplicate_count"] and "state" in item))
+        return not client.import_labels(content, replace=True, confirm=True).get("skipped_count")

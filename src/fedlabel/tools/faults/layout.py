@@ -29,6 +29,8 @@ _MAX_DAILY_LABEL_BUDGET = 600
 _DAILY_LABELS_PER_EXPERT = 5
 """A run with few experts gets a smaller budget, because its timeouts include their labeling."""
 _JOINING_EXPERT_COUNT = 12
+_FRAME_SECONDS = 0.2
+"""The calendar runs at real speed while the experts label, and the fastest one needs less."""
 ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 600, "hourly_label_capacity": None}
 """What each site declares, except under the procedure `shifts`."""
 
@@ -58,7 +60,9 @@ def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
 
 def _create_site_spec(name: str, expert_count: int, worker_count: int = 2) -> SiteSpec:
     frame_count = int(2e6 * get_site_weight(name))
-    calendar = replace(Member("", "", monthly_frame_count=frame_count), **ALL_DAY)
+    calendar = replace(
+        Member("", "", monthly_frame_count=frame_count, frame_seconds=_FRAME_SECONDS), **ALL_DAY
+    )
     return SiteSpec(name, worker_count, expert_count, calendar)
 
 
@@ -86,7 +90,7 @@ def open_cluster(
         _create_site_spec(name, count, worker_count + (name == names[0]))
         for name, count in zip(names, counts, strict=True)
     ]
-    scale = 3 if manual_rounds else 1  # Rounds without the barrier's wait can be more frequent.
+    scale = 3 if manual_rounds else 1  # Manual rounds can draw several times in a batch.
     timing = TimingSettings(_ROUND_SECONDS // scale, manual_rounds, max_hold_factor=max_hold_factor)
     budget = max(_MIN_DAILY_LABEL_BUDGET, _DAILY_LABELS_PER_EXPERT * expert_count)
     budget = scale * min(budget, _MAX_DAILY_LABEL_BUDGET)

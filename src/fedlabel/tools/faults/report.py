@@ -5,11 +5,12 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.core.entries import Abort
 from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.catalog import PROCEDURES
 from fedlabel.tools.faults.checker import Violation, check_client_failures, check_promises
-from fedlabel.tools.faults.checks.assignments import count_daily_assignments
+from fedlabel.tools.faults.checks.assignments import count_daily_assignments, count_daily_claims
 from fedlabel.tools.faults.checks.availability import count_labeled_frames
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import Event, Fault, Operation, select_events
@@ -76,6 +77,9 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
     partitions = [fault for fault in faults if fault.is_site_cut_off]
     transitions = evidence.transitions
     publications = [item for item in transitions if item.published_version]
+    paddings = Counter(item.committed_query.padding for item in transitions if item.committed_query)
+    draws = [item for name in evidence.sites for item in evidence.list_draws(name)]
+    weights = [weight for item in draws for weight in item.draw.weights.tolist()]
     return {
         "faults": len(faults),
         "procedures": sum(fault.kind in PROCEDURES for fault in faults),
@@ -87,7 +91,12 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
             count_labeled_frames(history, fault) for fault in partitions
         ),
         "rounds": len(_list_rounds(history)),
-        "rounds_with_picks": sum(item.releases_picks for item in transitions),
+        "draws_with_fillers": paddings["fillers"],
+        "draws_with_blanks": paddings["blanks"],
+        "manual_draws": paddings["none"],
+        "discarded_units": weights.count(0),
+        "full_weight_slots": weights.count(FULL_WEIGHT),
+        "skipped_imports": len(select_events(history, events.SkippedImport)),
         "aborted_rounds": sum(isinstance(item.entry.action, Abort) for item in transitions),
         "versions": len(publications),
         "timed_batches": sum(item.before.batch.is_timed for item in publications),
@@ -104,6 +113,7 @@ def _count_coverage(evidence: Evidence, history: Sequence[Event]) -> dict[str, i
         "messages": len(messages),
         "resent_messages": messages.total() - len(messages),
         "max_daily_assignments": max(count_daily_assignments(evidence).values(), default=0),
+        "max_daily_claims": max(count_daily_claims(evidence, history).values(), default=0),
     }
 
 

@@ -1,17 +1,17 @@
 """The simulated experts, the uploader and the readers of one site. They know nothing of faults."""
 
 import contextlib
-import itertools
 import math
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace as replace_fields
+
 from fedlabel.client import Client, JsonObject
-from fedlabel.core.federation import Shift
-from fedlabel.core.mechanisms.barrier import UNCOUNTED_SLOT_COUNT
+from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.errors import ConflictError, NotFoundError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.tools.faults import history as events
@@ -25,7 +25,6 @@ _POLL_SECONDS = 0.1
 _FAST_PAGE_POLL_SECONDS = 0.5
 _WRITE_PAUSE_SECONDS = 3.0
 _PAGE_POLL_SECONDS = 30.0
-_OFF_SHIFT_STEP_SECONDS = 600
 _ABSENCE_PROBABILITY = 0.03
 _ABSENCE_SECONDS = 7 * 3600
 _INITIAL_UPLOAD_COUNT = 10
@@ -54,7 +53,6 @@ class SiteWorkload:
         self.shifts: Sequence[Shift] = ()
         self.are_claims_paused = False
         self.pauses_at_next_frame = False
-        self.allows_absence = True
         self.busy_time = 0.0
         """When an expert last received a frame."""
         self.label_changes = LabelChanges(self.clients, history, name, seed)
@@ -69,7 +67,7 @@ class SiteWorkload:
         """When each expert last found nothing to do. It is 0 while the expert is labeling."""
         self._wake_events = list[threading.Event]()
         self._busy_experts: set[int] = set()
-        self._last_wake = 0, 0.0
+        self._wake_time = 0.0
         self._return_time = 0.0
         """When the absent expert answers, in the cluster's calendar."""
 
@@ -90,34 +88,15 @@ class SiteWorkload:
         self.has_joined = True
         self.clients.start_loop(self.label_changes.change_label, _WRITE_PAUSE_SECONDS)
 
+    def wake_expert(self) -> None:
+        """Expert 0 wakes the others if it gets a frame."""
+        self._wake_time = time.time()
+        self._wake_events[0].set()
+
     def is_idle(self) -> bool:
-        """Return whether no expert has a frame, and the one woken last has looked for one."""
-        index, wake_time = self._last_wake
-        is_idle = all(self._idle_times) and self._idle_times[index] > wake_time
+        """Return whether no expert has a frame, and one has looked for one since `wake_expert`."""
+        is_idle = all(self._idle_times) and self._idle_times[0] > self._wake_time
         return is_idle or self.clients.stop_event.is_set()
-
-    def iterate_steps(self, read_wait: Callable[[str], tuple[float, float]]) -> Iterator[float]:
-        """Wake an expert, and then yield how far the calendar may advance once the site is idle.
-
-        Experts 0 and 1 leave their pages open. They claim in turns, until they have been idle for
-        the slot count and the slot length that `read_wait` gives for this site.
-        """
-        slot_count, slot_seconds = read_wait(self.name)
-        remaining_seconds = (slot_count / 2 + UNCOUNTED_SLOT_COUNT) * slot_seconds
-        for index in itertools.cycle(range(2)):
-            start_time = self._get_time()
-            index |= start_time < self._return_time  # The absent expert sends no claim.
-            self._last_wake = index, time.time()
-            self._wake_events[index].set()
-            if not self._is_staffed():
-                yield _OFF_SHIFT_STEP_SECONDS
-            elif start_time < self._return_time:
-                yield self._return_time - start_time
-            else:
-                yield slot_seconds / 2
-                remaining_seconds -= self._get_time() - start_time
-                if remaining_seconds <= 0:
-                    return
 
     def fetch_queued_count(self) -> int:
         return int(self.clients.call(Client.get_queue)[2]["queued_count"])
@@ -133,9 +112,6 @@ class SiteWorkload:
 
     def resume_claims(self) -> None:
         self.pauses_at_next_frame = self.are_claims_paused = False
-
-    def fetch_log_length(self) -> int:
-        return int(self.clients.call(Client.get_status)[2]["protocol"]["log_length"])
 
     def read_privacy(self, is_final: bool = False) -> None:
         start_time, end_time, report = self.clients.call(Client.get_privacy)
@@ -156,15 +132,19 @@ class SiteWorkload:
             batch_id = self._random.choice(list(self.upload_end_times)[-100:])
             self.upload_batch(self._random.choice([-1, 1]) * batch_id)
 
-    def _is_staffed(self) -> bool:
+    def is_staffed(self) -> bool:
         return not self.are_claims_paused and is_in_shift(self.shifts, self._get_time())
+
+    def _get_day(self) -> int:
+        return int(self._get_time() // SECONDS_PER_DAY)
 
     def _label_frame(self, expert_index: int) -> bool:
         """Return `False` if the expert has nothing to do."""
         is_absent = expert_index == 1 and self._get_time() < self._return_time
-        if is_absent or not (self._is_staffed() or expert_index in self._busy_experts):
+        if is_absent or not (self.is_staffed() or expert_index in self._busy_experts):
             self._idle_times[expert_index] = time.time()
             return False
+        start_day = self._get_day()
         try:
             start_time, end_time, item = self.clients.call(Client.claim_assignment, expert_index)
         except ConflictError:  # The site has left, or needs a restore.
@@ -172,7 +152,7 @@ class SiteWorkload:
             raise
         details = (item["assignment_id"], item["frame_id"], tuple(item["features"])) if item else ()
         claim = events.Claim(start_time, end_time, self.name, f"expert_{expert_index}", *details)
-        self._record(claim)
+        self._record(replace_fields(claim, start_day=start_day, end_day=self._get_day()))
         if claim.assignment_id is None:
             self._idle_times[expert_index] = start_time
             self._busy_experts.discard(expert_index)
@@ -184,8 +164,7 @@ class SiteWorkload:
                 event.set()
         self.busy_time, self._idle_times[expert_index] = end_time, 0
         self._busy_experts.add(expert_index)
-        may_leave = expert_index == 1 and self.allows_absence
-        if may_leave and self._random.random() < _ABSENCE_PROBABILITY:
+        if expert_index == 1 and self._random.random() < _ABSENCE_PROBABILITY:
             self._return_time = self._get_time() + _ABSENCE_SECONDS  # The frame stays open.
             return True
         think_seconds = self._random.expovariate(1 / _MEAN_THINK_SECONDS)

@@ -1,24 +1,16 @@
 """All clients of a fault run: those of each site, and one that moves the calendar."""
 
-import asyncio
 import contextlib
 import random
 import time
 from collections.abc import Callable, Iterator
-from datetime import datetime
 
 from fedlabel.client import Client, JsonObject
-from fedlabel.core import codec
-from fedlabel.errors import UnavailableError
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.operations.cluster.local import LocalCluster
-from fedlabel.services.site.progress import WAIT_KEY
-from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store.interface import Item
 from fedlabel.tools.faults import history as events
 from fedlabel.tools.faults.clients import Clients
 from fedlabel.tools.faults.clocks import ClusterClocks
-from fedlabel.tools.faults.layout import get_server
 from fedlabel.tools.faults.site_workload import SiteWorkload
 
 _POLL_SECONDS = 0.005
@@ -26,6 +18,7 @@ _ROUND_POLL_SECONDS = 0.2
 _MAX_SCHEDULER_WAIT_SECONDS = 5.0
 _MAX_QUEUE_WAIT_SECONDS = 40.0
 _EARLY_ROUND_PROBABILITY = 0.2
+_OFF_SHIFT_STEP_SECONDS = 600
 
 
 class Workload:
@@ -86,7 +79,7 @@ class Workload:
     def _run_next_round(self) -> None:
         summary = previous = self.read_round()
         if not self.is_round_running:
-            self._skip_to_next_round()
+            self._skip_to_next_round(previous)
             deadline = time.time() + _MAX_SCHEDULER_WAIT_SECONDS
             while summary["round_index"] == previous["round_index"] and time.time() < deadline:
                 time.sleep(_ROUND_POLL_SECONDS)
@@ -98,52 +91,35 @@ class Workload:
             self.read_round(lambda client: client.get_round(index, _ROUND_POLL_SECONDS))
         self.round_seconds.append(time.time() - start_time)
 
-    def _skip_to_next_round(self) -> None:
-        """Go to the next test of the barrier. In a new batch, go to the next tick.
-
-        Only a batch that is not yet late gets an absent expert, or a round while the experts label.
-        """
-        clocks = self._clocks
-        end_time = test_time = clocks.get_period_end(self._timing.round_seconds)
-        batch = self.coordinator.call(Client.get_status)[2].get("batch") or {}
-        if batch.get("next_test_at"):
-            test_time = max(end_time, datetime.fromisoformat(batch["next_test_at"]).timestamp())
-            end_time = end_time if batch["first_round_index"] == self._round_index else test_time
-        sites = list(self.sites.values())
-        for site in sites:
-            site.allows_absence = not batch.get("is_late")
-        is_early = not batch.get("is_late") and self._random.random() < _EARLY_ROUND_PROBABILITY
-        if end_time == test_time and not is_early:
-            steps = {site: site.iterate_steps(self._read_wait) for site in sites}
+    def _skip_to_next_round(self, previous: JsonObject) -> None:
+        """Usually let the experts take their slots first, each site during its shift."""
+        clocks, sites = self._clocks, list(self.sites.values())
+        # A batch that opens without a draw shows that the day's budget has no room for one.
+        is_day_finished = previous.get("model_version") and not previous["releases_picks"]
+        period_seconds = SECONDS_PER_DAY if is_day_finished else self._timing.round_seconds
+        end_time = clocks.get_period_end(period_seconds)
+        if self._random.random() >= _EARLY_ROUND_PROBABILITY:
             deadline = time.time() + _MAX_QUEUE_WAIT_SECONDS
+            while (
+                previous["state"] == "committed"
+                and not previous["is_delivered"]
+                and time.time() < deadline
+            ):
+                time.sleep(_ROUND_POLL_SECONDS)
+                previous = self.read_round()
             while sites and clocks.get_time() < end_time:
-                seconds = {site: next(steps[site], -1) for site in sites}
-                sites = _wait_for_experts([site for site in sites if seconds[site] >= 0], deadline)
-                step_seconds = min((seconds[site] for site in sites), default=0)
-                clocks.advance_time(min(end_time, clocks.get_time() + step_seconds))
+                staffed = [site for site in sites if site.is_staffed()]
+                _wait_for_experts(staffed, deadline)
+                if sites := [site for site in sites if site not in staffed]:
+                    clocks.advance_time(min(end_time, clocks.get_time() + _OFF_SHIFT_STEP_SECONDS))
         clocks.advance_time(end_time)
 
-    def _read_wait(self, site: str) -> tuple[float, float]:
-        """Return the most idle slots that the barrier can require of `site`, and their length."""
 
-        async def read_item(config: NodeConfig) -> Item | None:
-            async with open_store(config) as store:
-                return await store.get(WAIT_KEY)
-
-        with contextlib.suppress(UnavailableError, StopIteration):  # The site may have left.
-            if not self._timing.manual_rounds and (
-                item := asyncio.run(read_item(get_server(self._cluster, site)))
-            ):
-                wait = codec.decode(item.value, dict)
-                return wait["max_count"], wait["slot_seconds"]
-        return 0, 0
-
-
-def _wait_for_experts(sites: list[SiteWorkload], deadline: float) -> list[SiteWorkload]:
-    """Return the sites that have become idle. The others have timed out."""
-    while (idle := [site for site in sites if site.is_idle()]) != sites and time.time() < deadline:
+def _wait_for_experts(sites: list[SiteWorkload], deadline: float) -> None:
+    for site in sites:
+        site.wake_expert()
+    while not all(site.is_idle() for site in sites) and time.time() < deadline:
         time.sleep(_POLL_SECONDS)
-    return idle
 
 
 def _get_latest_round(client: Client) -> JsonObject:

@@ -4,8 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from fedlabel.core.federation import SECONDS_PER_DAY
-from fedlabel.services.site.assignments import format_assignment_id
-from fedlabel.storage.pool.interface import Frame
+from fedlabel.tools.faults.checks.draws import check_draws
 from fedlabel.tools.faults.evidence import Evidence
 from fedlabel.tools.faults.history import (
     Claim,
@@ -18,12 +17,14 @@ from fedlabel.tools.faults.history import (
 
 def check_assignments(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
     yield from _check_deliveries(evidence, history)
-    for name in evidence.sites:
-        yield from _check_releases(evidence, name, list_erased_assignments(history))
+    yield from check_draws(evidence, history)
     budget = evidence.transitions[-1].after.get_federation().daily_label_budget
     for day, count in count_daily_assignments(evidence).items():
         if count > budget:
             yield f"day {day} has {count} assignments, but the budget is {budget}"
+    for day, count in count_daily_claims(evidence, history).items():
+        if count > budget:
+            yield f"experts received {count} frames on day {day}, but the budget is {budget}"
 
 
 def count_daily_assignments(evidence: Evidence) -> Counter[int]:
@@ -32,6 +33,22 @@ def count_daily_assignments(evidence: Evidence) -> Counter[int]:
         pairs = {(item.assignment_id, item.budget_day) for item in site.list_all_assignments()}
         counts.update(day for _, day in pairs if day is not None)
     return counts
+
+
+def count_daily_claims(evidence: Evidence, history: Sequence[Event]) -> Counter[int]:
+    """Count by the true day. The stored time decides only for a request that spans a midnight."""
+    stored_days = {
+        (name, item.assignment_id): int(item.claimed_at // SECONDS_PER_DAY)
+        for name, site in evidence.sites.items()
+        for item in site.list_all_assignments()
+        if item.claimed_at is not None
+    }
+    days: dict[tuple[str, str], int] = {}
+    for claim in select_events(history, Claim):
+        if claim.assignment_id is not None:
+            key = claim.site, claim.assignment_id
+            days.setdefault(key, min(max(claim.start_day, stored_days.get(key, 0)), claim.end_day))
+    return Counter(days.values())
 
 
 def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
@@ -62,37 +79,3 @@ def _check_deliveries(evidence: Evidence, history: Sequence[Event]) -> Iterator[
         frame_id = "" if (claim.site, claim.assignment_id) in erased else claim.frame_id
         if (claim.site, claim.assignment_id, frame_id, claim.expert) not in stored_claims:
             yield f"{name} was sent to {claim.expert} without a matching stored assignment"
-
-
-def _check_releases(evidence: Evidence, name: str, erased: set[tuple[str, str]]) -> Iterator[str]:
-    """The assignments must be exactly the picks of the committed reservations, on their day."""
-
-    def identify_frame(frame: Frame) -> str:
-        assignment_id = format_assignment_id(frame.unit)
-        return assignment_id if (name, assignment_id) in erased else frame.frame_id
-
-    site = evidence.sites[name]
-    answers, received = (
-        site.index_answers(),
-        {item.entry.index for item in evidence.list_received(name)},
-    )
-    released, group_counts = {}, Counter[str]()
-    for step in evidence.transitions:
-        if step.releases_picks and (reservation := answers.get(step.before.head_digest)):
-            for frame in reservation.picks:
-                day = step.entry.time // SECONDS_PER_DAY
-                released[identify_frame(frame), step.round_index, day] = step.entry.index
-                group_counts[frame.group_id or identify_frame(frame)] += 1
-    assigned = {
-        (identify_frame(item.frame), item.round_index, item.budget_day)
-        for item in site.list_all_assignments()
-        if item.round_index is not None and item.budget_day is not None
-    }
-    for group, count in group_counts.items():
-        if count > 1:
-            yield f"{name} picked unit {group} {count} times"
-    for frame_id, round_index, day in released.keys() - assigned:
-        if released[frame_id, round_index, day] in received:
-            yield f"{name} lost frame {frame_id}, which round {round_index} released"
-    for frame_id, round_index, day in assigned - released.keys():
-        yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"

@@ -43,8 +43,7 @@ def check_durability(evidence: Evidence, history: Sequence[Event]) -> Iterator[s
             save = next((item for item in durable if item.label == assignment.label), durable[-1])
             if save.label is None:  # Its correction has survived a restore.
                 save = [item for item in saves if item.label == assignment.label][-1]
-            texts = versions.check_label(save, assignment, saves) if save.is_trainable else ()
-            yield from (f"{name} {text}" for text in texts)
+            yield from (f"{name} {text}" for text in versions.check_label(save, assignment, saves))
     yield from _check_uploads(select_events(history, Upload))
 
 
@@ -92,11 +91,18 @@ class _VersionCheck:
             if is_erased and max(versions, default=0) >= due_version:
                 yield f"{site} trained on assignment {assignment_id} after its erasure"
 
+    def _may_be_retired(self, save: LabelSave) -> bool:
+        """A restore retires a unit that it has found, if the lost steps may have spent its budget."""
+        earlier = self._evidence.sites[save.site].generations[:-1]
+        return any(save.assignment_id in generation.assignments for generation in earlier)
+
     def check_label(
         self, save: LabelSave, assignment: Assignment, saves: Sequence[LabelSave]
     ) -> Iterator[str]:
         """`save` is the one that must have entered the models, and `saves` are all."""
         site, reported = save.site, assignment.first_model_version
+        if assignment.is_retired and self._may_be_retired(save):
+            return
         is_restored = any(r.site == site and r.end_time > save.end_time for r in self._restores)
         # A restore may have lost a replacement that had been trained on.
         labels = {item.label for item in saves} if is_restored else {assignment.label}

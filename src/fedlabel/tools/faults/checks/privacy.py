@@ -23,7 +23,7 @@ def check_privacy(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]
     transitions = evidence.transitions
     epsilon_cap = transitions[-1].after.get_federation().privacy.epsilon
     for name, site in evidence.sites.items():
-        charges = UnitCharges(name, site, transitions)
+        charges = UnitCharges(name, evidence)
         yield from charges.list_violations()
         yield from _check_log(name, site, transitions)
         yield from _check_messages(name, site, {item for item in messages if item.site == name})

@@ -60,7 +60,7 @@ async def _compare_copy(evidence: Evidence, name: str) -> str | None:
         try:
             state = prepare_action(replace(state, public=step.before), record)
             if isinstance(entry.action, Commit):
-                await write_round_outputs(site.store, site.models, state, step.after)
+                await write_round_outputs(site.store, site.models, name, state, step.after)
             elif isinstance(entry.action, Step) and (answer := answers.get(step.after.head_digest)):
                 result = await site.participant.builder.compute_sum(state, entry.action.query)
                 if answer.message is None or len(result.vector) != len(answer.message):

@@ -1,7 +1,7 @@
 """Recomputes every opened training sum from the labels and the noise in the sites' records.
 
-It keeps its own table of active labels, takes their features from what the experts were shown, and
-shares only the learner's arithmetic with the sites.
+It keeps its own table of active labels, takes their features from what the experts were shown and
+their weights from the stored draws, and shares only the learner's arithmetic with the sites.
 """
 
 from collections import defaultdict
@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedlabel.core.accounting import Purpose, charge_to_rho, compute_budgets
+from fedlabel.core.accounting import FULL_WEIGHT, Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.accounts import LabelAccounts
-from fedlabel.core.contribution import sum_contributions
+from fedlabel.core.contribution import OuterProduct, sum_contributions
 from fedlabel.core.entries import Abort, StepQuery, list_queries, split_vector
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
@@ -20,9 +20,8 @@ from fedlabel.learning.interface import LabelBatch
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.records import EntryRecord, SiteRecord, SnapshotRecord
-from fedlabel.tools.faults.evidence import Evidence, SiteEvidence, Transition
+from fedlabel.tools.faults.evidence import Evidence, Transition
 from fedlabel.tools.faults.history import (
-    Cancellation,
     Claim,
     Event,
     LabelSave,
@@ -73,14 +72,16 @@ class TrainingReplay:
         self._active: dict[str, _ActiveLabel] = {}
         self._paid_ids: set[str] = set()
         self._restored_sites = {item.site for item in select_events(history, SiteRestore)}
-        self._cancellations = select_events(history, Cancellation)
+        self._weights: dict[str, int] = {}
+        """Of one site's drawn units."""
         self._has_full_budget: dict[str, bool] = {}
         """Of one site's labels, when each entered its first sum."""
 
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
             self._active, self._has_full_budget = {}, {}
-            exempt_ids = self._list_picks_of_cancelled_batches(name, site)
+            draws, exempt_ids = evidence.list_draws(name), set[str]()
+            self._weights = {k: v for item in draws for k, v in item.index_weights().items()}
             for generation in site.generations:
                 stored_ids = {
                     key for key in generation.assignments if (name, key) not in self._erased
@@ -90,29 +91,15 @@ class TrainingReplay:
                 # A restore charges these units for the steps that it may have lost.
                 exempt_ids |= generation.assignments.keys() - self._has_full_budget.keys()
             for key, is_full in self._has_full_budget.items():
-                if not (is_full or key in exempt_ids):
+                if self._weights.get(key) == 0:
+                    yield f"the discarded unit {key} at {name} entered a training sum"
+                elif not (is_full or key in exempt_ids):
                     yield f"the label of {key} at {name} got less than the training budget"
         for item in self._transitions:
             index = item.entry.index - 1
             opened = _select_label_part(item.before.pending_query, item.entry.total)
             if len(opened) and not np.array_equal(np.sum(self._site_sums[index], axis=0), opened):
                 yield f"the training sum of entry {index} is not that of the recorded labels"
-
-    def _list_picks_of_cancelled_batches(self, name: str, site: SiteEvidence) -> set[str]:
-        """A batch counts if it was in force at the site during one of its cancellations."""
-        first_round_indexes = {
-            step.after.batch.first_round_index
-            for item in self._cancellations
-            if item.site == name
-            for step in self._transitions[item.start_log_length - 1 : item.end_log_length]
-        }
-        round_indexes = {
-            step.round_index
-            for step in self._transitions
-            if step.releases_picks and step.after.batch.first_round_index in first_round_indexes
-        }
-        assignments = site.list_all_assignments()
-        return {item.assignment_id for item in assignments if item.round_index in round_indexes}
 
     def _apply_record(self, name: str, record: SiteRecord, stored_ids: set[str]) -> None:
         if isinstance(record, SnapshotRecord):
@@ -181,9 +168,18 @@ class TrainingReplay:
             versions=np.array([row.version for row in rows], np.int64),
             remaining_rho=remaining * charge_to_rho(1),
         )
-        blocks = get_learner(federation).compute_label_vectors(state.learner, query, batch)
+        weights = np.array([self._weights.get(key, FULL_WEIGHT) for key in assignment_ids], int)
         limits = np.minimum(remaining, (remaining * query.max_share).astype(np.int64))
-        vector, charges = sum_contributions(blocks, np.minimum(limits, query.charge))
+        limits = np.minimum(limits, query.charge) // FULL_WEIGHT**2
+        vector, charges = np.zeros(query.length, np.int64), np.zeros_like(remaining)
+        for weight in set(weights.tolist()) - {0}:
+            mask = weights == weight
+            subset = LabelBatch._make(column[mask] for column in batch)
+            blocks = get_learner(federation).compute_label_vectors(state.learner, query, subset)
+            blocks = [OuterProduct(left, right / FULL_WEIGHT) for left, right in blocks]
+            total, charges[mask] = sum_contributions(blocks, limits[mask])
+            vector += weight * total
+        charges *= FULL_WEIGHT**2
         for row, charge in zip(rows, charges.tolist(), strict=True):
             row.remaining_charge -= charge
         return vector, [assignment_ids[index] for index in np.flatnonzero(charges)]

@@ -4,7 +4,7 @@ import contextlib
 import time
 from functools import partial
 
-from fedlabel.tools.faults.history import Cancellation, Erasure
+from fedlabel.tools.faults.history import Erasure
 from fedlabel.tools.faults.layout import list_configs
 from fedlabel.tools.faults.procedures.commands import FEDERATION, Operator
 
@@ -33,9 +33,7 @@ def cancel_picks(operator: Operator) -> str:
         site = testbed.workload.sites[name]
         testbed.wait_for_frame(name, time.time())
         site.are_claims_paused = True
-        start_log_length = site.fetch_log_length()
         operator.run_command(name, "queue cancel", "--confirm")
-        testbed.history.append_event(Cancellation(name, start_log_length, site.fetch_log_length()))
         site.are_claims_paused = False
     return name
 

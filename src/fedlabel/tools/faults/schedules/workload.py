@@ -8,13 +8,20 @@ from typing import TypeVar
 import numpy as np
 import pyarrow as pa
 
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.lineage import Lineage
-from fedlabel.errors import ConflictError, FedlabelError, NotFoundError, UnavailableError
+from fedlabel.errors import (
+    ConflictError,
+    EarlyClaimError,
+    FedlabelError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
-from fedlabel.services.site.cancellation import list_unanswered_ids
+from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment
 from fedlabel.services.site.labeling import LabelingQueue
-from fedlabel.services.site.progress import compute_max_idle_count, record_idle_claim
+from fedlabel.services.site.slot_queue import read_slot_progress
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.tools.faults.history import (
     Claim,
@@ -43,6 +50,7 @@ class Workload:
         self._nodes = nodes
         self._generator = np.random.default_rng(seed)
         self._frame_count = 0
+        self._departed_sites: set[str] = set()
 
     def upload_frames(self, site_name: str, row_count: int) -> None:
         alliance = self._nodes.alliance
@@ -89,21 +97,23 @@ class Workload:
             )
 
     async def wait_for_next_round(self, must_finish: bool) -> None:
-        """Let the calendar pass. Usually the experts finish their queues and their idle slots."""
+        """Let the calendar pass. Usually the experts take all slots that the day allows."""
         alliance, variant = self._nodes.alliance, self._variant
-        start_time, is_finished = alliance.time, must_finish or self._generator.random() < 0.8
-        slot_count = compute_max_idle_count(alliance.federation.privacy)
+        start_time = alliance.time - alliance.time % variant.round_seconds
+        is_finished = must_finish or self._generator.random() < 0.8
         for hour in range(0, variant.round_seconds // 3600, _WORK_PERIOD_HOURS):
-            alliance.time = start_time + 3600 * hour
-            for name, site in list(alliance.sites.items()):
-                if is_finished and variant.is_staffed(name, alliance.time):
-                    while await list_unanswered_ids(site.store):
-                        await asyncio.sleep(_POLL_SECONDS)
-                    offsets = np.linspace(0, 3600 * _WORK_PERIOD_HOURS - 1, slot_count).tolist()
-                    for index, offset in enumerate(offsets):
-                        expert = f"expert-{index % variant.create_member(name).expert_count}"
-                        await record_idle_claim(site.store, expert, alliance.time + offset)
-        alliance.time = start_time + variant.round_seconds
+            alliance.time = max(alliance.time, start_time + 3600 * hour)
+            for name in list(alliance.sites):
+                while is_finished and await self._is_labeling(name):
+                    await asyncio.sleep(_POLL_SECONDS)
+        alliance.time = max(alliance.time, start_time + variant.round_seconds)
+
+    async def _is_labeling(self, site_name: str) -> bool:
+        store, now = self._nodes.alliance.sites[site_name].store, self._nodes.alliance.time
+        if site_name in self._departed_sites or not self._variant.is_staffed(site_name, now):
+            return False
+        progress = await read_slot_progress(store, now)
+        return bool(progress.today_count or await store.count_keys(CLAIM_PREFIX))
 
     async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
         while not stop_event.is_set():
@@ -113,7 +123,8 @@ class Workload:
                 except ConflictError:
                     if site_name in self._nodes.alliance.federation.site_names:
                         raise
-                    return  # The site has had its last round.
+                    self._departed_sites.add(site_name)
+                    return
             await asyncio.sleep(self._nodes.injector.random.uniform(0, 2 * _POLL_SECONDS))
 
     async def run_model_reader(self) -> None:
@@ -133,16 +144,39 @@ class Workload:
         sites = self._nodes.alliance.sites.values()
         return max([await site.models.get_latest_version() or 0 for site in sites]) >= version
 
+    async def _claim_frame(self, node: Incarnation, expert: str) -> Assignment | None:
+        """The calendar advances while an expert waits for a turn."""
+        alliance = self._nodes.alliance
+        while True:
+            now = alliance.time
+            try:
+                return await LabelingQueue(node).claim(expert, now)
+            except EarlyClaimError as error:
+                alliance.time = max(alliance.time, now + error.turn_seconds)
+
+    def _get_day(self) -> int:
+        return int(self._nodes.alliance.time // SECONDS_PER_DAY)
+
     async def _label_frame(self, site_name: str, expert: str) -> None:
+        start_day = self._get_day()
         times, assignment = await self._call_until_answered(
-            site_name, lambda node: LabelingQueue(node).claim(expert)
+            site_name, lambda node: self._claim_frame(node, expert)
         )
         if assignment is None:
             return
         assignment_id, frame = assignment.assignment_id, assignment.frame
         features, label = tuple(frame.features.tolist()), int(frame.features[0] > 1)
         self._nodes.history.append(
-            Claim(*times, site_name, expert, assignment_id, frame.frame_id, features)
+            Claim(
+                *times,
+                site_name,
+                expert,
+                assignment_id,
+                frame.frame_id,
+                features,
+                start_day,
+                self._get_day(),
+            )
         )
         try:
             times, _ = await self._call_until_answered(

@@ -1,0 +1,82 @@
+"""Each unit is drawn once, and the assignments are exactly the slots of the stored draws."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from fedlabel.core.accounting import FULL_WEIGHT
+from fedlabel.services.site.assignments import format_assignment_id
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.tools.faults.evidence import CommittedDraw, Evidence
+from fedlabel.tools.faults.history import (
+    Event,
+    SkippedImport,
+    list_erased_assignments,
+    select_events,
+)
+
+
+def check_draws(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
+    for name, site in evidence.sites.items():
+        draws = evidence.list_draws(name)
+        counts = Counter(
+            frame.group_id for item in draws for frame in item.frames if frame.group_id
+        )
+        counts.update(key for item in draws for key in item.index_weights())
+        yield from (f"{name} drew unit {key} {n} times" for key, n in counts.items() if n > 1)
+        for item in draws:
+            yield from _check_slots(name, item)
+        yield from _check_assignments(evidence, name, list_erased_assignments(history))
+        padded_ids = {
+            format_assignment_id(unit)
+            for record in site.list_entry_records()
+            if record.contribution and (draw := record.contribution.draw) and draw.is_padded
+            for unit in draw.units.tolist()
+        }
+        for skip in select_events(history, SkippedImport):
+            if skip.site == name and skip.assignment_id not in padded_ids:
+                yield f"an import at {name} skipped unit {skip.assignment_id}, which no draw holds"
+
+
+def _check_slots(name: str, item: CommittedDraw) -> Iterator[str]:
+    """Compare the site's private draw with its public plan."""
+    draw, plan = item.draw, item.query.sites[name]
+    prefix = f"the draw of round {item.step.round_index} at {name}"
+    count, rows = len(draw.slot_rows), draw.slot_rows[draw.slot_rows >= 0].tolist()
+    if count > plan.slot_count or (item.query.padding == "blanks" and count < plan.slot_count):
+        yield f"{prefix} has {count} slots instead of {plan.slot_count}"
+    if sorted(rows) != draw.weights.nonzero()[0].tolist():
+        yield f"{prefix} does not have one slot for each unit with a weight"
+    if weights := set(draw.weights.tolist()) - {0, plan.filler_weight, FULL_WEIGHT}:
+        yield f"{prefix} has the unplanned weights {sorted(weights)}"
+
+
+def _check_assignments(
+    evidence: Evidence, name: str, erased: set[tuple[str, str]]
+) -> Iterator[str]:
+    def identify_frame(frame: Frame) -> str:
+        assignment_id = format_assignment_id(frame.unit)
+        return assignment_id if (name, assignment_id) in erased else frame.frame_id
+
+    received = {item.entry.index for item in evidence.list_received(name)}
+    released, weights = {}, dict[str, int]()
+    for item in evidence.list_draws(name):
+        step, allowance = item.step, item.query.sites[name].claim_allowance
+        weights |= item.index_weights()
+        for index, row in enumerate(row for row in item.draw.slot_rows.tolist() if row >= 0):
+            day = item.query.day + index // allowance
+            released[identify_frame(item.frames[row]), step.round_index, day] = step.entry.index
+    assigned = set()
+    for record in evidence.sites[name].list_all_assignments():
+        if record.round_index is not None and record.budget_day is not None:
+            assigned.add((identify_frame(record.frame), record.round_index, record.budget_day))
+        expected = weights.get(record.assignment_id, FULL_WEIGHT)
+        if record.weight != expected and record.state != "erased":
+            yield (
+                f"assignment {record.assignment_id} at {name} states the weight {record.weight}, "
+                f"but its draw gave it {expected}"
+            )
+    for frame_id, round_index, day in released.keys() - assigned:
+        if released[frame_id, round_index, day] in received:
+            yield f"{name} lost frame {frame_id}, which round {round_index} released"
+    for frame_id, round_index, day in assigned - released.keys():
+        yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"
