@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from fedlabel.core.accounting import Purpose, compute_budgets
 from fedlabel.core.ledger import Contribution, Ledger
-from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
 from fedlabel.learning.settings import get_learner
@@ -21,7 +20,6 @@ from fedlabel.services.site.records import SnapshotRecord
 from fedlabel.tools.faults.checker import check_promises
 from fedlabel.tools.faults.evidence import Generation
 from fedlabel.tools.faults.history import (
-    Cancellation,
     Claim,
     Erasure,
     Fault,
@@ -34,6 +32,7 @@ from fedlabel.tools.faults.history import (
     SentMessage,
     SentReply,
     SiteRestore,
+    SkippedImport,
     Upload,
     select_events,
 )
@@ -95,9 +94,9 @@ def repeat_generation(site, _):
 
 
 def repeat_generation_that_spends_half(site, history):
-    """Each label pays 51% of its budget for tails and training in its first step, and no more."""
+    """Each label pays 51% of its budget for training in its first step, and no more."""
     budgets, paid_units = compute_budgets(VARIANTS["basic"].create_federation().privacy), []
-    charge = int(0.51 * (budgets[Purpose.TAILS] + budgets[Purpose.TRAINING]))
+    charge = int(0.51 * budgets[Purpose.TRAINING])
 
     def charge_new_labels(paid):
         is_new = ~np.isin(paid.units, np.array(paid_units, np.uint64))
@@ -108,12 +107,34 @@ def repeat_generation_that_spends_half(site, history):
     repeat_generation(site, history)
 
 
-def draw_second_wait(site, _):
-    """Repeat a test of the barrier with other noise, for the same release."""
-    records = site.generations[0].records
-    for record in list(records):
-        if any(isinstance(query, BarrierQuery) for query, _ in record.list_paid_queries()):
-            records.append(replace(record, contribution=Contribution(wait_slot_count=0.5)))
+def alter_draws(transform):
+    """`transform` receives each draw and the first one."""
+
+    def alter(site, _):
+        records, draws = site.generations[0].records, []
+        for index, record in enumerate(records):
+            if record.contribution and (draw := record.contribution.draw):
+                draws.append(draw)
+                paid = Contribution(draw=transform(draw, draws[0]))
+                records[index] = replace(record, contribution=paid)
+
+    return alter
+
+
+def repeat_discarded_unit(draw, first):
+    assert draw.weights[-1] == first.weights[-1] == 0
+    return replace(draw, units=np.append(draw.units[:-1], first.units[-1]))
+
+
+def discard_first_unit(draw, _):
+    return replace(draw, weights=np.append(0, draw.weights[1:]))
+
+
+def claim_on_one_day(_, history):
+    history[:] = [
+        replace(item, start_day=1, end_day=1) if isinstance(item, Claim) else item
+        for item in history
+    ]
 
 
 def add_events(*events):
@@ -162,8 +183,18 @@ ALTERATIONS = {
         lambda item: replace(item, charges=item.charges + 2**52)
     ),
     "its budget for statistics": repeat_generation,
-    "its budget for tails and training": repeat_generation_that_spends_half,
-    "its budget for barrier": draw_second_wait,
+    "its budget for training": repeat_generation_that_spends_half,
+    "its budget for slots": alter_draws(repeat_discarded_unit),
+    "drew unit": alter_draws(repeat_discarded_unit),
+    "the discarded unit": alter_draws(discard_first_unit),
+    "one slot for each unit with a weight": alter_draws(discard_first_unit),
+    "slots instead of": alter_draws(
+        lambda draw, _: replace(draw, slot_rows=np.append(draw.slot_rows, -1))
+    ),
+    "unplanned weights": alter_draws(lambda draw, _: replace(draw, weights=draw.weights // 2)),
+    "states the weight 1,": alter_assignment(weight=1),
+    "frames on day 1, but": claim_on_one_day,
+    "which no draw holds": add_events(SkippedImport(0, 1, SITE, "0" * 16)),
     "but spent": add_events(PrivacyRead(0, LATER, SITE, 1.0, is_final=True)),
     "refused a valid request": add_events(RefusalPeriod(0, 1, SITE), Refusal(2, 3, SITE, "409")),
     "no operator installed": change_roster,
@@ -195,16 +226,13 @@ def test_an_alteration_is_reported(correct_run, expected_text):
 
 @pytest.fixture(scope="module")
 def reduced_budget_run():
-    async def find_cancelled_batches(store, labels):
-        return np.array([item.round_index for item in labels], np.int64)
+    create_labels = Ledger.create_labels
 
-    async def find_norm_divisors(store, labels, batches):
-        return np.full(len(labels), 2)
+    def create_labels_with_half_the_budget(*arguments, **keywords):
+        accounts = create_labels(*arguments, **keywords)
+        return replace(accounts, limits=accounts.limits // 2)
 
-    with (
-        mock.patch.object(label_sums, "find_cancelled_batches", find_cancelled_batches),
-        mock.patch.object(label_sums, "find_norm_divisors", find_norm_divisors),
-    ):
+    with mock.patch.object(Ledger, "create_labels", create_labels_with_half_the_budget):
         return record_run()[1:]
 
 
@@ -217,15 +245,14 @@ def test_a_label_whose_budget_was_taken_away_is_reported(reduced_budget_run):
     assert list_reduced_ids(*reduced_budget_run)
 
 
-@pytest.mark.parametrize("batch_index", [0, 1])
-def test_a_cancellation_exempts_only_its_own_batch_and_site(reduced_budget_run, batch_index):
-    evidence, history = reduced_budget_run
-    release = [item for item in evidence.transitions if item.releases_picks][batch_index]
-    cancellation = Cancellation(SITE, release.after.next_index, release.after.next_index)
-    assignments = evidence.sites[SITE].assignments
-    expected = {key for key, item in assignments.items() if item.round_index == release.round_index}
-    reported_ids = list_reduced_ids(evidence, [*history, cancellation])
-    assert list_reduced_ids(evidence, history) - reported_ids == expected != set()
+def test_a_label_that_the_site_calls_untrainable_is_still_due(correct_run):
+    evidence, history = copy.deepcopy(correct_run)
+    site = evidence.sites[SITE]
+    key = find_published(site).assignment_id
+    alter_assignment(is_retired=True)(site, history)
+    alter_label_steps(lambda _: Contribution())(site, history)
+    messages = [item.message for item in check_promises(evidence, history)]
+    assert any(f"{key} at {SITE} is missing from version" in text for text in messages)
 
 
 def test_a_restore_exempts_no_label_that_trained_before_it(reduced_budget_run):

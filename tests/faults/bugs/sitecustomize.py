@@ -15,10 +15,10 @@ def omit_a_label_from_training():
 
     compute_vector = LabelQuery.compute_vector
 
-    def sum_all_but_the_last(query, blocks, remaining_charges):
-        _, charges = compute_vector(query, blocks, remaining_charges)
+    def sum_all_but_the_last(query, blocks, remaining_charges, weight):
+        _, charges = compute_vector(query, blocks, remaining_charges, weight)
         kept = [type(block)(block.left[:-1], block.right[:-1]) for block in blocks]
-        return compute_vector(query, kept, remaining_charges[:-1])[0], charges
+        return compute_vector(query, kept, remaining_charges[:-1], weight)[0], charges
 
     LabelQuery.compute_vector = sum_all_but_the_last
 

@@ -99,7 +99,9 @@ class SiteWorkload:
         return is_idle or self.clients.stop_event.is_set()
 
     def fetch_queued_count(self) -> int:
-        return int(self.clients.call(Client.get_queue)[2]["queued_count"])
+        """Leave out the frames for which the day's allowance has no room."""
+        queue = self.clients.call(Client.get_queue)[2]
+        return int(max(0, queue["queued_count"] - queue["slot_count"] + queue["today_slot_count"]))
 
     def retain_queue(self) -> bool:
         """Pause the claims at the next frame. Poll it until it returns that frames stay queued."""

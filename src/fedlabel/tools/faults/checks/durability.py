@@ -92,7 +92,7 @@ class _VersionCheck:
                 yield f"{site} trained on assignment {assignment_id} after its erasure"
 
     def _may_be_retired(self, save: LabelSave) -> bool:
-        """A restore retires a unit that it has found, if the lost steps may have spent its budget."""
+        """Only a restore retires a unit, and only one that the replaced store held."""
         earlier = self._evidence.sites[save.site].generations[:-1]
         return any(save.assignment_id in generation.assignments for generation in earlier)
 
