@@ -68,8 +68,8 @@ def test_single_host_site_exposes_only_its_servers():
         (
             "federation create small.toml a/a.member.toml b/b.member.toml c/c.member.toml "
             "--coordinator alliance/coordinator.toml --classes normal,defect --feature-count 8 "
-            "--daily-label-budget 40",
-            r"daily_label_budget must be at least \d+ with 3 sites at epsilon 8, not 40",
+            "--daily-label-budget 2",
+            r"daily_label_budget must be at least 3, one label for each site with experts, not 2",
         ),
         ("serve --directory b", "federation install"),
         ("serve --directory d", "site init"),
@@ -109,7 +109,7 @@ def test_install_lists_changes_and_refuses_a_new_cap_after_the_first_start():
 
 
 def test_install_refuses_a_budget_that_cannot_assign_frames():
-    edit_federation("daily_label_budget = 2000", "daily_label_budget = 40")
+    edit_federation("daily_label_budget = 2000", "daily_label_budget = 2")
     with pytest.raises(InvalidInputError, match="daily_label_budget must be at least"):
         invoke_command("federation install federation.toml --directory a")
 

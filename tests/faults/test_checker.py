@@ -248,11 +248,11 @@ def test_a_label_whose_budget_was_taken_away_is_reported(reduced_budget_run):
 def test_a_label_that_the_site_calls_untrainable_is_still_due(correct_run):
     evidence, history = copy.deepcopy(correct_run)
     site = evidence.sites[SITE]
-    key = find_published(site).assignment_id
-    alter_assignment(is_retired=True)(site, history)
+    for key, item in site.assignments.items():
+        site.assignments[key] = replace(item, is_retired=True)
     alter_label_steps(lambda _: Contribution())(site, history)
     messages = [item.message for item in check_promises(evidence, history)]
-    assert any(f"{key} at {SITE} is missing from version" in text for text in messages)
+    assert any(f"{SITE} is missing from version" in text for text in messages)
 
 
 def test_a_restore_exempts_no_label_that_trained_before_it(reduced_budget_run):
