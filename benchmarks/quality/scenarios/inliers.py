@@ -55,18 +55,23 @@ class FaintShiftGenerator:
 class AssemblyGenerator:
     """24 features of three parts, each with 10 variants. A defect is a wrong combination of them.
 
-    Every variant is common, so no part of a defect is unusual. The 150 normal combinations have
-    Zipf frequencies, and the rarest are as rare as defects. 1% of the units have a foreign part.
+    The defects are the distinct combinations nearest to the pool's mean. 150 normal ones have Zipf
+    frequencies, and about 800 more are each as rare as a defect. 1% have a foreign part.
     """
 
     def __init__(self, rng: np.random.Generator) -> None:
         variants = rng.normal(0, 2.4, (3, 10, 8))
         centers = rng.permutation([np.concatenate(parts) for parts in itertools.product(*variants)])
         normal, others = centers[:150], centers[150:]
-        defects = others[cdist(others, normal).min(axis=1) > 8.5][:DEFECT_COUNT]
-        self._centers = np.float32(np.concatenate([normal, defects]))
         weights = np.arange(1, 151) ** -1.5 * rng.gamma(2, size=(SITE_COUNT, 150))
         self._weights = weights / weights.sum(axis=1, keepdims=True)
+        frequencies = self._weights.mean(axis=0)
+        others = others[cdist(others, normal).min(axis=1) > 7.5]
+        precision = np.linalg.inv(np.cov(normal.T, aweights=frequencies) + np.eye(24))
+        distances = cdist([frequencies @ normal], others, "mahalanobis", VI=precision)[0]
+        defects = rng.permutation(others[np.argsort(distances)[:DEFECT_COUNT]])
+        self._centers = np.float32(np.concatenate([normal, defects]))
+        self._rare_centers = centers[150:][cdist(centers[150:], defects).min(axis=1) > 7.5]
         self._conditions = 4 * _draw_directions(rng, 3, 24)
         self._mixing = np.float32(rng.normal(0, 0.2, (24, 24)) + np.eye(24))
 
@@ -74,6 +79,8 @@ class AssemblyGenerator:
         count = len(units.labels)
         combinations = rng.choice(150, count, p=self._weights[units.site])
         latent = self._centers[np.where(units.labels > 0, 149 + units.labels, combinations)]
+        rows = np.flatnonzero((rng.random(count) < 0.1) & (units.labels == 0))
+        latent[rows] = rng.choice(self._rare_centers, len(rows))
         rows = np.flatnonzero((rng.random(count) < 0.01) & (units.labels == 0))
         columns = 8 * rng.integers(3, size=(len(rows), 1)) + np.arange(8)
         latent[rows[:, None], columns] = rng.normal(0, 5, columns.shape)
@@ -87,13 +94,14 @@ class AttributeGenerator:
     """64 rectified features, in which the attributes of a unit are superposed, as in a network.
 
     A unit has a few of 44 harmless attributes, whose frequencies fall from 50% to 0.02% while their
-    strengths grow. A defect is one more attribute, and the weakest. Each frame has its own gain.
+    strengths grow. A defect is one more attribute, and the weakest. 15% of the normal units have an
+    attribute that no other unit has. Each frame has its own gain.
     """
 
     def __init__(self, rng: np.random.Generator) -> None:
         self._directions = 8 * _draw_directions(rng, 44, 64)
         self._directions *= np.float32(np.geomspace(0.5, 1.2, 44))[:, None]
-        self._defect_directions = 3.2 * _draw_directions(rng, DEFECT_COUNT, 64)
+        self._defect_directions = 3.5 * _draw_directions(rng, DEFECT_COUNT, 64)
         self._rates = np.geomspace(0.5, 2e-4, 44) * rng.lognormal(0, 0.3, (SITE_COUNT, 44))
         self._biases = np.float32(rng.normal(0.7, 0.5, 64))
 
@@ -105,6 +113,8 @@ class AttributeGenerator:
         latent, rows = strengths @ self._directions, np.flatnonzero(units.labels)
         severities = rng.lognormal(0, 0.12, (len(rows), 1))
         latent[rows] += severities * self._defect_directions[units.labels[rows] - 1]
+        rows = np.flatnonzero((rng.random(count) < 0.15) & (units.labels == 0))
+        latent[rows] += rng.uniform(3.5, 6, (len(rows), 1)) * _draw_directions(rng, len(rows), 64)
         latent = units.repeat_rows(latent + _draw_noise(rng, 0.18, latent))
         latent *= np.float32(rng.lognormal(0, 0.1, (len(latent), 1)))
         return np.maximum(latent + _draw_noise(rng, 0.15, latent) + self._biases, 0)
@@ -113,7 +123,7 @@ class AttributeGenerator:
 class SpectrumGenerator:
     """The logarithm of a vibration spectrum in 48 bins, with six harmonics of a varying speed.
 
-    A defect adds two peaks between the harmonics, so its bins move with the speed. 2% of the
+    A defect adds two peaks between the harmonics, so its bins move with the speed. 5% of the
     units have a stronger stray tone, and 1% of the frames a broadband burst.
     """
 
@@ -135,9 +145,9 @@ class SpectrumGenerator:
             powers += self._compute_peaks(order * speeds, rng.lognormal(2, 0.7, count) / order)
         rows = np.flatnonzero(units.labels)
         for orders in self._defect_orders[units.labels[rows] - 1].T:
-            heights = rng.lognormal(1.3, 0.2, len(rows)) / np.sqrt(1 + orders)
+            heights = rng.lognormal(1.15, 0.2, len(rows)) / np.sqrt(1 + orders)
             powers[rows] += self._compute_peaks(orders * speeds[rows], heights)
-        rows = np.flatnonzero(rng.random(count) < 0.02)
+        rows = np.flatnonzero(rng.random(count) < 0.05)
         tones = rng.uniform(0, 48, len(rows)), rng.lognormal(2.5, 0.8, len(rows))
         powers[rows] += self._compute_peaks(*tones)
         powers = units.repeat_rows(powers * np.float32(rng.lognormal(0, 0.4, (count, 1))))
