@@ -4,7 +4,7 @@
 
 `syncs` counts the syncs and written bytes of all the site's processes for isolated uploads, and
 needs strace. `load:RATE` offers Poisson arrivals without waiting for replies, to one server or to
-`:both`. It starts with 800 open connections, or with none if `:cold`, and opens another whenever
+`:both`. It starts with 800 connections to each, or with none if `:cold`, and opens another whenever
 all are busy. `paused:RATE` does the same while a worker is stopped. A latency counts from the time
 at which its upload was due. Each upload is one pack, in a file with PyArrow's default settings.
 """
@@ -148,9 +148,7 @@ async def measure_load(
     file_count = int(min(int(rate), MAX_ACCEPTED_RATE) * seconds) + int(rate)
     queue = collections.deque(itertools.islice(files, file_count))
     for uploader in uploaders:
-        await uploader.open_connections(
-            0 if "cold" in flags else CONNECTION_COUNT // len(uploaders)
-        )
+        await uploader.open_connections(0 if "cold" in flags else CONNECTION_COUNT)
         await uploader.post_file(next(files))  # The first upload imports modules.
     client, worker = cluster.create_site_client(SITE), cluster.find_nodes(Role.WORKER, SITE)[0]
     frame_count = client.get_status()["pool"]["frame_count"]

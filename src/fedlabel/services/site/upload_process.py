@@ -5,6 +5,7 @@ The two processes exchange messages over a socket pair. The child exits when tha
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import logging
 import os
@@ -15,7 +16,7 @@ from functools import partial
 from multiprocessing.context import ForkProcess, SpawnProcess
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any, Literal, Self, TypeVar
+from typing import Literal, Self, TypeVar
 
 import msgspec
 import pyarrow as pa
@@ -24,15 +25,21 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
-from fedlabel.services.site.upload_queue import Sender, SmallFile, UploadQueue
+from fedlabel.services.site.upload_queue import (
+    MAX_QUEUE_SECONDS,
+    OVERLOAD_MESSAGE,
+    Sender,
+    SmallFile,
+    UploadQueue,
+)
 from fedlabel.services.site.upload_totals import UploadCounter
 from fedlabel.services.web.accounts import Account, AccountRegistry
-from fedlabel.services.web.problems import Problem, create_error, describe_error
+from fedlabel.services.web.problems import Problem, RateLimitError, create_error, describe_error
 from fedlabel.services.worker.client.pool_client import WorkerPool, open_worker_pool
 from fedlabel.storage.node.accounts import ACCOUNTS_KEY
 from fedlabel.storage.node.clock import create_clock
 from fedlabel.storage.node.config import NodeConfig
-from fedlabel.storage.node.heap import IdleTrimmer, trim_heap
+from fedlabel.storage.node.heap import IdleTrimmer, retain_freed_memory, trim_heap
 from fedlabel.storage.node.logs import configure_logging
 from fedlabel.storage.store.etcd import open_store
 from fedlabel.storage.store.interface import Store
@@ -43,6 +50,7 @@ from fedlabel.storage.tables.source import TableSource
 
 _BUFFER_BYTES = 1 << 24
 _SIZE_BYTES = 4
+_MIN_BACKLOG_COUNT = 128
 
 T = TypeVar("T")
 
@@ -91,7 +99,7 @@ async def _read_message(reader: asyncio.StreamReader, message_type: type[T]) -> 
 
 def _write_message(writer: asyncio.StreamWriter, message: _Request | _Reply) -> None:
     data = codec.encode(message)
-    writer.write(len(data).to_bytes(_SIZE_BYTES) + data)
+    writer.writelines([len(data).to_bytes(_SIZE_BYTES), data])
 
 
 def _release_memory() -> None:
@@ -186,6 +194,8 @@ def _run_child(
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, signal.SIG_IGN)
     configure_logging(config.name)
+    retain_freed_memory()
+    gc.freeze()  # A full collection of the imported modules takes as long as many uploads.
     if "jemalloc" in pa.supported_memory_backends():
         # The default pool takes more page faults, and retains the memory of finished threads.
         pa.set_memory_pool(pa.jemalloc_memory_pool())
@@ -201,31 +211,56 @@ class _Child:
         self._process = process
         self._writer = writer
         self._request_ids = itertools.count()
-        self._replies: dict[int, asyncio.Future[_Reply]] = {}
+        self._replies: dict[int, asyncio.Future[_Reply | None]] = {}
+        self._small_arrival_times: dict[int, float] = {}
         self.task = asyncio.create_task(self._read_replies(reader))
+        self.task.add_done_callback(self._fail_requests)
 
     async def ingest_file(
         self, source: TableSource, feature_names: tuple[str, ...], sender: Sender
     ) -> IngestResult:
         request = _Request.from_source(next(self._request_ids), sender, source, feature_names)
-        reply = self._replies[request.request_id] = asyncio.Future[_Reply]()
-        if not self._writer.is_closing():
-            _write_message(self._writer, request)
-        outcomes: list[asyncio.Future[Any]] = [reply, self.task]
-        await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
-        if not reply.done():
+        if request.content is not None:
+            self._check_backlog()
+        reply = None
+        if not self.task.done():
+            future = self._replies[request.request_id] = asyncio.Future()
+            if request.content is not None:
+                self._small_arrival_times[request.request_id] = request.arrival_time
+            if not self._writer.is_closing():
+                _write_message(self._writer, request)
+            reply = await future
+        if reply is None:
             raise UnavailableError(
                 f"the upload process exited with status {self._process.exitcode}; retry the upload"
             )
-        if problem := reply.result().problem:
-            raise create_error(problem.status, problem.detail)
-        return reply.result().result
+        if reply.problem:
+            raise create_error(reply.problem.status, reply.problem.detail)
+        return reply.result
+
+    def _check_backlog(self) -> None:
+        """Refuse a small file at once, so that its client needs no further connection."""
+        times = self._small_arrival_times.values()
+        if (
+            len(times) >= _MIN_BACKLOG_COUNT
+            and next(iter(times)) < time.monotonic() - MAX_QUEUE_SECONDS
+        ):
+            raise RateLimitError(OVERLOAD_MESSAGE)
+
+    def _deliver_reply(self, request_id: int, reply: _Reply | None) -> None:
+        self._small_arrival_times.pop(request_id, None)
+        if not (future := self._replies.pop(request_id)).cancelled():
+            future.set_result(reply)
+
+    def _fail_requests(self, _: object) -> None:
+        for request_id in list(self._replies):
+            self._deliver_reply(request_id, None)
 
     async def _read_replies(self, reader: asyncio.StreamReader) -> None:
         try:
             while True:
                 reply = await _read_message(reader, _Reply)
-                self._replies.pop(reply.request_id).set_result(reply)
+                self._deliver_reply(reply.request_id, reply)
         except (ConnectionError, asyncio.IncompleteReadError):
             _logger.error("the upload process %s has exited", self._process.pid)
         finally:
@@ -263,6 +298,7 @@ class UploadProcess:
     async def _start_child(self, process_class: type[BaseProcess]) -> _Child:
         channel, child_channel = socket.socketpair()
         with child_channel:
+            channel.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
             arguments = self._config, self._feature_count, child_channel, channel
             process = process_class(target=_run_child, args=arguments)
             process.start()

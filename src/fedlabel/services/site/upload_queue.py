@@ -20,6 +20,7 @@ MAX_PARSE_SECONDS = 0.1
 """CPU time for the files of one group. It bounds the wait of the first of them."""
 MAX_QUEUE_SECONDS = 0.3
 """Under overload, a file that has waited longer is refused."""
+OVERLOAD_MESSAGE = "uploads arrive faster than this server stores them; retry"
 MAX_FULL_GROUP_COUNT = 3
 """This many consecutive groups that leave files in the queue are an overload, and not a burst."""
 
@@ -80,9 +81,7 @@ class UploadQueue:
     def _refuse_old_files(self) -> None:
         min_arrival_time = time.monotonic() - MAX_QUEUE_SECONDS
         while len(self._files) > 1 and self._files[0].file.arrival_time < min_arrival_time:
-            self._files.popleft().result.set_exception(
-                RateLimitError("uploads arrive faster than this server stores them; retry")
-            )
+            self._files.popleft().result.set_exception(RateLimitError(OVERLOAD_MESSAGE))
 
     def _decode_files(self) -> list[tuple[_QueuedFile, DecodedFile]]:
         """Set the result of each file that is unreadable or large, and return the others."""

@@ -339,8 +339,12 @@ class ManifestStore:
         It returns its argument to write nothing. `attachment` applies only to a new sequence.
         """
         async with self._update_lock:
+            # An upload has just read the manifest, and its commit fails if that is outdated.
+            cached = self._cached if attachment else None
+            if cached and change(cached.manifest).sequence == cached.manifest.sequence:
+                cached = None
             while True:
-                current = await self._read_version()
+                current, cached = cached or await self._read_version(), None
                 changed = change(current.manifest)
                 expected = {**await precondition()} if precondition else {}
                 if changed == current.manifest:

@@ -22,7 +22,7 @@ _INDEX_NAMES = {"frame_id", "group_id", "captured_at"}
 _READ_BUFFER_BYTES = 16 << 20
 """For all columns together."""
 _MAX_CHUNK_BYTES = 48 << 20
-_MIN_THREADED_BYTES = 1 << 20
+_MAX_SMALL_BYTES = 1 << 20
 _MAX_NUMBER_BYTES = 8
 _MAX_EXCESS_VALUE_COUNT = 1 << 24
 """Of one column in one row group, beyond the values of valid lists."""
@@ -35,7 +35,9 @@ class _PandasMetadata(msgspec.Struct):
 class ParquetTable:
     def __init__(self, stream: pa.NativeFile) -> None:
         self._stream = stream
-        file = pq.ParquetFile(stream)
+        file = pq.ParquetFile(stream, pre_buffer=False, page_checksum_verification=True)
+        self._small_file = file if stream.size() <= _MAX_SMALL_BYTES else None
+        """It needs no read buffers."""
         self._metadata = file.metadata
         schema = file.schema_arrow
         self._fields = {
@@ -107,13 +109,13 @@ class ParquetTable:
             yield pa.record_batch([pa.nulls(0, field.type) for field in schema], schema=schema)
         owners = set(schema.names)
         leaves = [index for index, owner in enumerate(self._leaf_owners) if owner in owners]
-        file = self._open_file(len(leaves), None)
+        file = self._small_file or self._open_file(len(leaves), None)
         for index in range(self._metadata.num_row_groups):
             if group_row_count := self._metadata.row_group(index).num_rows:
                 row_bytes = sum(self._estimate_row_bytes(index, leaf) for leaf in leaves)
                 row_count = 1 + _MAX_CHUNK_BYTES // max(1, row_bytes)
                 row_count = min(row_count, max_row_count, group_row_count)
-                use_threads = row_bytes * group_row_count > _MIN_THREADED_BYTES
+                use_threads = row_bytes * group_row_count > _MAX_SMALL_BYTES
                 yield from file.iter_batches(row_count, [index], schema.names, use_threads)
 
     def _estimate_row_bytes(self, group_index: int, leaf: int) -> int:

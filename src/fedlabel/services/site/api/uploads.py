@@ -1,6 +1,7 @@
 """Uploads of frames."""
 
 import asyncio
+import math
 import time
 from typing import Annotated
 
@@ -9,29 +10,19 @@ from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.upload_queue import Sender
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.bodies import SpooledBody
-from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import CAMERA, Index, endpoint
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.storage.tables.partial_file import PartialFile, check_parquet_start
 
 MAX_FRAME_FILE_BYTES = 16 * 1024**3
-_MAX_UNPACED_UPLOAD_COUNT = 16
-_VERIFICATION_INTERVAL_SECONDS = 0.02
+_VERIFICATION_SECONDS = 0.25
+"""A check for a rollback is valid this long, because a store takes longer to restart."""
 
 
 class UploadApi:
     def __init__(self, services: SiteServices) -> None:
         self._services = services
-        self._upload_count = 0
-        self._next_verification_time = 0.0
-        self._first_verification = CoalescedRead(self._verify_store)
-
-    async def _verify_store(self) -> None:
-        """Under load, wait first, so that more uploads share the verification."""
-        await asyncio.sleep(max(0.0, self._next_verification_time - time.monotonic()))
-        if self._upload_count > _MAX_UNPACED_UPLOAD_COUNT:
-            self._next_verification_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
-        await self._services.store.verify_watermarks()
+        self._verified_at = -math.inf
 
     # An upload overwrites nothing, and the upload process confirms the account in each commit.
     @endpoint("POST", "/v1/frames", CAMERA, admits_small_uploads=True, write_policy=None)
@@ -62,15 +53,17 @@ class UploadApi:
             else await upload.wait_for_file()
         )
         feature_names = self._services.get_federation().feature_names
-        self._upload_count += 1
-        try:
-            await self._first_verification.read()
-            sender = Sender(account, omitted_count)
-            result = await self._services.uploads.ingest_file(source, feature_names, sender)
-            await self._services.store.verify_watermarks()
-        finally:
-            self._upload_count -= 1
+        if time.monotonic() - self._verified_at > _VERIFICATION_SECONDS:
+            await self._verify_store()
+        sender = Sender(account, omitted_count)
+        result = await self._services.uploads.ingest_file(source, feature_names, sender)
+        await self._verify_store()
         return result
+
+    async def _verify_store(self) -> None:
+        start_time = time.monotonic()
+        await self._services.store.verify_watermarks()
+        self._verified_at = max(self._verified_at, start_time)
 
 
 def _describe_partial_file(upload: SpooledBody, footer_bytes: int) -> PartialFile | bytes:

@@ -42,11 +42,14 @@ class IndexSnapshot:
         self, upload: Upload, precondition: Precondition | None
     ) -> Precondition:
         """Also require that no part after `revision` has a fingerprint of `upload`."""
-        store, checked_revision = self._store, self.revision
+        store, checked_revision, is_retry = self._store, self.revision, False
 
         async def check_new_parts() -> Mapping[str, int]:
-            nonlocal checked_revision
-            if (revision := await read_index_revision(store)) != checked_revision:
+            nonlocal checked_revision, is_retry
+            # The commit compares the revision, so the first attempt needs no read.
+            revision = await read_index_revision(store) if is_retry else checked_revision
+            is_retry = True
+            if revision != checked_revision:
                 if checked_revision != self.revision:
                     await request_import_pause(store)
                 # A commit turns the pending index into a part, so this order misses none.
