@@ -29,6 +29,8 @@ STRAGGLER_TIMEOUT_FACTOR = 3.0
 """After the first acknowledgement, other replicas get this multiple of the time that it took."""
 APPEND_TIMEOUT_SECONDS = 10.0
 _LOCK_TIMEOUT_SECONDS = LEASE_SECONDS + 0.1
+_RELEASE_WAIT_SECONDS = 0.002
+"""The request must leave before other work occupies the event loop."""
 _HANDSHAKE_SECONDS = 0.15
 """A cancelled request closes its connection, so a straggler needs a new one to recover."""
 
@@ -137,6 +139,7 @@ class SegmentWriter:
             yield
         finally:
             self._release = asyncio.create_task(call_lock(RELEASE_PATH))
+            await asyncio.wait([self._release], timeout=_RELEASE_WAIT_SECONDS)
 
     async def _send_append(self, worker: str, contents: Mapping[str, memoryview]) -> None:
         await self._links.call(worker, APPEND_PATH, contents, NoneType, APPEND_TIMEOUT_SECONDS)
