@@ -66,3 +66,28 @@ average.
 
 The plain ONNX download stays the same at every site, and is covered by the privacy guarantee. The
 threshold is a function of one site's labels, so it is added only on request, which `model export` makes.
+
+## Few labels, and a new camera
+
+An independent tester found two failures. With two defect labels, a weak model gave every frame a low probability,
+the prior kept the threshold near 0.2, and it found 1 of 78 defects. After a new camera's normal frames had been
+labeled, the fit rose to 0.99999, above all scores of another class. `tests/model/test_evidence.py` rebuilds both.
+
+Two guards follow the fit. A **class limit** caps it where a class has under 5 labels, where the fit on that class's
+rows is lower, or where it would miss half of them. A **label threshold** applies if the result misses most labeled
+defects, and the best F1 on the labels has a precision of 0.35. Their cost on ordinary runs: six synthetic pools of
+8 to 64 features, 2% label errors, 198 pairs of a site and a version.
+
+| Rule | F1 as a share of the best | Recall below 0.1 | Over 2% false alarms |
+|---|--:|--:|--:|
+| The fit alone | 0.819 | 2 | 44 |
+| Class limit from 0.2 up | 0.772 | 2 | 44 |
+| **Class limit from 0.5 up** | 0.814 | 2 | 44 |
+| Class limit from 0.8 up | 0.819 | 2 | 44 |
+| **Label threshold** | 0.814 | 2 | 47 |
+| The same, only with a significant enrichment | 0.814 | 2 | 47 |
+
+The wrong guess was that a limit at 0.2 is free, because a fixed 0.2 did well above. The two cases with almost no
+recall remain. Both have under 10 labeled defects, so they get the warning on too little evidence. With a new
+camera, the limit turns silent misses into false alarms, which also get a warning. Only a threshold for each class
+could avoid both.

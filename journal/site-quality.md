@@ -59,3 +59,12 @@ Drift is the largest Kolmogorov-Smirnov distance over the features, which needs 
 baseline. It warned at all eight sites of the one scenario that drifts in those days, and at none in
 the other ten. The local model is kernel ridge regression on 256 landmarks, which has a closed form.
 No alternative was measured for either.
+
+## Too few labels
+
+With two defect labels, the untrained version had AP 1.000 and the next 0.750, where the truth was 0.53 and 0.64, and
+the status warned of a drop. A figure now needs 10 defects, 10 normal frames and 5 labels of each class that it
+includes. An untrained version gets none on labels, because it picked them as its own best frames. A drop must exceed
+2.5 standard errors of a paired bootstrap. For two equally good models and 12 defects, the old limit of 0.08 is
+exceeded in at least 8 of 40 samples, and the new rule warns in at most 2 (`tests/model/test_evidence.py`). The
+figures of the warning above were not measured again.
