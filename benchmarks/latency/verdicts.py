@@ -2,11 +2,12 @@
 
 Usage: python -m benchmarks.latency.verdicts DIRECTORY [FEATURE_COUNT] [SECONDS]
 
-The first site server and the measuring client get the first usable CPU, as on a host of their own.
-All other nodes and the load share the remaining ones. Requests are sent on a fixed schedule, and
+The measuring client and each of the site's two servers get one CPU, as on hosts of their own. All
+other nodes and the load share the rest, so it needs 4. Requests are sent on a fixed schedule, and
 each time counts from the scheduled start.
 """
 
+import functools
 import io
 import itertools
 import multiprocessing
@@ -111,7 +112,8 @@ def set_affinity(process, cpus):
 
 
 def main(directory, feature_count=384, seconds=60):
-    own_cpu, *other_cpus = sorted(os.sched_getaffinity(0))
+    cpus = sorted(os.sched_getaffinity(0))
+    own_cpu, server_cpus, other_cpus = cpus[0], cpus[1:3], cpus[3:]
     os.sched_setaffinity(0, other_cpus)
     sites = [SiteSpec(f"site_{index}", 1 if index else 2) for index in range(3)]
     timing = TimingSettings(manual_rounds=True)
@@ -137,16 +139,20 @@ def main(directory, feature_count=384, seconds=60):
                 (run_rounds, counts[2]),
             )
         ]
-        server = cluster.find_nodes(Role.SITE_SERVER, "site_0")[0]
-        set_affinity(psutil.Process(cluster.get_pid(server)), [own_cpu])
+        for server, cpu in zip(
+            cluster.find_nodes(Role.SITE_SERVER, "site_0"), server_cpus, strict=True
+        ):
+            set_affinity(psutil.Process(cluster.get_pid(server)), [cpu])
         os.sched_setaffinity(0, [own_cpu])
         description = cluster.description.get_site("site_0")
-        camera = Client(description.urls[0], description.operator_token, cluster.ca_file)
+        token = description.operator_token
+        cameras = [Client(url, token, cluster.ca_file) for url in description.urls]
+        camera = cameras[0]
         pack, large = (
             encode_frames(3, count, feature_count) for count in (PACK_FRAME_COUNT, 50_000)
         )
         print_times("HTTP, first pack", lambda: camera.predict_groups(pack), 1)
-        print_times("HTTP, a pack", lambda: camera.predict_groups(pack), 500, 0.02)
+        print_times("HTTP, a pack", lambda: camera.predict_groups(pack), 300, 0.02)
         print_times("HTTP, 50,000 frames", lambda: camera.predict_groups(large), 3)
         predictor, rows = Predictor(camera), np.ones((PACK_FRAME_COUNT, feature_count), np.float32)
         print_times("Predictor, a pack's features", lambda: predictor.predict_features(rows), 5000)
@@ -161,9 +167,10 @@ def main(directory, feature_count=384, seconds=60):
         os.sched_setaffinity(0, [own_cpu])
         try:
             count, interval = seconds * REQUESTS_PER_SECOND, 1 / REQUESTS_PER_SECOND
-            print_times(
-                "HTTP, a pack under load", lambda: camera.predict_groups(pack), count, interval
-            )
+            for index, client in enumerate(cameras):
+                call = functools.partial(client.predict_groups, pack)
+                call()
+                print_times(f"HTTP, a pack under load at server {index}", call, count, interval)
             assert all(load.is_alive() for load in loads)
         finally:
             for load in loads:

@@ -6,9 +6,11 @@ One site holds 8-bit frames of 384 features in groups of 8. The reference is the
 """
 
 import io
+import itertools
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -88,12 +90,16 @@ def main(directory, frame_count, worker_count=2):
         site = cluster.create_site_client("site_0")
         features, labels = draw_frames(file_count, 5000, defect_rate=0.5)
         site.import_labels(encode_file(file_count, features, label=labels))
-        for seed in range(file_count):
+
+        def upload_file(seed):
             site.upload_frames(encode_file(seed, draw_frames(seed, FILE_ROW_COUNT)[0]))
-            if seed == 0:
-                cluster.create_coordinator_client().run_round()
-            if seed + 1 in (file_count // 5, file_count):
-                print_times(cluster, (seed + 1) * FILE_ROW_COUNT)
+
+        upload_file(0)
+        cluster.create_coordinator_client().run_round()
+        for start, stop in itertools.pairwise([1, max(1, file_count // 5), file_count]):
+            with ThreadPoolExecutor(6) as executor:
+                list(executor.map(upload_file, range(start, stop)))
+            print_times(cluster, stop * FILE_ROW_COUNT)
         result = site.list_defects()
         command = f"-m fedlabel defects list --site site_0 --directory {directory}".split()
         start_time = time.perf_counter()
