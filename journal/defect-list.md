@@ -39,3 +39,31 @@ Runtime on every frame as the reference. These ran on 8 cores at a load average 
 |---|---|---|---|---|
 | 1M | 0.29 s | 0.22 s | 1.5 s | 100 of 100 |
 | 10M | 0.59 s | 0.38 s | 1.5 s | 100 of 100 |
+
+## Bounds from the encoding
+
+The pass over all frames read the raw features on one thread at 6.5 µs a frame, stopped after 40 s, and still reported
+`coverage: 1.0`. At 40M frames of 384 features they are 61 GB, so no faster kernel reaches 5 s. The workers' encoding has
+136 bytes a frame, and above 24 features the classifier is linear in it.
+
+The quantization error is orthogonal to the encoded vector, whose norm follows from its last column. So its length is
+known, and bounds each logit. Workers return the units whose upper bound reaches the lower bound of the last result, and
+only those are scored exactly. The shortlists above now serve only shards that miss the deadline.
+
+| For each frame of 384 features, on one core | Time |
+|---|--:|
+| The exact classifier | 6,500 ns |
+| Encoding anew, for a version with an older encoder | 2,200 ns |
+| Bounds with 1, 10 and 30 components | 46, 67, 161 ns |
+
+| One worker, 8-bit features | `defects list` | Its CPU time | `defects similar` |
+|---|--:|--:|--:|
+| 8M frames, 8 idle cores, three requests | 0.95 to 1.02 s | 1.3 to 1.5 s | 0.35 to 0.44 s |
+
+At 5M frames, the top 100 agreed with ONNX Runtime on every frame. 40M frames were not measured. Five times the time at
+8M is 5 s, which is an upper estimate, since about 0.6 s of CPU time does not depend on the pool. The site model, narrow
+features and an older encoder still read all features, now on all cores: at least 11 to 33 s at 40M frames on 8.
+
+A squared distance between encoded frames is also linear in these columns, so `defects similar` is the same search with a
+made-up classifier. Ordering its results by compressed features lost 1 of 12 look-alikes, because the compression
+shortens exactly the deviation that they share. Standardized features found all 12.

@@ -51,3 +51,10 @@ The first version standardized by moments. With 1% glitches in the pool, it flag
 with three times the gain, so it now uses deciles, and drops the farthest 3%. Leaving out the directions of labeled
 defects would spare them the flag, but the exported file would then show which defects a site holds. No real
 change of cameras was measured.
+
+## The slowest requests
+
+`benchmarks.latency.verdicts`, with a round every 3 s, small uploads and one of 20,000 frames every 6 s. The work of a
+pack is about 2 ms, most of it the Parquet reader's. The first server also answers the rounds, and had a p99 of 16 to
+24 ms in six runs. The second receives the uploads, which a child process parses, and had 10 to 12 ms in three. So
+`Client` asks it first. A process of its own for verdicts was not tried. The lease was not measured by itself.

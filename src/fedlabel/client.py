@@ -47,9 +47,12 @@ class Client:
         urls = [urls] if isinstance(urls, str) else urls
         settings = (token, ca_file, retry_seconds, request_timeout_seconds)
         self._transport = ReplicaTransport(urls, *settings)
-        # Labeling and rounds prefer the first replica, so uploads prefer the last one.
+        # Labeling and rounds prefer the first replica, so uploads and verdicts prefer the last.
         self._upload_transport = ReplicaTransport(urls[::-1], *settings)
         self._labeling_transport = ReplicaTransport(urls, *settings, _LABELING_FAILOVER_SECONDS)
+        self._verdict_transport = ReplicaTransport(
+            urls[::-1], *settings, _LABELING_FAILOVER_SECONDS
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -61,6 +64,7 @@ class Client:
         self._transport.close()
         self._upload_transport.close()
         self._labeling_transport.close()
+        self._verdict_transport.close()
 
     def get_status(self) -> JsonObject:
         """Return the content of the site's or the alliance's dashboard."""
@@ -211,13 +215,13 @@ class Client:
         query = {} if extractor is None else {"extractor": msgspec.json.encode(extractor)}
         path, body = f"/v1/predictions?{urlencode(query)}", create_file_body(source, None)
         wait_seconds = body.processing_seconds if body.byte_count > _MAX_PACK_BYTES else 0.0
-        transport = self._transport if wait_seconds else self._labeling_transport
+        transport = self._upload_transport if wait_seconds else self._verdict_transport
         return _parse_object(transport.send("POST", path, body, wait_seconds, may_overwrite=False))
 
     def download_production_model(self, known_digest: str = "") -> bytes:
         """Return the ONNX file of `predict_groups`, or nothing if it has this SHA-256 digest."""
         query = urlencode({"known_digest": known_digest})
-        return self._labeling_transport.send("GET", f"/v1/predictions/model?{query}")
+        return self._verdict_transport.send("GET", f"/v1/predictions/model?{query}")
 
     def list_defects(
         self,
