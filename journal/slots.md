@@ -57,12 +57,25 @@ Rationed, no absences, 15 working days, means of two seeds. In `clusters`, one c
 
 | Variant | `manifold` | `heating` | `clusters` | Full-weight defect labels a day, `manifold` |
 |---|--:|--:|--:|--:|
-| Chosen: a batch is 70% of the smallest team's day, one class 30% of it, r = 1/8 | 0.69 | 0.87 | 0.61 | 118 |
+| A batch is 70% of the smallest team's day, one class 30% of it, r = 1/8 | 0.69 | 0.87 | 0.61 | 118 |
 | One class 45% | 0.69 | 0.85 | 0.59 | 129 |
 | A batch is 90% of the day | 0.70 | 0.83 | 0.86 | 112 |
 | r = 1/32, training 68%, slots 9% | 0.70 | 0.86 | 0.70 | 117 |
 
-None differs beyond seed noise. The larger batch gives a model on fewer days with absences, and r = 1/32 leaves blanks less noise budget, so both lost.
+None differs beyond seed noise. The larger batch gives a model on fewer days with absences, so it lost. The figures above and in the
+two sections before are for r = 1/8 and a training budget of 57%, which was chosen first. That was a wrong guess: a label had about 77% before
+slots, with its unused tail budget, and classes of 12 to 24 units noticed the loss.
+
+| Training budget | Seeds of 10 that keep a class of 12 units | Mean AP of four classes of 24 units, 24 seeds |
+|---|--:|--:|
+| Before slots | 9 | 0.90 |
+| 57% | 7 | 0.87 |
+| 68% | 9 | 0.88 |
+
+So r is 1/32, training has 66% and slots 11%. With fillers, Z then has σ = 2.7 and the cutoff's margin falls from 17 to 14. With blanks, σ rises
+from 1.6 to 2.1 and the day's margin from 36 to 49, so the planned budget use falls from 59% to 55%.
+Two learner tests had passed only for their three seeds: over more seeds, they passed 15 of 20 and 7 of 10 times before slots, and 17 of 20 and 5 of 10 times
+after. They now assert a rate and a mean.
 The lead in `clusters` deserves more seeds once the index is in the learner.
 
 ### Imports

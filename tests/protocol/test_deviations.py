@@ -140,7 +140,7 @@ DEVIATIONS = {
         lambda r: set_query(r, ConfirmationQuery()),
     ),
     "exceed daily_label_budget": (plans(DrawQuery), lambda r: change_slots(r, claim_allowance=700)),
-    "has invalid slots": (plans(DrawQuery), lambda r: change_slots(r, filler_weight=129)),
+    "has invalid slots": (plans(DrawQuery), lambda r: change_slots(r, filler_weight=33)),
     "not the budget's day": (plans(DrawQuery), lambda r: change_query(r, day=1)),
     "only manual rounds": (plans(DrawQuery), lambda r: change_query(r, padding="blanks")),
     "not follow from the public": (plans(DrawQuery), lambda r: change_slots(r, slot_count=1)),

@@ -3,6 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedlabel.core.accounting import MAX_FILLER_WEIGHT
 from fedlabel.core.batches import Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation, Member, PrivacySettings, Shift
 from fedlabel.learning import batching, slot_plans
@@ -17,8 +18,8 @@ WEEKDAYS_ONLY = {"closed_weekdays": ("sat", "sun")}
     [
         (create_federation([7], 8, 17, **WEEKDAYS_ONLY), 1.25, 0.55),
         (create_federation([7], 8, **WEEKDAYS_ONLY), 2, 0.95),
-        (create_federation([7], 8, **ON_CALL), 16, 0.55),
-        (create_federation([5, 7, 9], 8, **ON_CALL), 8, 0.4),
+        (create_federation([7], 8, **ON_CALL), 16, 0.5),
+        (create_federation([5, 7, 9], 8, **ON_CALL), 8, 0.35),
         (create_federation([0, 8, 16], 8, **ON_CALL), 0.9, 0.45),
     ],
 )
@@ -48,10 +49,10 @@ def test_fillers_of_each_site_weigh_in_proportion_to_its_volume():
         slot_plans.plan_filled_batch(federation),
         slot_plans.compute_site_shares(federation),
     )
-    totals = slot_plans.compute_filler_weights(federation, plan) * (
-        plan.slot_counts - shares * plan.pick_count
-    )
-    assert totals / totals.sum() == pytest.approx(shares, rel=0.05)
+    ratios = shares / (plan.slot_counts - shares * plan.pick_count)
+    expected = MAX_FILLER_WEIGHT * ratios / ratios.max()
+    assert slot_plans.compute_filler_weights(federation, plan) == pytest.approx(expected, abs=0.5)
+    assert expected.min() < MAX_FILLER_WEIGHT / 2
 
 
 @settings(max_examples=40, deadline=None)

@@ -22,7 +22,7 @@ SLOT_DELTA_SHARE = 0.2
 """The rest of delta covers the conversion from Renyi DP."""
 FULL_WEIGHT = 1024
 """A label adds its weight times an integer vector, and pays as if it had this weight."""
-MAX_FILLER_WEIGHT = FULL_WEIGHT // 8
+MAX_FILLER_WEIGHT = FULL_WEIGHT // 32
 
 _CHARGE_PER_RHO = 2 * NOISE_STD**2
 _ORDERS = 1 + np.geomspace(1e-2, 1e5, 2000)
@@ -40,8 +40,8 @@ class Purpose(enum.StrEnum):
 BUDGET_PERCENTAGES = {
     Purpose.STATISTICS: 12,
     Purpose.TAILS: 11,
-    Purpose.SLOTS: 20,
-    Purpose.TRAINING: 57,
+    Purpose.SLOTS: 11,
+    Purpose.TRAINING: 66,
 }
 
 

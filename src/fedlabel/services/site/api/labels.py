@@ -52,7 +52,7 @@ class AssignmentItem(msgspec.Struct, frozen=True):
     note: str | None
     correction_count: int
     weight: float
-    """In the shared model: 1, or at most 1/8 for a filler."""
+    """In the shared model: 1, or at most 1/32 for a filler."""
 
 
 class LabelApi:
