@@ -1,15 +1,18 @@
 import json
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from fedlabel.cli.main import root_command
-from fedlabel.core.accounts import LabelAccounts
-from fedlabel.core.ledger import Contribution
+from fedlabel.core.accounts import LabelAccounts, ReducedWeights
+from fedlabel.core.ledger import Contribution, Draw, Ledger
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site import pool_sums
+from fedlabel.services.site import draws, pool_sums
 from fedlabel.services.site.outbound_log import OutboundRecord
 from fedlabel.services.site.state import SiteState
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.audit import replay
 from fedlabel.tools.audit.replay import LogAuditor
 from fedlabel.tools.audit.site import audit_site
@@ -66,6 +69,42 @@ async def test_uncharged_unit_is_detected(monkeypatch):
 async def test_ledger_that_loses_training_charges_is_detected(monkeypatch):
     monkeypatch.setattr(LabelAccounts, "add_charges", lambda accounts, *_: accounts, raising=False)
     assert "above the budget" in await find_violations(await run_site(32))
+
+
+async def test_unit_that_is_drawn_twice_is_detected(monkeypatch):
+    async def keep_units(_, units):
+        return units
+
+    monkeypatch.setattr(Ledger, "list_excluded_units", lambda *_: np.zeros(0, np.uint64))
+    monkeypatch.setattr(pool_sums.PoolReader, "_drop_stored_units", keep_units)
+    assert "was drawn or labeled before" in await find_violations(await run_site())
+
+
+@pytest.mark.parametrize(
+    "change_draw",
+    [
+        lambda draw: replace(draw, weights=np.where(draw.weights, 1000, 0).astype(np.int16)),
+        lambda draw: replace(draw, slot_rows=np.append(draw.slot_rows, np.int32(-1))),
+    ],
+)
+async def test_draw_that_deviates_from_the_plan_is_detected(monkeypatch, change_draw):
+    monkeypatch.setattr(draws, "Draw", lambda *args, **kwargs: change_draw(Draw(*args, **kwargs)))
+    assert "than the public plan" in await find_violations(await run_site(1))
+
+
+async def test_training_on_a_discarded_unit_is_detected(monkeypatch):
+    monkeypatch.setattr(ReducedWeights, "add_rows", lambda table, _: table, raising=False)
+    alliance = create_alliance(is_scheduled=True)
+    site = alliance.sites["a"]
+    await alliance.run_next_round()
+    paid = [item for record in await read_site_records(site) for item in record.list_paid_queries()]
+    (draw,) = (item.draw for _, item in paid if item.draw)
+    assert draw.weights[-1] == 0
+    frame = Frame(draw.units.item(-1), "", np.ones(alliance.federation.feature_count, np.float32))
+    await site.queue.import_labels([(frame, 0)])
+    await alliance.finish_queues()
+    await alliance.run_next_round()
+    assert "weight 1024, but was drawn with 0" in await find_violations(site)
 
 
 async def test_sent_vector_that_was_not_stored_is_detected():

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from fedlabel.core.mechanisms.slots import CountNoise
 from fedlabel.tools.audit.endurance import audit_endurance
 from fedlabel.tools.audit.location import MAX_RHO, audit_location
 from fedlabel.tools.audit.membership import (
@@ -9,7 +10,7 @@ from fedlabel.tools.audit.membership import (
     audit_membership,
     compute_gaussian_epsilon,
 )
-from fedlabel.tools.audit.removal import MAX_RATIO, audit_removal
+from fedlabel.tools.audit.removal import audit_removal
 from fedlabel.tools.audit.settings import WorldOptions
 from fedlabel.tools.audit.statistics import cross_validate, estimate_accuracy
 
@@ -40,44 +41,54 @@ def test_membership_audit_detects_only_reduced_noise(noise_scale, is_detected):
     assert (result.epsilon_lower_bound > result.declared_epsilon) == is_detected
 
 
-@pytest.mark.parametrize("setting", ["unequal", "undeclared", "closure", "arrivals", "import"])
-def test_moving_a_defect_changes_nothing_that_is_opened(setting):
-    options = WorldOptions(setting, round_count=110, defect_count=200, frames_per_site=3000)
-    result = audit_location(options, range(1), 1)
-    assert result.test_count >= 2
-    assert (result.max_rho < 1e-4, result.differing_trial_count) == (True, 0)
+def create_options(setting, round_count, **changes):
+    sizes = {"defect_count": 200, "frames_per_site": 3000, "feature_count": 8}
+    return WorldOptions(setting, round_count=round_count, **sizes | changes)
+
+
+@pytest.mark.parametrize(
+    ("setting", "round_count"),
+    [
+        *((name, 110) for name in ["unequal", "undeclared", "closure", "arrivals", "import"]),
+        ("closed-arrivals", 170),
+        ("blanks", 8),
+    ],
+)
+def test_moving_a_defect_changes_nothing_that_is_opened(setting, round_count):
+    result = audit_location(create_options(setting, round_count), range(1), 1)
+    assert result.batch_count >= 2
+    assert (result.mean_rho < 1e-4, result.differing_trial_count) == (True, 0)
 
 
 def test_location_audit_fails_without_the_barrier():
-    options = WorldOptions("slow", False, round_count=12, defect_count=800, frames_per_site=3000)
-    assert audit_location(options, range(1), 1).max_rho > 1
+    result = audit_location(create_options("slow", 12, has_barrier=False), range(1), 1)
+    assert result.mean_rho > 1 and result.list_violations()
 
 
-@pytest.mark.parametrize(("has_barrier", "round_count"), [(True, 50), (False, 10)])
-def test_unit_changes_the_sums_by_at_most_its_charges_only_with_the_barrier(
-    has_barrier, round_count
-):
-    options = WorldOptions("unequal", has_barrier, round_count, frames_per_site=3000)
-    result = audit_removal(options, range(1), 1)
-    assert result.replay_count == 6
-    assert result.max_rho > 0.001
-    assert (result.max_ratio <= MAX_RATIO) == has_barrier
+def test_location_audit_of_unequal_pools_fails_without_the_barrier():
+    options = create_options("rationed-pools", 22, has_barrier=False, defect_count=800)
+    assert audit_location(options, range(1), 1).mean_rho > MAX_RHO
 
 
-@pytest.mark.parametrize("setting", ["open-frames", "cancellations"])
-def test_open_frames_and_cancellations_change_nothing_that_is_not_charged(setting):
-    options = WorldOptions(setting, round_count=110, frames_per_site=3000, feature_count=8)
-    # A trial whose frame stays open throughout closes no batch, and so has no unit to remove.
-    result = audit_removal(options, range(2), 1)
-    assert result.replay_count >= 6 and result.max_rho > 0.01
+@pytest.mark.parametrize(
+    ("setting", "round_count"),
+    [("unequal", 50), ("open-frames", 50), ("cancellations", 50), ("blanks", 5)],
+)
+def test_unit_changes_no_more_than_it_has_paid_for(setting, round_count):
+    result = audit_removal(create_options(setting, round_count), range(1), 1)
+    assert result.replay_count == 6 and result.max_label_ratio > 0.001
     assert result.violation_count == 0
 
 
-def test_closed_day_does_not_show_where_a_defect_arrives():
-    options = WorldOptions("closed-arrivals", True, 170, 800, frames_per_site=3000, feature_count=8)
-    result = audit_location(options, range(1), 1)
-    assert result.test_count >= 2
-    assert (result.max_rho < 1e-4, result.differing_trial_count) == (True, 0)
+def test_removal_audit_fails_without_the_barrier_and_the_shuffle():
+    result = audit_removal(create_options("unequal", 6, has_barrier=False), range(1), 1)
+    assert result.timing_change_count > 0 and result.violation_count > 0
+
+
+def test_removal_audit_fails_if_a_draw_reads_the_exact_count(monkeypatch):
+    monkeypatch.setattr(CountNoise, "draw_count", lambda _, count, source: (count, 0))
+    result = audit_removal(create_options("blanks", 2), range(1), 1)
+    assert result.draw_change_count == result.violation_count == 6
 
 
 def test_retried_rounds_keep_the_cap_and_the_budget():
@@ -85,20 +96,20 @@ def test_retried_rounds_keep_the_cap_and_the_budget():
     assert result.violations == []
     assert result.retried_round_count > 10
     assert 1 < result.epsilon_spent <= 8
-    assert 1700 <= result.daily_assignment_counts[0] <= 2000
+    assert 1200 <= result.daily_assignment_counts[0] <= 2000
     assert result.version_count == 48
 
 
 def test_margin_strategy_leaves_the_holder_of_a_common_new_defect_punctual():
-    """LEAK-7: the random picks must avoid a defect that an unconfirmed component also picks."""
-    options = WorldOptions("sittings", round_count=90, defect_count=4000, strategy="margin")
+    """LEAK-7: the holder of many picks must not need longer for a batch."""
+    options = create_options("sittings", 90, defect_count=1200, strategy="margin")
     result = audit_location(options, range(3, 4), 1)
-    assert (result.test_count, result.late_test_count, result.differing_trial_count) == (2, 0, 0)
+    assert result.batch_count >= 2 and not result.list_violations()
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="LEAK-12: frames carry their camera's offset"
 )
 def test_camera_offset_does_not_show_where_a_defect_is():
-    options = WorldOptions("equal", True, 40, 800, frames_per_site=3000, camera_offset=0.5)
-    assert audit_location(options, range(1), 1).max_rho < MAX_RHO
+    options = create_options("equal", 12, defect_count=800, camera_offset=0.5)
+    assert audit_location(options, range(1), 1).mean_rho < MAX_RHO

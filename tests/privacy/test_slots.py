@@ -1,11 +1,11 @@
 """The coupling of docs/privacy.md: one more drawn unit, and 1 more of its noise."""
 
 import itertools
-import math
 from statistics import NormalDist
 
 import numpy as np
 import pytest
+from scipy import stats
 
 from fedlabel.core.accounting import (
     FULL_WEIGHT,
@@ -15,9 +15,10 @@ from fedlabel.core.accounting import (
     Purpose,
     compute_budgets,
 )
+from fedlabel.core.batches import Budget
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.mechanisms.draw import SiteSlots
+from fedlabel.core.mechanisms.draw import DrawQuery, SiteSlots
 from fedlabel.core.mechanisms.slots import (
     DayCounts,
     FillerSearch,
@@ -142,13 +143,32 @@ def test_noise_and_weights_fit_the_budgets(epsilon, has_fillers):
     assert failure_probability <= privacy.delta * SLOT_DELTA_SHARE / 2
 
 
-def test_day_margin_bounds_all_partial_sums():
-    """For the line a + bk, the probability of any crossing is exp(-2ab / variance)."""
-    noise = get_slot_noise(PRIVACY, False)
-    offset = noise.compute_day_margin(0) - 1
-    slope = noise.compute_day_margin(1) - noise.compute_day_margin(0)
-    probability = math.exp(-2 * offset * slope / noise.picks.std**2)
-    assert probability <= PRIVACY.delta * SLOT_DELTA_SHARE / 2
+@pytest.mark.parametrize("epsilon", [0.5, 2, 8, 30])
+def test_day_margin_bounds_the_errors_of_draws_with_the_lowest_cutoff(epsilon):
+    """A draw with the cutoff M adds max(Z, -M) to the error of the day's noisy count."""
+    privacy = PrivacySettings(epsilon)
+    noise = get_slot_noise(privacy, False)
+    sites = (SiteSlots(count, 10**6, 10**6) for count in itertools.count(1))
+    cutoffs = (compute_mean_cutoff(site, privacy, DayCounts(), 1) for site in sites)
+    min_cutoff = next(cutoff for cutoff in cutoffs if cutoff > 0) / noise.picks.std
+    values, steps = np.arange(-2000, 2001) / 20, np.arange(-200, 201) / 20
+    kernel = stats.norm.pdf(steps) / 20
+    clipped_count = steps.searchsorted(-min_cutoff)
+    kernel[clipped_count], kernel[:clipped_count] = kernel[: clipped_count + 1].sum(), 0
+    probabilities, failure_probability = (values == 0) * 1.0, 0
+    for draw_count in range(1, 97):
+        limit = (noise.compute_day_margin(draw_count) - 1) / noise.picks.std
+        failure_probability += probabilities @ stats.norm.sf(limit - values)
+        probabilities = np.convolve(probabilities, kernel, "same") * (values < limit)
+    assert 0 < failure_probability <= privacy.delta * SLOT_DELTA_SHARE / 2
+
+
+def test_smaller_allowance_does_not_lower_the_bound_on_claims():
+    budget = Budget()
+    for allowance in 1000, 1:
+        sites = {"a": SiteSlots(1000, allowance, allowance)}
+        budget = budget.add_draw(DrawQuery("blanks", sites, 0, None, None, 0))
+    assert budget.compute_claim_bound({"b": 1999}) == 2999
 
 
 def test_weight_scales_the_sum_and_not_the_charge():
@@ -158,5 +178,5 @@ def test_weight_scales_the_sum_and_not_the_charge():
     vector, charges = query.compute_vector(blocks, limits)
     light_vector, light_charges = query.compute_vector(blocks, limits, weight=3)
     assert vector.any() and np.array_equal(light_vector * FULL_WEIGHT, 3 * vector)
-    assert np.array_equal(charges, light_charges) and 0.9 * 2**47 < charges.min()
+    assert np.array_equal(charges, light_charges) and charges.min() > 0.9 * 2**47
     assert charges.max() <= 2**47

@@ -42,6 +42,8 @@ _WORLD_OPTIONS: OptionTable = {
         "The difference of one feature between the two sites, in standard deviations.",
     ),
     "--features": ("feature_count", click.IntRange(8, 4096), None),
+    "--frames": ("frames_per_site", click.IntRange(100), "Ordinary frames of each site."),
+    "--frame-seconds": ("frame_seconds", FiniteFloatRange(1, 600), "Declared by every site."),
     "--strategy": ("strategy", click.Choice(["default", "margin"]), None),
 }
 _MEMBERSHIP_OPTIONS: OptionTable = {
@@ -116,9 +118,9 @@ def run_location_audit(
     """Move a defect between two simulated sites, and measure the change of all that is opened."""
     result = audit_location(options, range(seed, seed + trials), process_count)
     summary = (
-        f"Largest rho {result.max_rho:.2g}. The barrier differed in {result.differing_trial_count} "
-        f"of {result.trial_count} trials. {result.late_test_count} of {result.test_count} tests "
-        "found a late site."
+        f"Mean rho {result.mean_rho:.2g}, with a standard error of {result.rho_error:.2g}. The "
+        f"barrier differed in {result.differing_trial_count} of {result.trial_count} trials, after "
+        f"{result.batch_count} equal batches in all."
     )
     _print_verdict(result, summary, result.list_violations())
 
@@ -131,13 +133,14 @@ def run_location_audit(
 def run_removal_audit(
     options: WorldOptions, trials: int, seed: int, process_count: int | None
 ) -> None:
-    """Remove one labeled unit at a time, and compare all that changes with its charges."""
+    """Remove one drawn unit at a time, and compare all that changes with its charges."""
     result = audit_removal(options, range(seed, seed + trials), process_count)
     summary = (
         f"In {result.replay_count} replays, the largest change was rho {result.max_rho:.3f}, and "
-        f"at most {result.max_ratio:.1%} of the unit's charges for sums and "
-        f"{result.max_barrier_ratio:.1%} of its charge for the barrier. A test at another "
-        f"time could have exceeded that charge in {result.near_violation_count} replays."
+        f"at most {result.max_pool_ratio:.1%} of the unit's charges for the pool and "
+        f"{result.max_label_ratio:.1%} of those for labels. Another unit's draw changed in "
+        f"{result.draw_change_count} replays, and a batch's end or another label's version in "
+        f"{result.timing_change_count}."
     )
     count = result.violation_count
     violations = [f"{count} units changed more than they paid for"] if count else []

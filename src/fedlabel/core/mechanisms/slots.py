@@ -162,7 +162,9 @@ def compute_mean_cutoff(
     """Return how many picks the day's `draw_count`th draw keeps beside blanks, before the noise."""
     noise = get_slot_noise(settings, has_fillers=False)
     remaining_count = site.draw_allowance - day.noisy_count - noise.compute_day_margin(draw_count)
-    return min(site.slot_count - noise.compute_cutoff_margin(), math.floor(remaining_count))
+    cutoff = min(site.slot_count - noise.compute_cutoff_margin(), math.floor(remaining_count))
+    # No draw has a negative frame count, so a low cutoff biases the errors of the day's count.
+    return cutoff if cutoff >= noise.picks.std / 2 else 0
 
 
 def truncate_picks(

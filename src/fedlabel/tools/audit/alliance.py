@@ -9,12 +9,13 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from fedlabel.core.entries import Query, Step, list_queries, split_vector
-from fedlabel.core.federation import Shift
+from fedlabel.core.federation import Federation
 from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.core.noise import NoiseSource
 from fedlabel.errors import FedlabelError
 from fedlabel.services.coordinator.rounds import RoundSummary
 from fedlabel.storage.tables.frames import FrameBatch
+from fedlabel.tools.audit.noise import AuditNoise
 from fedlabel.tools.audit.replay import remove_masks
 from fedlabel.tools.simulation.engine import SimulationOptions
 from fedlabel.tools.simulation.in_process import (
@@ -24,7 +25,6 @@ from fedlabel.tools.simulation.in_process import (
 )
 from fedlabel.tools.simulation.in_process_engine import InProcessSiteHandle, create_federation
 from fedlabel.tools.simulation.scenario import Scenario, ScenarioSite
-from fedlabel.tools.simulation.seeded_noise import SeededNoise
 from fedlabel.tools.simulation.staff import SiteStaff
 
 CLASSES = ("normal", "common_defect", "rare_defect")
@@ -41,6 +41,13 @@ def create_scenario(expert_counts: Sequence[int]) -> Scenario:
     return Scenario(
         classes=CLASSES, feature_count=FEATURE_COUNT, sites=tuple(sites), arrival_schedule=()
     )
+
+
+def create_on_call_scenario(expert_counts: Sequence[int]) -> Scenario:
+    """Return sites that are always on call, so that every round draws slots with blanks."""
+    scenario = create_scenario(expert_counts)
+    sites = tuple(replace(site, hourly_label_capacity=480) for site in scenario.sites)
+    return replace(scenario, sites=sites)
 
 
 def compute_class_centers(feature_count: int) -> np.ndarray:
@@ -70,22 +77,6 @@ def parse_label(frame_id: str) -> int:
     return int(frame_id.rpartition("-")[2])
 
 
-class FaultyNoise(SeededNoise):
-    """Deliberate faults of all sites, which an audit must detect."""
-
-    def __init__(self, seed: int, noise_scale: float, has_barrier: bool) -> None:
-        super().__init__(seed)
-        self._noise_scale = noise_scale
-        self._has_barrier = has_barrier
-
-    def draw_gaussian(self, count: int, honest_site_count: int) -> np.ndarray:
-        samples = super().draw_gaussian(count, honest_site_count)
-        return np.asarray(samples * self._noise_scale, np.int64)
-
-    def draw_uniform(self) -> int:
-        return super().draw_uniform() * self._has_barrier
-
-
 class Observation(NamedTuple):
     """The vectors of one query, with their noise and without their masks."""
 
@@ -98,7 +89,7 @@ class StaffedAlliance(InProcessAlliance):
     """An alliance with simulated experts and shadow sites.
 
     A shadow is a copy of a site with other data. It follows the same public log with the same
-    noise, experts' attendance and sampling hashes, and its replies are only observed.
+    experts' attendance and sampling hashes, and its replies are only observed.
     """
 
     def __init__(
@@ -108,18 +99,16 @@ class StaffedAlliance(InProcessAlliance):
         runner: asyncio.Runner,
         noise_scale: float = 1.0,
         has_barrier: bool = True,
-        strategy: str = "default",
+        federation: Federation | None = None,
     ) -> None:
-        """Without `has_barrier`, each round uses the full budget and trains on what is labeled."""
-        federation = create_federation(scenario, SimulationOptions(strategy=strategy))
-        if not has_barrier:
-            unlimited = {"shifts": (Shift(0.0, 24.0, 1),), "daily_label_capacity": 10**6}
-            members = tuple(replace(member, **unlimited) for member in federation.members)
-            federation = replace(federation, members=members)
+        """Without `has_barrier`, every test passes, and the slots are not shuffled."""
         self._faults = noise_scale, has_barrier
+        self._created_noises: list[AuditNoise] = []
+        federation = federation or create_federation(scenario, SimulationOptions())
         super().__init__(federation, scenario.get_round_time(0), seed)
         self.run = runner.run
         self.round_index = 0
+        self.noises = dict(zip(self.sites.values(), self._created_noises, strict=True))
         self._scenario = scenario
         self._runner = runner
         self._shadows: list[InProcessSite] = []
@@ -127,13 +116,20 @@ class StaffedAlliance(InProcessAlliance):
         self._vectors: dict[InProcessSite, np.ndarray] = {}
 
     def create_noise(self, seed: int) -> NoiseSource:
-        return FaultyNoise(seed, *self._faults)
+        self._created_noises.append(AuditNoise(seed, *self._faults))
+        return self._created_noises[-1]
 
-    def add_shadow(self, site_name: str) -> InProcessSite:
+    def add_shadow(self, site_name: str, noise_site_name: str | None = None) -> InProcessSite:
+        """The shadow draws the same noise as `noise_site_name`, by default as its own site."""
         shadow = InProcessSite(site_name, self)
+        self.noises[shadow] = noise = self._created_noises[-1]
+        noise.seed = self.noises[self.sites[noise_site_name or site_name]].seed
         self._shadows.append(shadow)
         self._staff[shadow] = self._create_staff(shadow)
         return shadow
+
+    def couple_shadow(self, shadow: InProcessSite) -> None:
+        """Called for each step after the original site has answered it, and before `shadow`."""
 
     async def observe_step(self, observation: Observation) -> None:
         """Called for each query once all sites have answered its step, before its sum is opened."""
@@ -152,17 +148,14 @@ class StaffedAlliance(InProcessAlliance):
         self.round_index += 1
         self.run(self.set_time(self._scenario.get_round_time(self.round_index)))
         for shadow in self._shadows:
+            self.run(shadow.participant.record_admission())
             self.run(shadow.participant.follow_log())
 
     async def call(self, site_name: str, request: Request) -> Reply:
-        shadows = [shadow for shadow in self._shadows if shadow.name == site_name]
-        for site in *shadows, self.sites[site_name]:
-            reply = await site.participant.handle(request)
-            if reply.status != "ok":
-                raise FedlabelError(f"{site_name} replied with status {reply.status!r}")
-            if isinstance(request, StepRequest):
-                key, digest = derive_masking_key(site_name), request.proposal.digest
-                self._vectors[site] = remove_masks(key, reply.vector, digest, self.federation)
+        reply = await self._call_copy(self.sites[site_name], request)
+        for shadow in self._shadows:
+            if shadow.name == site_name:
+                await self._call_copy(shadow, request)
         if len(self._vectors) == len(self._staff):
             vectors, self._vectors, step = self._vectors, {}, request.proposals[0].entry.action
             assert isinstance(step, Step)
@@ -172,7 +165,20 @@ class StaffedAlliance(InProcessAlliance):
                 await self.observe_step(Observation(query, real, parts))
         return reply
 
+    async def _call_copy(self, site: InProcessSite, request: Request) -> Reply:
+        if isinstance(request, StepRequest):
+            self.noises[site].start_step()
+            if site in self._shadows:
+                self.couple_shadow(site)
+        reply = await site.participant.handle(request)
+        if reply.status != "ok":
+            raise FedlabelError(f"{site.name} replied with status {reply.status!r}")
+        if isinstance(request, StepRequest):
+            key, digest = derive_masking_key(site.name), request.proposal.digest
+            self._vectors[site] = remove_masks(key, reply.vector, digest, self.federation)
+        return reply
+
     def _create_staff(self, site: InProcessSite) -> tuple[InProcessSiteHandle, SiteStaff]:
         declared = self._scenario.sites[self.federation.site_names.index(site.name)]
-        staff = SiteStaff(self._scenario, declared, parse_label, self.federation.privacy, self.seed)
+        staff = SiteStaff(self._scenario, declared, parse_label, self.seed)
         return InProcessSiteHandle(site, self.federation, self._runner), staff

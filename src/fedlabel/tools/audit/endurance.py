@@ -16,7 +16,7 @@ from fedlabel.services.site.state import SiteState
 from fedlabel.tools.audit.alliance import (
     ROUNDS_PER_DAY,
     StaffedAlliance,
-    create_scenario,
+    create_on_call_scenario,
     draw_ordinary_frames,
 )
 from fedlabel.tools.audit.replay import LogAuditor
@@ -45,9 +45,7 @@ class _RetryingAlliance(StaffedAlliance):
     """Its coordinator can crash after a site has answered, and then sends the step again."""
 
     def __init__(self, seed: int, runner: asyncio.Runner) -> None:
-        scenario = create_scenario([40, 60, 80])
-        sites = tuple(replace(site, hourly_label_capacity=480) for site in scenario.sites)
-        super().__init__(replace(scenario, sites=sites), seed, runner)
+        super().__init__(create_on_call_scenario([40, 60, 80]), seed, runner)
         self.replies_before_crash = self.retried_round_count = 0
         self.violations: list[str] = []
         self._last_messages: dict[str, tuple[int, bytes]] = {}
@@ -103,9 +101,9 @@ def _run_days(alliance: _RetryingAlliance, day_count: int, retry_rate: float) ->
         alliance.run_period()
         for site, auditor, start_index in zip(sites, auditors, start_indexes, strict=True):
             alliance.run(_audit_new_records(site, auditor, start_index))
-        states = [auditor.state for auditor in auditors]
-        counts = [state.ledger.get_assigned_count(state.public) for state in states]
-        daily_counts[index // ROUNDS_PER_DAY] = sum(counts)
+        daily_counts[index // ROUNDS_PER_DAY] += sum(alliance.label_counts)
+    if max(daily_counts) > alliance.federation.daily_label_budget:
+        alliance.violations.append(f"a day has {max(daily_counts)} labels, above the budget")
     charge = max(sum(auditor.charges.get_max_charges().values()) for auditor in auditors)
     return EnduranceResult(
         day_count * ROUNDS_PER_DAY,

@@ -1,7 +1,12 @@
 """The paired replay: how much do the opened sums change if a defect moves to another site?
 
 Two copies of the suspects follow one public log. The sum of |difference|^2 / (2 sigma^2) over its
-steps is the divergence rho between the two worlds along that log, for any observer.
+steps is the divergence rho between the two worlds along that log.
+
+A defect's picks displace fillers, so the worlds would draw different ordinary units. Suspects of
+equal volume therefore exchange their ordinary units and their noise too, which bounds rho for any
+observer who does not know the sites of those units. Unequal volumes allow no such exchange. The
+product of two independent pairs' differences then estimates the rho of the mean difference.
 """
 
 import asyncio
@@ -14,38 +19,42 @@ import numpy as np
 
 from fedlabel.core.accounting import NOISE_STD
 from fedlabel.core.mechanisms.barrier import BarrierQuery
-from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.tools.audit.alliance import Observation, StaffedAlliance
-from fedlabel.tools.audit.settings import SUSPECTS, World, WorldOptions
+from fedlabel.tools.audit.settings import SETTINGS, SUSPECTS, World, WorldOptions
 from fedlabel.tools.audit.statistics import run_trials
 
 MAX_RHO = 0.02
 """It allows about 54% correct guesses."""
 MAX_DIFFERING_SHARE = 0.02
+_SEED_OFFSET = 2**32
+"""Of the second pair's data."""
 
 
 class LocationResult(msgspec.Struct, frozen=True):
     options: WorldOptions
     trial_count: int
-    max_rho: float
+    mean_rho: float
     """Up to the first test of the barrier whose outcome differs between the worlds."""
+    rho_error: float
+    """The standard error of an estimated `mean_rho`. It is 0 if the suspects are symmetric."""
     differing_trial_count: int
-    """Trials with such a test, or with different counts of picks."""
-    test_count: int
-    late_test_count: int
+    """Trials with such a test."""
+    batch_count: int
+    """Those that closed in the same round in both worlds."""
 
     def list_violations(self) -> list[str]:
-        violations = [f"rho exceeds {MAX_RHO}"] if self.max_rho > MAX_RHO else []
-        if self.differing_trial_count > math.ceil(MAX_DIFFERING_SHARE * self.trial_count):
+        is_exceeded = self.mean_rho - 2 * self.rho_error > MAX_RHO
+        violations = [f"rho exceeds {MAX_RHO}"] if is_exceeded else []
+        if self.differing_trial_count > MAX_DIFFERING_SHARE * self.trial_count:
             violations.append(f"the barrier differs in over {MAX_DIFFERING_SHARE:.0%} of trials")
         return violations
 
 
 class Trial(NamedTuple):
     rho: float
+    rho_variance: float
     has_diverged: bool
-    test_count: int
-    late_test_count: int
+    batch_count: int
 
 
 def compute_rho(difference: np.ndarray) -> float:
@@ -53,44 +62,60 @@ def compute_rho(difference: np.ndarray) -> float:
 
 
 class _PairedAlliance(StaffedAlliance):
-    rho = 0.0
+    """The shadows are those of `SUSPECTS`: one other world, and optionally a second pair."""
+
+    rho = rho_variance = 0.0
     has_diverged = False
-    test_count = late_test_count = 0
+    batch_count = 0
 
     async def observe_step(self, observation: Observation) -> None:
         query, vectors, shadow_vectors = observation
-        total = np.sum(list(vectors.values()), axis=0)
-        colluders = [vector for name, vector in vectors.items() if name not in SUSPECTS]
-        other = np.sum([*shadow_vectors.values(), *colluders], axis=0)
+        shadows = [shadow_vectors[site] for site in self.noises if site in shadow_vectors]
+        copies = np.array([*(vectors[name] for name in SUSPECTS), *shadows])
+        sums = copies[::2] + copies[1::2]
         if isinstance(query, BarrierQuery):
-            self.test_count += 1
-            self.late_test_count += bool(total)
-            self.has_diverged |= bool(total) != bool(other)
-        elif isinstance(query, ReservationQuery):
-            self.has_diverged |= bool(total != other)
+            is_blocked = any(vectors[name].any() for name in vectors if name not in SUSPECTS)
+            self.has_diverged |= not is_blocked and sums[0].any() != sums[1].any()
+            self.batch_count += not (is_blocked or sums[:2].any() or self.has_diverged)
         elif not self.has_diverged:
-            self.rho += compute_rho(total - other)
+            differences = (sums[::2] - sums[1::2]) / NOISE_STD
+            rho = float(differences[0] @ differences[-1]) / 2
+            self.rho += rho
+            self.rho_variance += rho**2 * (len(differences) > 1)
 
 
 def audit_location(
     options: WorldOptions, seeds: range, process_count: int | None = None
 ) -> LocationResult:
     trials = run_trials(functools.partial(run_trial, options), seeds, process_count)
-    rhos, *counts = zip(*trials, strict=True)
-    return LocationResult(options, len(trials), max(rhos), *map(sum, counts))
+    rhos, variances, *counts = zip(*trials, strict=True)
+    error = math.sqrt(sum(variances)) / len(trials)
+    if error and len(trials) > 1:
+        error = max(error, float(np.std(rhos, ddof=1)) / math.sqrt(len(trials)))
+    return LocationResult(options, len(trials), float(np.mean(rhos)), error, *map(sum, counts))
 
 
 def run_trial(options: WorldOptions, seed: int) -> Trial:
     """The suspects take turns at holding the defect in the world that writes the log."""
+    holder, other = SUSPECTS[seed % 2], SUSPECTS[1 - seed % 2]
+    is_symmetric = SETTINGS[options.setting].is_symmetric
     with asyncio.Runner() as runner:
         alliance = options.create_alliance(_PairedAlliance, seed, runner)
-        shadows = {name: alliance.add_shadow(name) for name in SUSPECTS}
-        worlds = [
-            World(options, alliance.sites, SUSPECTS[seed % 2], seed),
-            World(options, shadows, SUSPECTS[1 - seed % 2], seed),
-        ]
+
+        def add_world(holder_name: str, data_seed: int) -> World:
+            pairs = zip(SUSPECTS, SUSPECTS[::-1] if is_symmetric else SUSPECTS, strict=True)
+            shadows = {name: alliance.add_shadow(name, noise_name) for name, noise_name in pairs}
+            for shadow in shadows.values():
+                alliance.noises[shadow].seed ^= data_seed - seed
+            return World(options, shadows, holder_name, data_seed)
+
+        worlds = [World(options, alliance.sites, holder, seed), add_world(other, seed)]
+        if not is_symmetric:
+            worlds += [add_world(name, seed + _SEED_OFFSET) for name in (holder, other)]
         while alliance.round_index < options.round_count and not alliance.has_diverged:
             for world in worlds:
                 world.upload_frames(alliance)
             alliance.run_period()
-    return Trial(alliance.rho, alliance.has_diverged, alliance.test_count, alliance.late_test_count)
+    return Trial(
+        alliance.rho, alliance.rho_variance, bool(alliance.has_diverged), alliance.batch_count
+    )

@@ -3,7 +3,8 @@
 Three sites run the real protocol. One colludes, and holds all frames but the canary, so the
 coalition knows every other contribution. A shadow of the canary's site, which differs from it by
 the canary, gives the vector that the canary would add to each sum. The test is the
-likelihood ratio of the opened sums with and without those vectors.
+likelihood ratio of the opened sums with and without those vectors. The teams are on call, because a
+draw with fillers would discard a site's only unit.
 """
 
 import asyncio
@@ -18,16 +19,14 @@ import numpy as np
 
 from fedlabel.core.accounting import NOISE_STD
 from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.mechanisms.reservation import ReservationQuery
 from fedlabel.core.mechanisms.sums import LearnerQuery
-from fedlabel.core.one_sided_noise import compute_geometric_mean, count_geometric_draws
 from fedlabel.tools.audit.alliance import (
     COMMON_DEFECT,
     RARE_DEFECT,
     Observation,
     StaffedAlliance,
     compute_class_centers,
-    create_scenario,
+    create_on_call_scenario,
     draw_frames,
     draw_ordinary_frames,
 )
@@ -104,12 +103,9 @@ def run_trial(options: MembershipOptions, seed: int) -> Trial:
     canary.features[:] = 1.2 * compute_class_centers(_FEATURE_COUNT)[COMMON_DEFECT]
     is_present = bool(generator.integers(2))
     with asyncio.Runner() as runner:
-        alliance = _ObservedAlliance(
-            msgspec.structs.replace(create_scenario([200] * 3), feature_count=_FEATURE_COUNT),
-            seed,
-            runner,
-            options.noise_scale,
-        )
+        scenario = create_on_call_scenario([200] * 3)
+        scenario = msgspec.structs.replace(scenario, feature_count=_FEATURE_COUNT)
+        alliance = _ObservedAlliance(scenario, seed, runner, options.noise_scale)
         alliance.is_present, shadow = is_present, alliance.add_shadow(_CANARY_SITE)
         frames = draw_ordinary_frames(_COLLUDER_FRAME_COUNT, generator, _FEATURE_COUNT)
         alliance.sites[_COLLUDER].pool.ingest(frames)
@@ -132,8 +128,3 @@ class _ObservedAlliance(StaffedAlliance):
             canary, residual = canary / NOISE_STD, residual / NOISE_STD
             self.log_likelihood_ratio += float(canary @ (residual - canary / 2))
             self.canary_rho += float(canary @ canary) / 2
-        elif isinstance(query, ReservationQuery) and canary[0]:
-            honest_count, noise = self.federation.honest_site_count, max(1, int(residual[0]))
-            shape = honest_count * count_geometric_draws(query.noise_level, honest_count)
-            mean = compute_geometric_mean(query.noise_level, honest_count)
-            self.log_likelihood_ratio += math.log(noise / (noise + shape - 1) * (1 + 1 / mean))

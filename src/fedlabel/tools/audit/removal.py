@@ -1,30 +1,36 @@
-"""The paired replay for one unit: does its removal change more than it was charged for?"""
+"""The paired replay for one unit: does its removal change more than it has paid for?
+
+The shadow that lacks the unit is coupled as in docs/privacy.md. In the unit's draw, the noise of
+the unit's count is 1 lower, and every other unit keeps its slot.
+"""
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
+import itertools
 import random
-from statistics import NormalDist
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
-from fedlabel.core import accounting
-from fedlabel.core.federation import PrivacySettings
-from fedlabel.core.ledger import Contribution
-from fedlabel.core.mechanisms.barrier import BarrierQuery, compute_wait_moments
-from fedlabel.core.mechanisms.reservation import ReservationQuery
-from fedlabel.core.mechanisms.sums import CohortQuery, LearnerQuery
-from fedlabel.services.site.assignments import CLAIM_PREFIX, Assignment
-from fedlabel.services.site.cancellation import (
-    cancel_unanswered_picks,
-    find_cancelled_batches,
-    has_served_wait,
+from fedlabel.core.accounting import (
+    FULL_WEIGHT,
+    MAX_FILLER_WEIGHT,
+    Purpose,
+    charge_to_rho,
+    compute_budgets,
 )
-from fedlabel.services.site.progress import read_progress
+from fedlabel.core.ledger import Draw
+from fedlabel.core.mechanisms.barrier import BarrierQuery
+from fedlabel.core.mechanisms.draw import DrawQuery
+from fedlabel.core.mechanisms.slots import get_slot_noise
+from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, TailQuery
+from fedlabel.errors import EarlyClaimError
+from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.services.site.records import EntryRecord
-from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.pool.interface import Frame, ScanRequest
+from fedlabel.storage.pool.memory import MemoryScan
 from fedlabel.tools.audit.alliance import Observation, StaffedAlliance, parse_label
 from fedlabel.tools.audit.location import compute_rho
 from fedlabel.tools.audit.settings import SETTINGS, SUSPECTS, Setting, World, WorldOptions
@@ -36,7 +42,6 @@ MAX_RATIO = 1.001
 _SITE_NAME = SUSPECTS[0]
 _UNITS_PER_TRIAL = 6
 _MAX_PICK_COUNT = 10**6
-_PROBE_SECONDS = 300
 _RETURN_RATE = 0.03
 """The chance in each round that the expert who left a frame open answers it."""
 
@@ -45,120 +50,138 @@ class RemovalResult(msgspec.Struct, frozen=True):
     options: WorldOptions
     replay_count: int
     max_rho: float
-    max_ratio: float
-    """Of the change of the Gaussian sums to the unit's charges for them."""
-    max_barrier_ratio: float
-    """Of the divergence of the site's answers to the barrier, to a pick's charge for it."""
-    max_count_change: int
-    max_moved_count: int
-    """Of other labels that entered another version, outside the batches with a cancellation."""
+    max_pool_ratio: float
+    """Of the change of the sums over the pool to the unit's charges for them."""
+    max_label_ratio: float
+    """Of the change of the label sums to what the unit's draw has paid for it."""
+    draw_change_count: int
+    """Replays in which another unit's draw changed, or the weights by more than the bound."""
+    timing_change_count: int
+    """Replays in which a test of the barrier changed, or another label's first version."""
     violation_count: int
-    near_violation_count: int
-    """Replays in which a test at the worst of all other times would have exceeded the charge."""
 
 
 @dataclasses.dataclass
 class _Replay:
     unit: int
-    rho: float = 0
-    charge: int = 0
-    test_ratio: float = 0
-    probe_ratio: float = 0
-    count_change: int = 0
-    moved_count: int = 0
+    pool_rho: float = 0
+    pool_charge: int = 0
+    label_rho: float = 0
+    label_charge: float = 0
+    max_distance: int = 0
+    """The bound on the summed changes of the weights in the current step's draw."""
+    has_draw_changed: bool = False
+    has_timing_changed: bool = False
 
-    @property
-    def ratio(self) -> float:
-        return self.rho / accounting.charge_to_rho(self.charge)
+    def compute_ratios(self) -> tuple[float, float]:
+        pairs = (self.pool_rho, self.pool_charge), (self.label_rho, self.label_charge)
+        pool, label = (rho / charge_to_rho(max(1, int(charge))) for rho, charge in pairs)
+        return pool, label
 
 
-def compute_barrier_ratio(probabilities: list[float], settings: PrivacySettings) -> float:
-    """Return the Renyi divergence of two chances to pass a test, in units of a pick's charge."""
-    order, _ = accounting.compute_renyi_cap(settings)
-    delta = settings.delta * accounting.BARRIER_DELTA_SHARE
-    passes = np.clip(probabilities, delta, 1 - 1e-12)
-    outcomes = np.array([passes, 1 - passes])
-    moment = (outcomes**order * outcomes[:, ::-1] ** (1 - order)).sum(axis=0).max()
-    charge = accounting.compute_budgets(settings)[accounting.Purpose.BARRIER]
-    return float(np.log(moment) / (order - 1) / order / accounting.charge_to_rho(charge))
+def _get_draw(site: InProcessSite) -> Draw:
+    return site.participant.log.state.ledger.pending_draw or Draw()
+
+
+def _map_weights(draw: Draw) -> dict[int, int]:
+    return dict(zip(draw.units.tolist(), draw.weights.tolist(), strict=True))
 
 
 class _PairedAlliance(StaffedAlliance):
     replays: dict[InProcessSite, _Replay]
+    drawn_frames: dict[int, tuple[Frame, int]]
+    """Each unit that a draw has read, with the index of the noisy count that includes it."""
+    drawn_weights: dict[int, int]
+
+    def observe_draws(self) -> None:
+        self.replays, self.drawn_frames, self.drawn_weights = {}, {}, {}
+        site = self.sites[_SITE_NAME]
+        scan_pool, noise = site.pool.scan, self.noises[site]
+
+        async def scan_observed_pool(request: ScanRequest) -> MemoryScan:
+            fetch_frames = (scan := await scan_pool(request)).fetch_frames
+
+            async def fetch_observed_frames(units: np.ndarray) -> list[Frame]:
+                frames = await fetch_frames(units)
+                self.drawn_frames |= {item.unit: (item, noise.gaussian_count) for item in frames}
+                return frames
+
+            scan.fetch_frames = fetch_observed_frames  # type: ignore[method-assign]
+            return scan
+
+        site.pool.scan = scan_observed_pool  # type: ignore[method-assign]
+
+    def couple_shadow(self, shadow: InProcessSite) -> None:
+        replay, site = self.replays[shadow], self.sites[_SITE_NAME]
+        draw, query = _get_draw(site), site.participant.log.state.public.pending_query
+        replay.max_distance = 0
+        if not isinstance(query, DrawQuery) or replay.unit not in (units := draw.units.tolist()):
+            return
+        has_fillers, count_index = query.padding == "fillers", self.drawn_frames[replay.unit][1]
+        privacy, row = self.federation.privacy, units.index(replay.unit)
+        noise = get_slot_noise(privacy, has_fillers)
+        amplitude = (noise.fillers if count_index else noise.picks).amplitude
+        self.noises[shadow].shifts[count_index] = -amplitude
+        if draw.weights[row]:
+            self.noises[shadow].move_uniform(row, len(draw.slot_rows))
+        pick_distance = FULL_WEIGHT + has_fillers * MAX_FILLER_WEIGHT
+        replay.max_distance = 2 * MAX_FILLER_WEIGHT if count_index else pick_distance
+        budgets = compute_budgets(privacy)
+        replay.label_charge = budgets[Purpose.SLOTS] + budgets[Purpose.TRAINING] - amplitude**2
 
     async def observe_step(self, observation: Observation) -> None:
-        query, vector = observation.query, observation.vectors[_SITE_NAME]
-        for shadow, other in observation.shadow_vectors.items():
-            replay = self.replays[shadow]
+        query, vectors, shadow_vectors = observation
+        vector, draw = vectors[_SITE_NAME], _get_draw(self.sites[_SITE_NAME])
+        self.drawn_weights |= _map_weights(draw)
+        for shadow, other in shadow_vectors.items():
+            if (replay := self.replays[shadow]).has_timing_changed:
+                continue
             if isinstance(query, BarrierQuery):
-                replay.test_ratio += await self._compare_answers(shadow, query.test_time)
-            elif isinstance(query, ReservationQuery):
-                replay.count_change = max(replay.count_change, abs((vector - other).item()))
+                is_blocked = any(vectors[name].any() for name in vectors if name != _SITE_NAME)
+                replay.has_timing_changed = not is_blocked and vector.any() != other.any()
+            elif isinstance(query, DrawQuery):
+                replay.has_draw_changed |= not _is_coupled(replay, draw, _get_draw(shadow))
+            elif isinstance(query, LabelQuery):
+                replay.label_rho += compute_rho(vector - other)
             else:
-                replay.rho += compute_rho(vector - other)
-
-    async def probe_barrier(self) -> None:
-        """Few real tests are close, so also try tests at other times of the last period."""
-        for shadow, replay in self.replays.items():
-            for age in range(0, self.federation.timing.round_seconds, _PROBE_SECONDS):
-                ratio = await self._compare_answers(shadow, int(self.time) - age)
-                replay.probe_ratio = max(replay.probe_ratio, ratio)
-
-    async def _compare_answers(
-        self, shadow: InProcessSite, time: int, ignores_open_frames: bool = False
-    ) -> float:
-        public, chances = shadow.participant.log.state.public, []
-        public = replace(public, batch=(batch := replace(public.batch, deadline=0)))
-        privacy = self.federation.privacy
-        wait = NormalDist(*compute_wait_moments(privacy, max(1, len(batch.releases))))
-        for site in self.sites[_SITE_NAME], shadow:
-            progress = await read_progress(
-                site.store,
-                public,
-                _SITE_NAME,
-                BarrierQuery(time, True),
-                reads_attendance=not ignores_open_frames,
-            )
-            is_open = progress.open_count and not ignores_open_frames
-            chances.append(0 if is_open else wait.cdf(progress.idle_slot_count))
-        return compute_barrier_ratio(chances, privacy)
+                replay.pool_rho += compute_rho(vector - other)
 
     async def disturb_queues(self, setting: Setting) -> None:
         """Leave or answer an open frame, or cancel picks, in the same rounds at every copy."""
         leave, answer, cancel = np.random.default_rng([self.seed, 4, self.round_index]).random(3)
-        original, time = self.sites[_SITE_NAME], int(self.time)
-        for site in original, *self.replays:
-            if answer < _RETURN_RATE and await site.store.get(CLAIM_PREFIX + "absent"):
-                claim = await site.queue.claim("absent")
-                assert claim
+        for site in self.sites[_SITE_NAME], *self.replays:
+            if answer < _RETURN_RATE and (claim := await site.queue.resume_claim("absent")):
                 label = parse_label(claim.frame.frame_id)
                 await site.queue.save_label(claim.assignment_id, "absent", label, now=self.time)
             if leave < setting.open_frame_rate:
-                await site.queue.claim("absent", self.time)
-        if cancel >= setting.cancellation_rate:
-            return
-        # Like the result of a test, this one is shared, and its divergence is measured.
-        state = original.participant.log.state
-        if not state.public.batch.releases:
-            return
-        copies = original, *self.replays  # All must draw, or their noise would no longer be equal.
-        wait, *_ = [await site.participant.builder.read_or_draw_wait(state) for site in copies]
-        is_wait_served = await has_served_wait(original.store, state.public, _SITE_NAME, time, wait)
-        for shadow, replay in self.replays.items():
-            replay.test_ratio += await self._compare_answers(shadow, time, ignores_open_frames=True)
-        for site in copies:
-            await cancel_unanswered_picks(site.store, state.public, is_wait_served)
+                with contextlib.suppress(EarlyClaimError):
+                    await site.queue.claim("absent", self.time)
+            if cancel < setting.cancellation_rate:
+                await cancel_unanswered_picks(site.store)
 
     async def add_charges(self, start_index: int) -> None:
-        """Add what the site's records from `start_index` on charge each unit for Gaussian sums."""
+        """Add what the site's records from `start_index` on charge for sums over the pool."""
         log = self.sites[_SITE_NAME].participant.log
         async for record in log.read_records(start_index, log.record_count):
             assert isinstance(record, EntryRecord)
             for query, paid in record.list_paid_queries():
-                for replay in self.replays.values() if isinstance(query, LearnerQuery) else ():
-                    replay.charge += query.charge if isinstance(query, CohortQuery) else 0
-                    for table in paid, paid.new_labels or Contribution():
-                        replay.charge += int(table.charges[table.units == replay.unit].sum())
+                for replay in self.replays.values():
+                    if isinstance(query, CohortQuery):
+                        replay.pool_charge += query.charge
+                    elif isinstance(query, TailQuery):
+                        replay.pool_charge += int(paid.charges[paid.units == replay.unit].sum())
+
+
+def _is_coupled(replay: _Replay, draw: Draw, other: Draw) -> bool:
+    """Return whether the draws differ only by the unit and by a bounded change of the weights."""
+    weights, other_weights = _map_weights(draw), _map_weights(other)
+    distance = sum(abs(weight - other_weights.get(unit, 0)) for unit, weight in weights.items())
+    return (
+        weights.keys() - {replay.unit} == other_weights.keys()
+        and distance <= replay.max_distance
+        and len(draw.slot_rows) == len(other.slot_rows)
+        and draw.day_counts.noisy_count == other.day_counts.noisy_count
+    )
 
 
 def audit_removal(
@@ -166,31 +189,38 @@ def audit_removal(
 ) -> RemovalResult:
     trials = run_trials(functools.partial(run_trial, options), seeds, process_count)
     replays = [replay for trial in trials for replay in trial]
-    rows = [(r.rho, r.ratio, r.test_ratio, r.count_change, r.moved_count) for r in replays]
-    rho, ratio, barrier_ratio, change, moved = np.max([(0,) * 5, *rows], axis=0).tolist()
-    counts = int(change), int(moved), sum(max(row[1:]) > MAX_RATIO or row[4] > 0 for row in rows)
-    near_count = sum(replay.probe_ratio > MAX_RATIO for replay in replays)
-    return RemovalResult(options, len(rows), rho, ratio, barrier_ratio, *counts, near_count)
+    rows = [(item.pool_rho + item.label_rho, *item.compute_ratios()) for item in replays]
+    flags = [(item.has_draw_changed, item.has_timing_changed) for item in replays]
+    violation_count = sum(
+        any(flag) or max(row[1:]) > MAX_RATIO for flag, row in zip(flags, rows, strict=True)
+    )
+    rho, pool_ratio, label_ratio = np.max([(0, 0, 0), *rows], axis=0).tolist()
+    draw_count, timing_count = np.sum([(0, 0), *flags], axis=0).tolist()
+    counts = draw_count, timing_count, violation_count
+    return RemovalResult(options, len(rows), rho, pool_ratio, label_ratio, *counts)
 
 
 def run_trial(options: WorldOptions, seed: int) -> list[_Replay]:
-    """Run once to find units that get a label, and again with a shadow that lacks each."""
-    _, labels = _replay(options, seed, [])
-    random.Random(seed).shuffle(labels)
-    # The first pick of a release moves all others.
-    ordered = sorted(labels, key=lambda item: -(item.claimed_at or 0))
-    first_ids = {item.round_index: item.assignment_id for item in ordered}.values()
-    first = [item for item in labels if item.assignment_id in first_ids][: _UNITS_PER_TRIAL // 2]
-    others = [item for item in labels if item.assignment_id not in first_ids]
-    return _replay(options, seed, [item.frame for item in first + others][:_UNITS_PER_TRIAL])[0]
+    """Run once to find drawn units, and again with a shadow that lacks each of a few."""
+    alliance = _replay(options, seed, [])
+    groups: dict[tuple[int, bool, int], list[Frame]] = {}
+    for unit, weight in alliance.drawn_weights.items():
+        frame, count_index = alliance.drawn_frames[unit]
+        key = weight, count_index > 0, parse_label(frame.frame_id)
+        groups.setdefault(key, []).append(frame)
+    # Picks, fillers and discards of each class take turns.
+    generator = random.Random(seed)
+    shuffled = [generator.sample(group, len(group)) for group in groups.values()]
+    generator.shuffle(shuffled)
+    frames = [frame for row in itertools.zip_longest(*shuffled) for frame in row if frame]
+    return [*_replay(options, seed, frames[:_UNITS_PER_TRIAL]).replays.values()]
 
 
-def _replay(
-    options: WorldOptions, seed: int, removed_frames: list[Frame]
-) -> tuple[list[_Replay], list[Assignment]]:
+def _replay(options: WorldOptions, seed: int, removed_frames: list[Frame]) -> _PairedAlliance:
     with asyncio.Runner() as runner:
         alliance = options.create_alliance(_PairedAlliance, seed, runner)
-        alliance.replays, site = {}, alliance.sites[_SITE_NAME]
+        alliance.observe_draws()
+        site = alliance.sites[_SITE_NAME]
         worlds = [World(options, alliance.sites, _SITE_NAME, seed)]
         for frame in removed_frames:
             shadow = alliance.add_shadow(_SITE_NAME)
@@ -205,19 +235,14 @@ def _replay(
             runner.run(alliance.add_charges(start_index))
             runner.run(alliance.disturb_queues(SETTINGS[options.setting]))
             alliance.work_period(summary)
-            runner.run(alliance.probe_barrier())
         versions = runner.run(_read_label_versions(site))
         for shadow, replay in alliance.replays.items():
-            changes = versions.items() ^ runner.run(_read_label_versions(shadow)).items()
-            replay.moved_count = len({unit for unit, _ in changes} - {replay.unit})
-        labels, _ = runner.run(site.queue.list_assignments(limit=_MAX_PICK_COUNT))
-    return [*alliance.replays.values()], [item for item in labels if item.first_model_version]
+            others = runner.run(_read_label_versions(shadow))
+            units = versions.keys() & others.keys()
+            replay.has_timing_changed |= any(versions[unit] != others[unit] for unit in units)
+    return alliance
 
 
-async def _read_label_versions(site: InProcessSite) -> dict[int, int]:
+async def _read_label_versions(site: InProcessSite) -> dict[int, int | None]:
     picks, _ = await site.queue.list_assignments(limit=_MAX_PICK_COUNT)
-    return {
-        item.frame.unit: item.first_model_version
-        for item, batch in zip(picks, await find_cancelled_batches(site.store, picks), strict=True)
-        if item.first_model_version and batch < 0
-    }
+    return {item.frame.unit: item.first_model_version for item in picks}

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Sequence
 import numpy as np
 
 from fedlabel.core.entries import LearnerStepQuery, Query, Step, StepQuery, split_vector
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import Federation, Member
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.mechanisms.sums import (
@@ -23,6 +23,7 @@ from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.state import SiteState, apply_record, iterate_queries, prepare_action
 from fedlabel.storage.store.interface import Store
 from fedlabel.tools.audit.charges import ChargeReplay
+from fedlabel.tools.audit.draws import DrawReplay
 
 _MAX_DEVIATION_STDS = 6
 _RECOMPUTATION_TOLERANCE = 1e-2
@@ -50,7 +51,8 @@ class LogAuditor:
         """The SHA-256 of the stored answer to each entry index."""
         self.lost_indexes: set[int] = set()
         """The entries whose records a restore has discarded."""
-        self._masking_keys = masking_keys
+        self._draws = DrawReplay(state, lambda state: self._find_member(state).name)
+        self._masking_keys = {key.public_key: key for key in masking_keys}
         self._features: Features = {}
         self._violations: list[str] = []
         self._noise_count, self._noise_square_sum = 0, 0.0
@@ -69,6 +71,8 @@ class LogAuditor:
             prepare_action(self.state, record) if isinstance(record, EntryRecord) else self.state
         )
         self.charges.add_record(state.public, record)
+        if isinstance(record, EntryRecord):
+            self._draws.add_record(state, record)
         if isinstance(record, EntryRecord) and record.message is not None:
             entry, federation = record.proposal.entry, state.public.get_federation()
             assert isinstance(entry.action, Step) and record.contribution
@@ -76,8 +80,7 @@ class LogAuditor:
                 self._violations.append(f"entry {entry.index} was answered twice")
             self.message_digests[entry.index] = hashlib.sha256(record.message.data).hexdigest()
             query, digest = entry.action.query, record.proposal.digest
-            pinned_keys = {member.masking_key for member in federation.members}
-            key = next(key for key in self._masking_keys if key.public_key in pinned_keys)
+            key = self._masking_keys[self._find_member(state).masking_key]
             vector = remove_masks(key, record.message, digest, federation)
             vectors = split_vector(query, vector - record.noise)
             parts = zip(iterate_queries(state, record), vectors, strict=True)
@@ -96,12 +99,16 @@ class LogAuditor:
             )
 
     def list_violations(self) -> list[str]:
-        violations = self._violations + self.charges.list_violations()
+        violations = self._violations + self.charges.list_violations() + self._draws.violations
         deficit = self._noise_count - self._noise_square_sum
         if deficit > _MAX_DEVIATION_STDS * math.sqrt(2 * self._noise_count):
             ratio = self._noise_square_sum / self._noise_count
             violations.append(f"the noise has {ratio:.1%} of the required variance")
         return violations
+
+    def _find_member(self, state: SiteState) -> Member:
+        members = state.public.get_federation().members
+        return next(member for member in members if member.masking_key in self._masking_keys)
 
     def _record_noise(self, record: EntryRecord, query: StepQuery, federation: Federation) -> None:
         if isinstance(query, LearnerStepQuery):

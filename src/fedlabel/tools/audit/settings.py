@@ -20,18 +20,24 @@ from fedlabel.tools.audit.alliance import (
     RARE_DEFECT,
     ROUNDS_PER_DAY,
     StaffedAlliance,
+    compute_class_centers,
+    create_on_call_scenario,
     create_scenario,
     draw_frames,
     draw_ordinary_frames,
     parse_label,
 )
+from fedlabel.tools.simulation.absences import add_ordinary_absences
+from fedlabel.tools.simulation.engine import SimulationOptions
 from fedlabel.tools.simulation.in_process import InProcessSite
+from fedlabel.tools.simulation.in_process_engine import create_federation
 from fedlabel.tools.simulation.profiles import PROFILES, apply_profile
 from fedlabel.tools.simulation.scenario import Absence, Scenario, ScenarioShift
 
 SUSPECTS = "site_0", "site_1"
 _Alliance = TypeVar("_Alliance", bound=StaffedAlliance)
 _ARRIVAL_DAY_COUNT = 4
+_VOLUME = 10
 _IMPORT_ROUND = 60
 _IMPORT_LABELS = np.repeat([NORMAL, RARE_DEFECT], [900, 100])
 
@@ -42,11 +48,23 @@ class Setting:
     has_arrivals: bool = False
     """Half of the defect's frames arrive on the first days, in their site's next shift."""
     has_import: bool = False
-    exclusive_share: float = 0.0
-    """Of all ordinary frames. They move with the defect."""
+    has_absences: bool = False
+    """Ordinary absences and forgotten frames, at all sites."""
+    is_undiscovered: bool = False
+    """The defect's features are those of normal frames, so that only chance picks it."""
     open_frame_rate: float = 0.0
     cancellation_rate: float = 0.0
     """Both are chances in each round, at the site from which the removal audit takes a unit."""
+
+    @property
+    def volumes(self) -> list[int]:
+        """Of the sites, as declared and as uploaded."""
+        return [site.monthly_frame_count or _VOLUME for site in self.scenario.sites]
+
+    @property
+    def is_symmetric(self) -> bool:
+        """Whether the suspects have equal volumes, and so equal slots and weights."""
+        return self.volumes[0] == self.volumes[1]
 
 
 def change_site(scenario: Scenario, index: int, **changes: Any) -> Scenario:
@@ -69,6 +87,19 @@ def add_absence(scenario: Scenario, expert_count: int, days: range) -> Scenario:
     return change_site(scenario, 0, absences=(absence,))
 
 
+def _add_early_stops(scenario: Scenario) -> Scenario:
+    """`site_0` leaves at 11:00 UTC on every third day."""
+    starts = range(ROUNDS_PER_DAY + 22, 365 * ROUNDS_PER_DAY, 3 * ROUNDS_PER_DAY)
+    absences = tuple(Absence(start, 26, scenario.sites[0].expert_count) for start in starts)
+    return change_site(scenario, 0, absences=absences)
+
+
+def _shrink_pool(scenario: Scenario) -> Scenario:
+    """`site_0` has a tenth of the frames of each other site."""
+    sites = tuple(replace(site, monthly_frame_count=_VOLUME) for site in scenario.sites)
+    return change_site(replace(scenario, sites=sites), 0, monthly_frame_count=_VOLUME // 10)
+
+
 def _create_profile_scenario(profile: str) -> Scenario:
     """Return nine sites with 120 experts. The suspects have the smallest and the largest team."""
     scenario = apply_profile(create_scenario([120] + [0] * 8), profile)
@@ -77,39 +108,40 @@ def _create_profile_scenario(profile: str) -> Scenario:
     return replace(scenario, sites=tuple(replace(s, site=i, name=f"site_{i}") for i, s in ordered))
 
 
-PROFILE_SCENARIOS = {name: _create_profile_scenario(name) for name in PROFILES}
+def _create_profile_settings(profile: str) -> dict[str, Setting]:
+    scenario = _create_profile_scenario(profile)
+    return {
+        profile: Setting(scenario),
+        f"{profile}-absences": Setting(scenario, has_absences=True),
+        f"{profile}-stops": Setting(_add_early_stops(scenario)),
+        f"{profile}-pools": Setting(_shrink_pool(scenario)),
+        f"{profile}-undiscovered": Setting(scenario, is_undiscovered=True),
+        f"{profile}-pools-undiscovered": Setting(_shrink_pool(scenario), is_undiscovered=True),
+    }
+
+
 _EQUAL, _SLOW = create_scenario([30] * 4), create_scenario([8, 52, 30, 30])
 _TIME_ZONES = add_shifts(_SLOW, [0, 8, 16, 16])
 SETTINGS = {
     "equal": Setting(_EQUAL),
     "unequal": Setting(create_scenario([3, 57, 30, 30])),
     "slow": Setting(_SLOW),
-    "borderline": Setting(create_scenario([17, 43, 30, 30])),
-    "similar": Setting(create_scenario([12, 15, 45, 48])),
     "time-zones": Setting(_TIME_ZONES),
     "undeclared": Setting(add_shifts(_SLOW, [6, 14, 6, 14], declares_calendar=False)),
     "weekend": Setting(change_site(_EQUAL, 0, closed_weekdays=("sat", "sun"))),
     "closure": Setting(add_absence(_EQUAL, 30, range(1, 2))),
-    "sick": Setting(add_absence(_EQUAL, 15, range(1, 3))),
-    "sick-small": Setting(add_absence(_SLOW, 4, range(1, 3))),
+    "sick": Setting(add_absence(_SLOW, 7, range(1, 3))),
     "bursts": Setting(replace(add_shifts(_SLOW, [6] * 4), work_probability=0.5)),
     "arrivals": Setting(_TIME_ZONES, has_arrivals=True),
     "import": Setting(_SLOW, has_import=True),
-    "fifth": Setting(_SLOW, exclusive_share=0.2),
-    "all": Setting(_SLOW, exclusive_share=1.0),
-    "one-expert": Setting(add_absence(_SLOW, 7, range(1, 3))),
     "open-frames": Setting(_SLOW, open_frame_rate=0.5),
     "cancellations": Setting(_SLOW, open_frame_rate=0.5, cancellation_rate=0.15),
     "closed-arrivals": Setting(
         change_site(add_shifts(_EQUAL, [0, 8, 16, 16]), 0, closed_weekdays=("tue",)),
         has_arrivals=True,
     ),
-    **{name: Setting(item) for name, item in PROFILE_SCENARIOS.items()},
-    **{
-        f"{name}-sick": Setting(add_absence(item, item.sites[0].expert_count // 2, range(1, 3)))
-        for name, item in PROFILE_SCENARIOS.items()
-    },
-    "false-on-call": Setting(change_site(PROFILE_SCENARIOS["on-call"], 0, works_in_sittings=True)),
+    "blanks": Setting(create_on_call_scenario([20, 40, 30, 30])),
+    **{name: item for key in PROFILES for name, item in _create_profile_settings(key).items()},
 }
 
 
@@ -124,16 +156,26 @@ class WorldOptions:
     """Added to the last feature of every frame of `site_1`, in standard deviations."""
     feature_count: int = 48
     strategy: str = "default"
+    frame_seconds: float | None = None
+    """Declared by every site. Unless they are paced, experts need a mean of 60 s for a defect."""
 
     def create_alliance(
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
     ) -> _Alliance:
-        scenario = replace(SETTINGS[self.setting].scenario, feature_count=self.feature_count)
-        return kind(scenario, seed, runner, has_barrier=self.has_barrier, strategy=self.strategy)
+        setting, width = SETTINGS[self.setting], self.feature_count
+        scenario = replace(setting.scenario, round_count=self.round_count, feature_count=width)
+        scenario = add_ordinary_absences(scenario, seed) if setting.has_absences else scenario
+        federation = create_federation(scenario, SimulationOptions(strategy=self.strategy))
+        members = (replace(item, frame_seconds=self.frame_seconds) for item in federation.members)
+        federation = replace(federation, members=tuple(members))
+        return kind(scenario, seed, runner, has_barrier=self.has_barrier, federation=federation)
 
 
 class World:
-    """Uploads one trial's data to `sites`, of which `holder` gets the rare defect."""
+    """Uploads one trial's data to `sites`, of which `holder` gets the rare defect.
+
+    If the suspects have equal volumes, their ordinary frames are exchanged with the defect.
+    """
 
     def __init__(
         self, options: WorldOptions, sites: dict[str, InProcessSite], holder: str, seed: int
@@ -152,12 +194,12 @@ class World:
         width, (day, round_of_day) = options.feature_count, divmod(round_index, ROUNDS_PER_DAY)
         daily_count = setting.has_arrivals * options.defect_count // (2 * _ARRIVAL_DAY_COUNT)
         if round_index == 0:
-            generator = np.random.default_rng(self._seed)
-            moved_count = round(setting.exclusive_share * options.frames_per_site)
-            for name in alliance.sites:
-                own_count = options.frames_per_site - moved_count
-                self._ingest(name, draw_ordinary_frames(own_count, generator, width))
-                self._ingest(self._holder, draw_ordinary_frames(moved_count, generator, width))
+            generator, names = np.random.default_rng(self._seed), list(alliance.sites)
+            if setting.is_symmetric and self._holder == SUSPECTS[1]:
+                names[:2] = reversed(SUSPECTS)
+            for name, volume in zip(names, setting.volumes, strict=True):
+                count = options.frames_per_site * volume // _VOLUME
+                self._ingest(name, draw_ordinary_frames(count, generator, width))
             self._ingest_defects(options.defect_count - _ARRIVAL_DAY_COUNT * daily_count, 0)
         if daily_count and day < _ARRIVAL_DAY_COUNT:
             site = setting.scenario.sites[SUSPECTS.index(self._holder)]
@@ -178,6 +220,8 @@ class World:
     def _ingest_defects(self, count: int, upload_index: int) -> None:
         generator = np.random.default_rng([self._seed, 1, upload_index])
         frames = draw_frames(np.full(count, RARE_DEFECT), generator, self._options.feature_count)
+        if self._setting.is_undiscovered:
+            frames.features[:] -= compute_class_centers(self._options.feature_count)[RARE_DEFECT]
         self._ingest(self._holder, frames)
 
     def _ingest(self, site_name: str, frames: FrameBatch) -> None:

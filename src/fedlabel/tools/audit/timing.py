@@ -37,7 +37,7 @@ _DEFECTS_PER_TRIAL = 30
 _FRAMES_PER_UPLOAD = 2000
 _LABELS_PER_TRIAL = 150
 _GAP_SECONDS = 0.6
-_STEP_KINDS = ("prepare", "barrier", "learner", "reservation", "commit")
+_STEP_KINDS = ("prepare", "barrier", "learner", "draw", "commit")
 
 
 def audit_timing(
