@@ -9,7 +9,7 @@ from fedlabel.cli.main import root_command
 from fedlabel.core.accounts import LabelAccounts, ReducedWeights
 from fedlabel.core.ledger import Contribution, Draw, Ledger
 from fedlabel.learning.settings import get_learner
-from fedlabel.services.site import draws, pool_sums
+from fedlabel.services.site import draws, label_sums, pool_sums
 from fedlabel.services.site.outbound_log import OutboundRecord
 from fedlabel.services.site.state import SiteState
 from fedlabel.storage.pool.interface import Frame
@@ -59,11 +59,18 @@ async def test_reduced_noise_is_detected(monkeypatch):
     assert "required variance" in await find_violations(await run_site(1))
 
 
-async def test_uncharged_unit_is_detected(monkeypatch):
-    monkeypatch.setattr(
-        pool_sums, "Contribution", lambda units, charges: Contribution(units[1:], charges[1:])
-    )
-    assert "does not match its charges" in await find_violations(await run_site(1))
+@pytest.mark.parametrize(("module", "kept_count"), [(label_sums, -1), (pool_sums, 0)])
+async def test_uncharged_units_are_detected(monkeypatch, module, kept_count):
+    """One uncharged label shows. A sum over the pool is only compared with all of its charges."""
+
+    def omit_units(*values, **fields):
+        columns = (column[:kept_count] for column in values[:2])
+        return Contribution(*columns, *values[2:], **fields)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(module, "Contribution", omit_units)
+        site = await run_site(2)
+    assert "does not match its charges" in await find_violations(site)
 
 
 async def test_ledger_that_loses_training_charges_is_detected(monkeypatch):

@@ -18,7 +18,7 @@ def test_total_budget_gives_the_cap_in_opendp(epsilon, delta):
     gaussian = dp.m.make_gaussian(domain, dp.l2_distance(T=float), float(NOISE_STD))
     assert gaussian.map(math.sqrt(charge)) == pytest.approx(accounting.charge_to_rho(charge))
     profile = dp.c.make_zCDP_to_approxDP(gaussian).map(math.sqrt(charge))
-    delta *= 1 - accounting.BUDGET_DELTA_SHARE - accounting.BARRIER_DELTA_SHARE
+    delta *= 1 - accounting.SLOT_DELTA_SHARE
     assert 0.999 * epsilon < profile.epsilon(delta) <= epsilon
 
 

@@ -114,6 +114,7 @@ class Budget(msgspec.Struct, frozen=True):
             old = self.get_site(name)
             count = max(0, min(slots.slot_count, slots.draw_allowance - old.drawn_count))
             claim_count = min(slots.claim_allowance, old.claim_count + slots.slot_count)
+            claim_count = max(claim_count, old.claim_count)
             sites[name] = replace(old, drawn_count=old.drawn_count + count, claim_count=claim_count)
             added_count += count
         frame_count = added_count if query.padding == "fillers" else query.pick_count

@@ -40,7 +40,11 @@ class ChargeReplay:
 
     def get_max_charges(self) -> dict[Purpose, int]:
         """Return the most that any unit has paid from each budget."""
-        return {purpose: max(self._charges[purpose].values(), default=0) for purpose in Purpose}
+        charges = {purpose: max(self._charges[purpose].values(), default=0) for purpose in Purpose}
+        if charges[Purpose.SLOTS]:  # A drawn unit pays for the labels that it moves, or its own.
+            budget = self._get_budgets()[Purpose.TRAINING]
+            charges[Purpose.TRAINING] = max(charges[Purpose.TRAINING], budget)
+        return charges
 
     def list_violations(self) -> list[str]:
         """The budgets add up to the cap, so no unit exceeds the cap if none exceeds a budget."""
