@@ -67,6 +67,8 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     imported = labels[labels["frame_id"].isin(IMPORTED_IDS)].dropna()
     assert imported[["site", "label"]].values.tolist() == [[5, 1]] * 3
     assert len(matched) + len(imported) == len(labels) == summary["label_count"]
+    assert (labels["weight"] == 1).sum() == summary["full_weight_label_count"]
+    assert summary["budget_share"] == len(assignments) / (2 * 2000)
     versions = pd.read_parquet(output / "versions.parquet").set_index("version")["round_index"]
     trained = matched.dropna()
     next_versions = versions.searchsorted(trained["round_index"], side="right") + 1
@@ -147,7 +149,7 @@ def test_interrupted_demo_leaves_no_process_and_no_file(tmp_path):
     with start_command(
         "demo", "--sites", 3, log_file=log_file, cwd=scratch, env=environment
     ) as demo:
-        wait_until(lambda: "Round 4/48" in log_file.read_text(), timeout_seconds=300)
+        wait_until(lambda: "Round 4/576" in log_file.read_text(), timeout_seconds=300)
         descendants = psutil.Process(demo.pid).children(recursive=True)
     assert len(descendants) >= 26
     assert demo.returncode != 0

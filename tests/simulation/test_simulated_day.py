@@ -46,7 +46,7 @@ def test_day_stays_in_the_budget_without_repeating_a_group_or_a_vector(directory
 
 
 def test_site_quotas_follow_the_expert_counts(directory):
-    result = run_day(directory, "quota", round_count=31, allocation="site-quota")
+    result = run_day(directory, "quota", round_count=24, allocation="site-quota")
     expert_count = sum(site.expert_count for site in result.scenario.sites)
     pick_counts = [
         sum(row.weight == 1 and row.first_model_version == 2 for row in site.labels)
@@ -57,14 +57,18 @@ def test_site_quotas_follow_the_expert_counts(directory):
     assert pick_counts == pytest.approx(expected, abs=1.5)
 
 
+def find_first_day_version(result):
+    return max(version for version, index in result.version_rounds.items() if index < 48)
+
+
 def test_default_strategy_beats_random(directory, default_run):
     test_set = load_test_set(directory, default_run.scenario)
     default_first_day_quality, default_quality, random_first_day_quality, random_quality = (
         evaluate_version(result, version, test_set).macro_average_precision
         for result in (default_run, run_day(directory, "random", strategy="random"))
-        for version in (2, result.version_count)
+        for version in (find_first_day_version(result), result.version_count)
     )
-    assert default_run.version_rounds[2] < 48
+    assert find_first_day_version(default_run) >= 2
     assert default_first_day_quality > 1.5 * random_first_day_quality
     assert default_quality > random_quality + 0.3
 

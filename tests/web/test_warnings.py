@@ -10,6 +10,7 @@ from fedlabel.services.coordinator.documents import (
     list_version_warnings,
 )
 from fedlabel.services.coordinator.rounds import RoundSummary
+from fedlabel.services.web.stalls import list_stall_warnings
 
 
 @pytest.mark.parametrize(
@@ -27,6 +28,11 @@ def test_version_warning_names_who_is_behind(coordinator, sites, expected_names)
     ]
     warnings = list_version_warnings(Versions(coordinator, 2, 1), members)
     assert [warning.split(": ")[1].split(".")[0] for warning in warnings] == expected_names
+
+
+def test_differing_federation_files_blame_neither_side():
+    (warning,) = list_stall_warnings({"west": "unapproved_federation"})
+    assert "waiting for west" not in warning and "install the newer file" in warning
 
 
 @pytest.mark.parametrize("error", [None, "The round could not be planned"])

@@ -1,4 +1,4 @@
-"""`fedlabel demo`: one simulated day on a nine-site cluster, with experts on call."""
+"""`fedlabel demo`: two working weeks on a nine-site cluster, with rationed and absent experts."""
 
 import shutil
 import tempfile
@@ -15,6 +15,13 @@ from fedlabel.tools.simulation.report import REPORT_FILE_NAME
 from fedlabel.tools.simulation.scenario_writer import AllianceSettings
 from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scenario
 
+_ROUNDS_PER_DAY = 48
+_DEFAULT_SETTINGS = AllianceSettings(
+    round_count=12 * _ROUNDS_PER_DAY,
+    profile="rationed",
+    has_absences=True,
+    arrival_interval=_ROUNDS_PER_DAY,
+)
 _OPTIONS: OptionTable = {
     "--rounds": ("round_count", COUNT, "Number of 30-minute rounds."),
     "--sites": ("site_count", SITE_COUNT, "Number of sites. Each runs seven nodes."),
@@ -22,7 +29,7 @@ _OPTIONS: OptionTable = {
 
 
 @click.command()
-@settings_options("alliance", AllianceSettings(profile="on-call"), _OPTIONS)
+@settings_options("alliance", _DEFAULT_SETTINGS, _OPTIONS)
 def demo(alliance: AllianceSettings) -> None:
     """Run a local cluster on synthetic frames with simulated experts, and write ./report.html."""
     report_path = Path(REPORT_FILE_NAME).resolve()
@@ -30,6 +37,7 @@ def demo(alliance: AllianceSettings) -> None:
         print_progress("Generating synthetic frames")
         scenario_directory = Path(directory, "scenario")
         generate_scenario(scenario_directory, SyntheticSettings(), alliance)
-        summary = run_simulation(scenario_directory, Path(directory, "output"), SimulationOptions())
+        options = SimulationOptions(skips_idle_rounds=True)
+        summary = run_simulation(scenario_directory, Path(directory, "output"), options)
         shutil.copyfile(summary.report, report_path)
     print_summary(replace(summary, report=report_path))

@@ -111,8 +111,9 @@ def run_simulation(
 def print_summary(summary: Summary) -> None:
     lines = [
         f"{summary.round_count:,} rounds over {summary.frame_count:,} frames: "
-        f"{summary.assignment_count:,} assigned, {summary.label_count:,} labeled, "
         f"model version {summary.model_version}, epsilon spent {summary.epsilon_spent:.2f}",
+        f"{summary.assignment_count:,} assigned ({summary.budget_share:.0%} of the budget), "
+        f"{summary.label_count:,} labeled, {summary.full_weight_label_count:,} at full weight",
         *describe_quality(summary),
     ]
     if not summary.trained_label_count:

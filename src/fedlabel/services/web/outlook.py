@@ -4,13 +4,13 @@ It follows from public state alone, so the coordinator and all sites show the sa
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Mapping
 from datetime import UTC, datetime
 
 import msgspec
 from msgspec.structs import replace
 
-from fedlabel.core.batches import Budget
+from fedlabel.core.batches import Batch, Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.state import PublicState
 from fedlabel.learning import batching
@@ -41,9 +41,15 @@ def _format_time(time: float) -> str:
     return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%dT%H:%M:%SZ}"
 
 
+def _format_forecast(time: float, is_overdue: bool) -> str:
+    text = _format_time(time)
+    return f"at {text} at the earliest" if is_overdue else f"at about {text}"
+
+
 def _get_budget_at(state: PublicState, time: float) -> Budget:
     day, budget = int(time // SECONDS_PER_DAY), state.budget
-    return budget if day == budget.day else budget.start_period(day, state.batch.sites)
+    open_slots = {} if state.batch.is_closed else state.batch.sites
+    return budget if day == budget.day else budget.start_period(day, open_slots)
 
 
 def _forecast_next_batch(state: PublicState, start_time: int) -> tuple[int, int] | None:
@@ -80,11 +86,29 @@ def _describe_frames_from_uploads(state: PublicState, start_time: int) -> str:
     )
 
 
+def _forecast_model(state: PublicState, round_time: int, next_time: int) -> tuple[int, bool]:
+    """Return the time of the round that closes the batch, and whether the batch is overdue.
+
+    `round_time` is that of the running round, or else `next_time`, that of the next round.
+    """
+    batch, federation = state.batch, state.get_federation()
+    time = round_time if batch.is_closed else batching.forecast_end_time(federation, batch)
+    first_time = next_time if batch.failed_test_time >= round_time else round_time
+    if batch.is_closed or time >= first_time or not batch.sites:
+        return max(time, round_time), False
+    period = federation.timing.round_seconds
+    times = range(first_time, first_time + _SEARCH_DAYS * SECONDS_PER_DAY, max(period, 600))
+    # An overdue batch can only close after a period in which somebody works.
+    time = next((t for t in times if batching.is_anyone_working(federation, t - period)), times[0])
+    return time, True
+
+
 def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outlook:
     assert schedule.next_round_at and schedule.next_admission_at
     batch, federation = state.batch, state.get_federation()
     # A round that is running may still close the batch and draw the next one.
-    round_time = state.round.time if state.round else int(schedule.next_round_at.timestamp())
+    next_time = int(schedule.next_round_at.timestamp())
+    round_time = state.round.time if state.round else next_time
     admission_time = max(round_time, int(schedule.next_admission_at.timestamp()))
     has_missed_draw = not (state.round or batch.sites) and state.lineage.round_ranges
     if has_missed_draw and not state.assigned_estimate:
@@ -97,25 +121,28 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
                 "To start sooner, the alliance's operator can run `fedlabel rounds start` once "
                 "every site has uploaded frames.",
             )
-    model_time = max(round_time, batching.forecast_end_time(federation, batch))
-    if batch.is_closed:
-        model_time = round_time
+    model_time, is_overdue = _forecast_model(state, round_time, next_time)
     start_time = model_time if batch.sites else round_time
-    if is_pool_used_up(state.learner):
+    if state.round and (draw := state.round.draw):
+        # The budget already counts this draw, so a forecast would give the following one.
+        end_time = batching.forecast_end_time(federation, Batch().add_draw(draw, 0, state.time))
+        times: tuple[int, int] | None = round_time, end_time
+    elif is_pool_used_up(state.learner):
         is_counted = has_counted_admission(state.learner, int(state.cohorts.round_indexes[-1]))
         start_time = max(start_time, admission_time * is_counted)
         return Outlook(
             f"{_USED_UP_NOTE} {_describe_frames_from_uploads(state, start_time)}",
-            f"The next model comes at {_format_time(model_time)}, {_MODEL_CONDITION}",
+            f"The next model comes {_format_forecast(model_time, is_overdue)}, {_MODEL_CONDITION}",
         )
+    else:
+        times = _forecast_next_batch(state, start_time)
     frames = _CLOSED_NOTE
-    if times := _forecast_next_batch(state, start_time):
-        frames = f"Experts get new frames at about {_format_time(times[0])}."
+    if times:
+        frames = f"Experts get new frames {_format_forecast(times[0], is_overdue)}."
         model_time = model_time if batch.sites else times[1]
+    model_words = _format_forecast(model_time, is_overdue)
     return Outlook(
-        frames,
-        f"The next model with new labels comes at about {_format_time(model_time)}, "
-        f"{_MODEL_CONDITION}",
+        frames, f"The next model with new labels comes {model_words}, {_MODEL_CONDITION}"
     )
 
 
@@ -123,13 +150,15 @@ async def describe_outlook(
     state: PublicState,
     federation: Federation,
     schedule: Schedule,
-    awaited_names: Collection[str],
+    stalls: Mapping[str, str],
     now: float,
 ) -> Outlook:
-    """`awaited_names` are the organizations whose fault stops the rounds."""
+    """`stalls` gives the waiting reason of each organization that stops the rounds."""
     halt = None
-    if awaited_names:
-        halt = f"Rounds are waiting for {', '.join(awaited_names)}. The dashboard has the remedy."
+    if set(stalls.values()) == {"unapproved_federation"}:
+        halt = "Rounds are waiting until all members have installed the same federation file."
+    elif stalls:
+        halt = f"Rounds are waiting for {', '.join(stalls)}. The dashboard has the remedy."
     elif schedule.is_paused:
         halt = "Rounds are paused. The alliance's operator can run `fedlabel rounds resume`."
     if halt:

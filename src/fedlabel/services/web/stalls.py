@@ -13,7 +13,6 @@ _ADVICE_BY_REASON = {
         "check its servers, outbound connection and certificates",
     ),
     "unavailable": ("its store or disks are failing", "restart the nodes that its dashboard names"),
-    "unapproved_federation": ("its federation file differs", "install the coordinator's file"),
     "diverged_log": (
         "its store or the alliance's was lost or rolled back",
         "follow the runbook together with the coordinator's operator",
@@ -44,6 +43,13 @@ def select_stalls(waiting_reasons: Mapping[str, str]) -> dict[str, str]:
 
 def list_stall_warnings(waiting_reasons: Mapping[str, str]) -> Iterator[str]:
     for name, reason in select_stalls(waiting_reasons).items():
+        if reason == "unapproved_federation":  # Either of the two may have the newer file.
+            yield (
+                f"The round is waiting: the federation files of {name} and of the coordinator "
+                f"differ ({reason}). No new frames or models are released, and sites keep "
+                "labeling. Every member and the coordinator should install the newer file."
+            )
+            continue
         cause, remedy = _ADVICE_BY_REASON.get(reason, _DEFAULT_ADVICE)
         yield (
             f"The round is waiting for {name}: {reason} ({cause}). No new frames or models are "

@@ -60,6 +60,9 @@ class _SiteHandle:
         for path in self._clock_files:
             write_clock_file(path, ClockSetting(fixed_time=time))
 
+    def count_slots(self) -> int:
+        return int(self._operator.get_queue()["slot_count"])
+
     def list_assignments(self) -> list[AssignmentRow]:
         return msgspec.convert(self._operator.list_assignments(), list[AssignmentRow])
 

@@ -5,13 +5,18 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.errors import InvalidInputError
+from fedlabel.learning.batching import is_anyone_working
 from fedlabel.learning.model.metadata import FEATURE_NAMES_KEY
 from fedlabel.learning.model.onnx_export import add_metadata
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.storage.tables.source import name_file_in_errors
 from fedlabel.tools.simulation.engine import Engine, RoundRow, SimulationOptions
 from fedlabel.tools.simulation.experts import LabelOracle
+from fedlabel.tools.simulation.in_process_engine import create_federation
 from fedlabel.tools.simulation.result import (
     MODEL_DIRECTORY_NAME,
     SimulationResult,
@@ -38,6 +43,10 @@ class Simulation:
         self._version_rounds: dict[int, int] = {}
         self._ingestion = [IngestResult()] * len(scenario.sites)
         self._round_seconds: list[float] = []
+        self._round_indexes: list[int] = []
+        """The scenario's index of each round that the engine has run."""
+        self._federation = create_federation(scenario, options)
+        self._has_open_batch = False
         self.label_count = 0
 
     def run_rounds(self, engine: Engine, on_round: Callable[[int], None] = lambda _: None) -> None:
@@ -45,14 +54,32 @@ class Simulation:
         for round_index in range(self.round_count):
             engine.set_time(self.scenario.get_round_time(round_index))
             engine.map_sites(functools.partial(self._upload_arrivals, engine, round_index))
-            start_time = time.perf_counter()
-            summary = engine.run_round()
-            self._round_seconds.append(time.perf_counter() - start_time)
-            if summary.model_version:
-                self._version_rounds[summary.model_version] = round_index
+            summary = RoundRow(model_version=None, releases_picks=False)
+            if not (self.options.skips_idle_rounds and self._is_round_idle(engine, round_index)):
+                summary = self._run_round(engine, round_index)
             label_frames = functools.partial(self._label_frames, engine, round_index, summary)
             self.label_count += sum(engine.map_sites(label_frames))
             on_round(round_index)
+
+    def _run_round(self, engine: Engine, round_index: int) -> RoundRow:
+        start_time = time.perf_counter()
+        summary = engine.run_round()
+        self._round_seconds.append(time.perf_counter() - start_time)
+        self._round_indexes.append(round_index)
+        if summary.model_version:
+            self._version_rounds[summary.model_version] = round_index
+        if summary.model_version or summary.releases_picks:
+            self._has_open_batch = summary.releases_picks
+        return summary
+
+    def _is_round_idle(self, engine: Engine, round_index: int) -> bool:
+        """The rounds before and after 00:00 UTC always run, since a gap there is a clock jump."""
+        times = [int(self.scenario.get_round_time(round_index + step)) for step in (-1, 0, 1)]
+        if not self._version_rounds or times[0] // SECONDS_PER_DAY != times[2] // SECONDS_PER_DAY:
+            return False
+        if self._has_open_batch:
+            return any(site.count_slots() for site in reversed(engine.sites))
+        return not any(is_anyone_working(self._federation, item) for item in times[:2])
 
     def save_result(self, engine: Engine, output_directory: Path) -> SimulationResult:
         """Write the assignments, the labels and every model version to `output_directory`."""
@@ -61,6 +88,7 @@ class Simulation:
             self.options,
             output_directory,
             engine.map_sites(functools.partial(self._collect_site, engine)),
+            self.round_count,
             self._round_seconds,
             engine.sites[0].get_latest_version() if self._version_rounds else 0,
             self._version_rounds,
@@ -107,10 +135,14 @@ class Simulation:
 
     def _collect_site(self, engine: Engine, site_index: int) -> SiteResult:
         site = engine.sites[site_index]
+        assignments = [
+            replace(row, round_index=self._round_indexes[row.round_index])
+            for row in site.list_assignments()
+        ]
         return SiteResult(
             self.scenario.sites[site_index],
             self._ingestion[site_index],
-            sorted(site.list_assignments(), key=lambda row: row.round_index),
+            sorted(assignments, key=lambda row: row.round_index),
             site.list_labels(),
             site.get_privacy(),
         )

@@ -29,6 +29,11 @@ class SimulationOptions:
     strategy: str = "default"
     allocation: Allocation = "global"
     privacy: PrivacySettings = DEFAULT_PRIVACY
+    skips_idle_rounds: bool = False
+    """Omits the rounds that can neither draw nor publish: about 90% of them with rationed teams.
+
+    It is off because the encoder's refits count rounds, and so come later. See journal/demo.md.
+    """
 
     def create_federation_fields(self, scenario: Scenario) -> dict[str, Any]:
         """Return the fields of `Federation` that both engines share, apart from the data shape."""
@@ -81,6 +86,9 @@ class SiteHandle(Protocol):
     def save_label(
         self, expert_index: int, assignment_id: str, label: int, time: float
     ) -> None: ...
+
+    def count_slots(self) -> int:
+        """Return the number of slots that no expert has taken."""
 
     def list_assignments(self) -> list[AssignmentRow]: ...
 

@@ -102,6 +102,9 @@ class InProcessSiteHandle:
         expert = f"expert_{expert_index}"
         run_coroutine(self._site.queue.save_label(assignment_id, expert, label, now=time))
 
+    def count_slots(self) -> int:
+        return self._run(self._site.participant.get_status()).slot_count
+
     def list_assignments(self) -> list[AssignmentRow]:
         epoch = date(1970, 1, 1)
         return [

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from datetime import date
+from datetime import UTC, date, datetime
 from pathlib import Path
 
 import msgspec
@@ -30,7 +30,10 @@ class Summary(msgspec.Struct, frozen=True):
     assignment_count: int
     repeated_assignment_count: int
     daily_assignment_counts: dict[date, int]
+    budget_share: float
+    """Of the budget of the UTC days with assignments or on which some site is open."""
     label_count: int
+    full_weight_label_count: int
     trained_label_count: int
     """The labels that `model_version` includes. The average precisions refer to these."""
     epsilon_spent: float
@@ -58,6 +61,9 @@ def write_report(
         comparisons=describe_quality(summary),
         baselines={BASELINE_TITLES[name]: points[-1] for name, points in baselines.items()},
         label_counts=Counter(row.label for row in result.labels if row.first_model_version),
+        full_weight_counts=Counter(
+            row.label for row in result.full_weight_labels if row.first_model_version
+        ),
         test_counts=Counter(test_set.labels.tolist() if test_set else []),
         charts={
             "learning": _render_learning_chart(result, {"fedlabel": curve, **baselines}),
@@ -94,12 +100,14 @@ def _create_summary(
     return Summary(
         report=result.output_directory / REPORT_FILE_NAME,
         frame_count=sum(site.ingestion.accepted_count for site in result.sites),
-        round_count=len(result.round_seconds),
+        round_count=result.round_count,
         model_version=result.version_count,
         assignment_count=len(frame_ids),
         repeated_assignment_count=len(frame_ids) - len(set(frame_ids)),
         daily_assignment_counts=result.count_daily_assignments(),
+        budget_share=len(frame_ids) / _compute_total_budget(result),
         label_count=len(result.labels),
+        full_weight_label_count=len(result.full_weight_labels),
         trained_label_count=sum(row.first_model_version is not None for row in result.labels),
         epsilon_spent=max(site.privacy.epsilon_spent for site in result.sites),
         median_round_seconds=statistics.median(result.round_seconds),
@@ -117,6 +125,16 @@ def _create_summary(
     )
 
 
+def _compute_total_budget(result: SimulationResult) -> int:
+    scenario = result.scenario
+    times = map(scenario.get_round_time, range(result.round_count))
+    members = list(map(scenario.declare_member, scenario.sites))
+    days = {datetime.fromtimestamp(time, UTC).date() for time in times}
+    open_days = {day for day in days if not all(member.is_closed(day) for member in members)}
+    day_count = len(open_days | result.count_daily_assignments().keys())
+    return scenario.daily_label_budget * max(1, day_count)
+
+
 def _replace_nan(value: float) -> float | None:
     return None if math.isnan(value) else value
 
@@ -125,7 +143,7 @@ def _render_learning_chart(result: SimulationResult, curves: _Curves) -> str:
     round_days, series = result.scenario.round_seconds / SECONDS_PER_DAY, []
     for name, curve in curves.items():
         points = [(item.round_index * round_days, item.macro_average_precision) for item in curve]
-        points += [(len(result.round_seconds) * round_days, value) for _, value in points[-1:]]
+        points += [(result.round_count * round_days, value) for _, value in points[-1:]]
         series.append(Series(BASELINE_TITLES.get(name, name), points, name in BASELINE_TITLES))
     return render_chart(series, "Calendar days", "Macro average precision", 1)
 
@@ -139,14 +157,19 @@ def _render_class_chart(curve: list[CurvePoint], classes: tuple[str, ...]) -> st
 
 
 def _render_budget_chart(result: SimulationResult) -> str:
-    scenario, round_count = result.scenario, len(result.round_seconds)
-    round_counts = Counter(row.round_index for row in result.assignments)
-    day_totals: Counter[float] = Counter()
-    points = []
-    for round_index in range(round_count):
-        day = scenario.get_round_time(round_index) // SECONDS_PER_DAY
-        day_totals[day] += round_counts[round_index]
-        points.append((round_index, day_totals[day]))
-    limit = [(index, scenario.daily_label_budget) for index in (0, round_count)]
-    series = [Series("Assigned that day", points), Series("Daily budget", limit, is_dashed=True)]
-    return render_chart(series, "Round", "Assignments", scenario.daily_label_budget)
+    scenario, round_count = result.scenario, result.round_count
+    full_weight_ids = {row.frame_id for row in result.full_weight_labels}
+    picks = [row for row in result.assignments if row.frame_id in full_weight_ids]
+    round_days, series = scenario.round_seconds / SECONDS_PER_DAY, []
+    for title, rows in ("Assigned that day", result.assignments), ("Full-weight labels", picks):
+        round_counts = Counter(row.round_index for row in rows)
+        day_totals: Counter[float] = Counter()
+        points = []
+        for round_index in range(round_count):
+            day = scenario.get_round_time(round_index) // SECONDS_PER_DAY
+            day_totals[day] += round_counts[round_index]
+            points.append((round_index * round_days, day_totals[day]))
+        series.append(Series(title, points))
+    limit = [(index * round_days, scenario.daily_label_budget) for index in (0, round_count)]
+    series.append(Series("Daily budget", limit, is_dashed=True))
+    return render_chart(series, "Calendar days", "Frames", scenario.daily_label_budget)

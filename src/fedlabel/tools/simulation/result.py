@@ -34,7 +34,9 @@ class SimulationResult:
     options: SimulationOptions
     output_directory: Path
     sites: list[SiteResult]
+    round_count: int
     round_seconds: list[float]
+    """The duration of each round that was not skipped."""
     version_count: int
     version_rounds: dict[int, int]
     """The index of the round that published each version."""
@@ -46,6 +48,11 @@ class SimulationResult:
     @property
     def labels(self) -> list[LabelRow]:
         return [row for site in self.sites for row in site.labels]
+
+    @property
+    def full_weight_labels(self) -> list[LabelRow]:
+        """Those of picks and imports. The others are mostly of fillers."""
+        return [row for row in self.labels if row.weight == 1]
 
     def get_model_path(self, version: int) -> Path:
         return self.output_directory / MODEL_DIRECTORY_NAME / f"{version}.onnx"

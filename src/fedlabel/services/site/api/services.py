@@ -94,11 +94,11 @@ class SiteServices:
         if await self.has_departed():
             condition = "while this site is suspended or has left the alliance."
             return Outlook(f"No new frames come {condition}", f"No new model comes {condition}")
-        names = list(self.uplink.get_stalled_sites())
+        stalls = self.uplink.get_stalled_sites()
         if not self.is_connected():
-            names = ["this site, which is cut off from the alliance"]
+            stalls = {"this site, which is cut off from the alliance": "unreachable"}
         state, schedule = self.participant.log.state.public, self.get_schedule()
-        return await describe_outlook(state, self.get_federation(), schedule, names, self.clock())
+        return await describe_outlook(state, self.get_federation(), schedule, stalls, self.clock())
 
     def get_feature_order(self) -> FeatureOrder:
         return FeatureOrder(self.get_federation().feature_names, self.config.feature_order_file)
