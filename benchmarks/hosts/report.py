@@ -35,7 +35,7 @@ def report_rounds(files, bounds):
     for name, group in ("rounds", lines["round"]), ("rounds that trained and picked", full_rounds):
         print(f"{len(group)} {name}: {format_percentiles([float(e[1]) for e in group] or [0])}")
     picks, expected = (
-        {(index, frame_id) for index, *frame_ids in lines[kind] for frame_id in frame_ids}
+        {(index, unit) for index, *units in lines[kind] for unit in units}
         for kind in ("picks", "expected")
     )
     print(f"{len(picks)} picks; a second scan differs in {len(picks ^ expected)}")

@@ -55,13 +55,14 @@ def advance_clock(cluster, host, round_index, start_time):
 
 async def check_round(verifier):
     """Print the next round's picks, and those that a second scan of this host's shards gives."""
-    steps, reservations = await verifier.read_round()
+    steps, site_draws = await verifier.read_round()
     index = verifier.state.public.round_index
     queries = [query for step in steps for query in list_queries(step.query)]
     print_event("steps", index, len(steps), *(getattr(query, "name", "") for query in queries))
-    for reservation in reservations:
-        print_event("picks", index, *(frame.frame_id for frame in reservation.picks))
-        print_event("expected", index, *(await verifier.check_reservation(reservation)).frame_ids)
+    for site_draw in site_draws:
+        check = await verifier.check_site_draw(site_draw)
+        print_event("picks", index, *check.actual_units)
+        print_event("expected", index, *check.units)
 
 
 async def follow_site(cluster, site, host, end_time):

@@ -52,6 +52,7 @@ def measure_frames(cluster: LocalCluster, page: Page, image: Path | None, frame_
         if image:
             shutil.copy(image, cluster.directory / frame_id)
         queue_frames(cluster, site_name, [frame_id], image_uri=image and frame_id)
+    page.reload()  # A page on an empty queue would wait for a key press.
     seconds_by_frame, request_durations = {}, []
     for _ in range(frame_count):
         frame_id = wait_for_frame(page)

@@ -87,6 +87,9 @@ def check_labels(history):
 
 
 def check_files(history):
+    for event in history.select("slot_import", status=200):
+        is_skipped = event["reply"]["skipped_count"] == len(event["frame_ids"])
+        yield "import took an unclaimed slot", not is_skipped, event
     for event in history.select("import", "interrupted_import", "invalid_import"):
         stored_count = sum(frame_id in history.assignments for frame_id in event["frame_ids"])
         row_count = 0 if event["operation"] == "invalid_import" else len(event["frame_ids"])
@@ -265,6 +268,7 @@ def check_statuses(history):
     for event in (event for event in history.events if "status" in event):
         status, claim = event["status"], claims.get(event.get("frame_id"))
         is_expected = status in EXPECTED_STATUSES[event["operation"]]
+        is_expected |= event["operation"] == "claim" and event["is_early"]
         if not is_expected and status in (401, 403, 404, 409):
             is_cancelled = claim and is_across_restore(history, claim, event)
             if event["operation"] == "correction":

@@ -127,7 +127,8 @@ class Cluster:
                 event["attempt_count"] += 1
                 event["last_start"] = time.monotonic()
                 event |= self.send_attempt(method, url, token, content)
-                if event["status"] not in RETRYABLE_STATUSES:
+                event["is_early"] = event["status"] == 503 and "turn_seconds" in event["reply"]
+                if event["is_early"] or event["status"] not in RETRYABLE_STATUSES:
                     return event
                 self.replica_indexes[key] ^= 1
                 if not is_retried or time.monotonic() > event["start"] + RETRY_SECONDS:

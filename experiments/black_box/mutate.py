@@ -145,6 +145,7 @@ MUTATIONS = {
     "command failed": edit_event("command", exit_status=1),
     "no progress": edit_event("wait", is_satisfied=False),
     "failover above 30 s": delay_failover,
+    "import took an unclaimed slot": edit_event("slot_import", reply={"skipped_count": 0}),
     "unexpected status": edit_event("invalid_import", status=200),
     "error without a problem document": edit_event("invalid_import", media_type="text/plain"),
 }

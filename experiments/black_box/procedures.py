@@ -161,7 +161,7 @@ class Procedures:
     def import_queued_picks(self, site):
         items = self.cluster.read_pages("assignments", site, "/v1/assignments")
         if frame_ids := [item["frame_id"] for item in items if item["state"] == "queued"][:3]:
-            self.workload.import_labels(site, frame_ids)["is_for_picks"] = True
+            self.workload.import_labels(site, frame_ids, "slot_import")
 
     def interrupt_import(self, site):
         """Kill both servers of `site` during a series of imports that are not retried."""

@@ -16,7 +16,6 @@ UPLOAD_GROUP_COUNTS = {"site_0": 200, "site_1": 100, "site_2": 50, "site_3": 30}
 EXPERT_COUNTS = {"site_0": 12, "site_1": 8, "site_2": 4, "site_3": 6}
 CALENDAR_STEP_SECONDS = 60
 VERSION_TIMEOUT_SECONDS = 240
-"""A late batch is tested again only when its working time has doubled."""
 
 
 def choose_other_label(label):
