@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
 from fedlabel.storage.node.clock import ClockSetting
-from tests.support.api import finish_queue, upload_sample_frames
+from tests.support.api import take_slots, upload_sample_frames
 from tests.support.cluster import FEATURE_COUNT, create_test_cluster
 from tests.support.commands import run_command
 from tests.support.pages import open_alliance_dashboard, open_site_dashboard
@@ -44,19 +44,18 @@ def test_dashboards_follow_an_empty_pool_that_is_filled_and_used_up(page, cluste
     open_site_dashboard(site_page, cluster, "site_0")
     open_alliance_dashboard(page, cluster)
     expect(get_outlook(page)).to_contain_text("experts get frames at 2 Mar 2027, 00:00")
-    upload_sample_frames(cluster, tmp_path, row_count=100)
+    upload_sample_frames(cluster, tmp_path, row_count=400)
     run_scheduled_round(cluster, MIDNIGHT)
     expect(site_page.get_by_text("100% of shards in the last scan")).to_be_visible()
     frames = page.get_by_role("region", name="Recent rounds").locator("td:nth-child(4)").first
     expect(frames).to_have_text("handed out")
     coordinator, day = cluster.create_coordinator_client(), 0
     # The pool's size is known only with noise, so an empty round can look like a small one.
-    while not coordinator.list_rounds()[0]["is_pool_used_up"]:
+    while "few or no" not in coordinator.get_status()["outlook"]["frames"]:
         for site in cluster.description.sites:
-            finish_queue(cluster, site.name)
+            take_slots(cluster, site.name, MIDNIGHT + day * SECONDS_PER_DAY)
         day += 1
         assert day < 10
         run_scheduled_round(cluster, MIDNIGHT + day * SECONDS_PER_DAY)
-    expect(frames).to_have_text("few or none")
     for dashboard in page, site_page:
         expect(get_outlook(dashboard)).to_contain_text("few or no frames left")

@@ -407,6 +407,7 @@ def test_an_other_defect_is_reviewed_and_corrected_with_its_history(page, cluste
     reviews = page.get_by_role("region", name="Other defects to review")
     reviews.get_by_role("row", name="pack 7 1 <b>ring expert_0").get_by_role("button").click()
     expect(page.locator("canvas")).to_be_visible()
+    expect(page.locator("#frame-facts")).to_contain_text("Weight in training: 1")
     for label in ("weld_defect", "cold_cell"):
         page.get_by_label("Class", exact=True).select_option(label)
         page.get_by_role("button", name="Save the correction").click()

@@ -110,24 +110,26 @@ def _describe_scheduled_rounds(state: PublicState, schedule: Schedule) -> Outloo
     next_time = int(schedule.next_round_at.timestamp())
     round_time = state.round.time if state.round else next_time
     admission_time = max(round_time, int(schedule.next_admission_at.timestamp()))
-    has_missed_draw = not (state.round or batch.sites) and state.lineage.round_ranges
-    if has_missed_draw and not state.assigned_estimate:
-        is_due = batching.plan_draw(federation, state.budget, state.time, True, True)
-        if is_due or not state.lineage.version:
-            return Outlook(
-                "The pool has had no frames to select. "
-                + _describe_frames_from_uploads(state, admission_time),
-                "The first trained model comes after the experts have labeled their first frames.",
-                "To start sooner, the alliance's operator can run `fedlabel rounds start` once "
-                "every site has uploaded frames.",
-            )
+    is_idle = not (state.round or batch.sites or state.leaving_sites) and state.lineage.round_ranges
+    # The planner omits a draw for which the pool has too few frames.
+    has_missed_draw = is_idle and batching.plan_draw(
+        federation, state.budget, state.time, True, True
+    )
+    if is_idle and not state.assigned_estimate and (has_missed_draw or not state.lineage.version):
+        return Outlook(
+            "The pool has had no frames to select. "
+            + _describe_frames_from_uploads(state, admission_time),
+            "The first trained model comes after the experts have labeled their first frames.",
+            "To start sooner, the alliance's operator can run `fedlabel rounds start` once "
+            "every site has uploaded frames.",
+        )
     model_time, is_overdue = _forecast_model(state, round_time, next_time)
     start_time = model_time if batch.sites else round_time
     if state.round and (draw := state.round.draw):
         # The budget already counts this draw, so a forecast would give the following one.
         end_time = batching.forecast_end_time(federation, Batch().add_draw(draw, 0, state.time))
         times: tuple[int, int] | None = round_time, end_time
-    elif is_pool_used_up(state.learner):
+    elif has_missed_draw or is_pool_used_up(state.learner):
         is_counted = has_counted_admission(state.learner, int(state.cohorts.round_indexes[-1]))
         start_time = max(start_time, admission_time * is_counted)
         return Outlook(

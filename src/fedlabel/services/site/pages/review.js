@@ -110,7 +110,8 @@ async function showDetail(assignmentId) {
   shownId = assignmentId;
   getElement("frame-id").textContent = detail.frame_id;
   getElement("frame-facts").textContent =
-    `Pack: ${detail.group_id ?? "–"} · Captured: ${formatTime(detail.captured_at)}`;
+    `Pack: ${detail.group_id ?? "–"} · Captured: ${formatTime(detail.captured_at)} · ` +
+    `Weight in training: ${Number(detail.weight.toPrecision(2))}`;
   showClassOptions();
   getElement("correction").reset();
   getElement("correction").onsubmit = (event) => {
