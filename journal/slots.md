@@ -75,7 +75,7 @@ slots, with its unused tail budget, and classes of 12 to 24 units noticed the lo
 So r is 1/32, training has 66% and slots 11%. With fillers, Z then has σ = 2.7 and the cutoff's margin falls from 17 to 14. With blanks, σ rises
 from 1.6 to 2.1 and the day's margin from 36 to 49, so the planned budget use falls from 59% to 55%.
 Two learner tests had passed only for their three seeds: over more seeds, they passed 15 of 20 and 7 of 10 times before slots, and 17 of 20 and 5 of 10 times
-after. They now assert a rate and a mean.
+after. They now assert a rate and a mean, which is weaker than three single seeds. The mean of six falls by 0.02 from its peak.
 The lead in `clusters` deserves more seeds once the index is in the learner.
 
 ### Imports

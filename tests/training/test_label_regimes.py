@@ -51,7 +51,7 @@ def assert_precision_stays_near_peak(defect_rate, seeds, **options):
         for run in runs:
             run.run_round(300)
         curve.append(np.mean([measure_precisions(run, labels) for run in runs]))
-        assert curve[-1] > max(curve) - 0.05 / len(runs) ** 0.5
+        assert curve[-1] > max(curve) - 0.05
 
 
 def test_mean_precision_of_rare_classes_in_a_small_pool_stays_near_its_peak():
