@@ -7,23 +7,25 @@ import numpy as np
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import QUEUE_PREFIX, list_indexed_ids
+from fedlabel.services.site.participant import Participant
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.store.interface import Store
 
 
-async def list_blocked_units(services: SiteServices) -> np.ndarray:
+async def list_blocked_units(store: Store, participant: Participant) -> np.ndarray:
     """Return the units of padded draws that were discarded, or that no expert has claimed yet.
 
     A discarded unit has paid its training budget for its effect on other labels. A label for an
     unclaimed slot would make it a blank, and so change when the experts reach the later slots.
     """
-    state = await services.participant.log.refresh()
+    state = await participant.log.refresh()
     reduced, draw = state.ledger.reduced_weights, state.ledger.pending_draw
     parts = [
         reduced.units[reduced.weights == 0],
         *([draw.units] if draw and draw.is_padded else []),
     ]
     if state.public.batch.padding != "none":
-        queued_ids = await list_indexed_ids(services.store, QUEUE_PREFIX)
+        queued_ids = await list_indexed_ids(store, QUEUE_PREFIX)
         parts.append(np.array([int(assignment_id, 16) for assignment_id in queued_ids], np.uint64))
     return np.concatenate(parts)
 

@@ -132,7 +132,7 @@ class ImportApi(SiteApi):
         overwritten += [item for item in stored if replace and item.state in UNANSWERED_STATES]
         fence.limit_conflicts([item.assignment_id for item in overwritten], duplicate_ids)
         duplicate_rows = {key: rows_by_id[key] for key in sorted(duplicate_ids)}
-        list_blocked = functools.partial(list_blocked_units, services)
+        list_blocked = functools.partial(list_blocked_units, services.store, services.participant)
         source = ImportSource(frame_ids, index, is_current, duplicate_rows, list_blocked)
         stored_units = {item.frame.unit for item in stored if item.state not in UNANSWERED_STATES}
         new_rows = [(frame, label) for frame, label in rows if frame.unit not in stored_units]

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 from fedlabel.core import codec
@@ -17,6 +17,7 @@ from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessAlli
 _REPLICA_COUNT = 2
 _MAX_RESTART_SECONDS = 2.0
 _FAILOVER_SECONDS = 1.5
+_RETRY_SECONDS = 0.1
 
 T = TypeVar("T")
 
@@ -27,6 +28,8 @@ class SimulatedNodes:
         self.injector = Injector(schedule, self._crash_node)
         self.history: list[Event] = []
         self.cut_off_sites: set[str] = set()
+        self.return_times: dict[str, float] = {}
+        """For a site whose experts are absent, the calendar's time of their return."""
         self.replicas: dict[str, list[Incarnation]] = {}
         self.participants: dict[Incarnation, Participant] = {}
         self.drivers: dict[Incarnation, RoundDriver] = {}
@@ -43,6 +46,20 @@ class SimulatedNodes:
         if not self.replicas[organization]:
             raise UnavailableError(f"no node of {organization} is running")
         return self.injector.random.choice(self.replicas[organization])
+
+    async def call_until_answered(
+        self, organization: str, call: Callable[[Incarnation], Awaitable[T]]
+    ) -> tuple[tuple[float, float], T]:
+        """Retry `call` on random replicas. Return its start and end time, and its result."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        while True:
+            try:
+                result = await call(self.choose_replica(organization))
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
+            else:
+                return (start_time, loop.time()), result
 
     def restart_organization(self, organization: str) -> None:
         """Replace every node, as after a restore of its store. Start those of a new site."""

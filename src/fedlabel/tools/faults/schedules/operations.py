@@ -1,18 +1,25 @@
-"""What operators do during a schedule: membership changes, site restores and alliance rebuilds."""
+"""What happens during a schedule apart from its faults, such as membership changes and restores."""
 
 import asyncio
+import contextlib
 import copy
+import math
 import random
+from collections.abc import Iterator
 
-from fedlabel.core.federation import MIN_SITE_COUNT, Federation
+from msgspec.structs import replace
+
+from fedlabel.core.federation import MIN_SITE_COUNT, SECONDS_PER_DAY, Federation
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment.federation_edits import add_member, remove_member
+from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
-from fedlabel.tools.faults.history import PrivacyRead, RosterChange, SiteRestore
+from fedlabel.tools.faults.history import PrivacyRead, RefusalPeriod, RosterChange, SiteRestore
+from fedlabel.tools.faults.schedules.imports import import_pool_frames
 from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
 from fedlabel.tools.faults.schedules.variants import Variant
 from fedlabel.tools.simulation.in_process import COORDINATOR_NAME, InProcessSite
@@ -31,6 +38,7 @@ class Operator:
         self._alliance = nodes.alliance
         self._random = random.Random(seed)
         self._variant = variant
+        self._clock_offset_seconds = 0
         self._backups: dict[str, list[tuple[float, MemoryStore]]] = {}
         self._install_federation(nodes.alliance.federation)
 
@@ -44,6 +52,16 @@ class Operator:
             await self._restore_site(self._alliance.sites[site_name])
         elif operation == "rebuild":
             await self._rebuild_alliance_store()
+        elif operation == "import":
+            with self._allow_refusals(site_name):
+                await import_pool_frames(self._nodes, site_name, self._random, round_task)
+        elif operation == "cancel":
+            with self._allow_refusals(site_name):
+                await self._nodes.call_until_answered(site_name, cancel_unanswered_picks)
+        elif operation == "absence":
+            self._start_absence(site_name)
+        elif operation == "skew":
+            self._toggle_clock_error()
         elif operation == "join" or len(site_names) == MIN_SITE_COUNT:
             self._add_site(f"joining-{len(self._alliance.sites)}")
         else:
@@ -66,6 +84,26 @@ class Operator:
     async def _wait_random_delay(self) -> None:
         await asyncio.sleep(self._random.uniform(0, self._random.choice(_MAX_DELAY_SECONDS)))
 
+    @contextlib.contextmanager
+    def _allow_refusals(self, site_name: str) -> Iterator[None]:
+        """The block may take an open frame away from its expert."""
+        get_time, history = asyncio.get_running_loop().time, self._nodes.history
+        history.append(period := RefusalPeriod(get_time(), math.inf, site_name))
+        yield
+        history[history.index(period)] = replace(period, end_time=get_time())
+
+    def _start_absence(self, site_name: str) -> None:
+        """The site's slots become a backlog of the next day."""
+        day = self._alliance.time // SECONDS_PER_DAY
+        self._nodes.return_times[site_name] = (day + 1) * SECONDS_PER_DAY
+
+    def _toggle_clock_error(self) -> None:
+        """Set all clocks back by whole days, or else correct them."""
+        day_count = 0 if self._clock_offset_seconds else self._random.choice([1, 3])
+        self._clock_offset_seconds = -day_count * SECONDS_PER_DAY
+        for site in self._alliance.sites.values():
+            site.clock_offset_seconds = self._clock_offset_seconds
+
     def _install_federation(self, federation: Federation) -> None:
         self._alliance.federation = federation
         self._nodes.history.append(RosterChange(federation.site_names))
@@ -74,6 +112,7 @@ class Operator:
 
     def _add_site(self, name: str) -> None:
         self._alliance.sites[name] = InProcessSite(name, self._alliance)
+        self._alliance.sites[name].clock_offset_seconds = self._clock_offset_seconds
         member = self._variant.create_member(name)
         self._install_federation(add_member(self._alliance.federation, member))
         self._nodes.restart_organization(name)
@@ -95,6 +134,7 @@ class Operator:
         backup_time, backup = self._random.choice(backups)
         self._nodes.restart_organization(site.name)
         self._nodes.history.append(SiteRestore(backup_time, loop.time(), site.name))
+        self._nodes.history.append(RefusalPeriod(loop.time(), loop.time(), site.name))
         await self._read_site(site)
         await delete_prefix(site.store, "")
         items = [item async for item in iterate_items(backup, "")]

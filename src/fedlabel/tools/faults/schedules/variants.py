@@ -9,9 +9,12 @@ from fedlabel.tools.simulation.in_process import derive_masking_key
 INITIAL_FRAME_COUNTS = {"large": 1500, "medium": 400, "small": 40}
 _SHIFT_START_HOURS = {"large": 0, "medium": 6, "small": 12}
 _SHIFT_HOURS = 12
+_HOURLY_CAPACITY = 240
 _DAILY_CAPACITIES = {"large": 80, "medium": 200, "small": 60}
 
-OperationName = Literal["join", "leave", "evict", "restore", "rebuild"]
+OperationName = Literal[
+    "join", "leave", "evict", "restore", "rebuild", "import", "cancel", "absence", "skew"
+]
 
 
 class Variant(NamedTuple):
@@ -20,10 +23,13 @@ class Variant(NamedTuple):
     daily_label_budget: int = 200
     has_shifts: bool = False
     has_capacities: bool = False
+    is_on_call: bool = False
     operations: tuple[OperationName, ...] = ()
     """One of them, drawn by the seed, runs at a random point of each round."""
 
     def _list_shifts(self, name: str) -> tuple[Shift, ...]:
+        if self.is_on_call:
+            return (Shift(0, 24, expert_count=4),)
         shift = Shift(_SHIFT_START_HOURS.get(name, 0), _SHIFT_HOURS, expert_count=4)
         return (shift,) if self.has_shifts else ()
 
@@ -35,6 +41,7 @@ class Variant(NamedTuple):
             monthly_frame_count=INITIAL_FRAME_COUNTS.get(name),
             daily_label_capacity=_DAILY_CAPACITIES.get(name) if self.has_capacities else None,
             shifts=self._list_shifts(name),
+            hourly_label_capacity=_HOURLY_CAPACITY if self.is_on_call else None,
         )
 
     def create_federation(self) -> Federation:
@@ -58,6 +65,16 @@ VARIANTS = {
     "membership": Variant(operations=("join", "leave", "evict")),
     "restores": Variant(operations=("restore",)),
     "rebuilds": Variant(operations=("rebuild",)),
+    "imports": Variant(operations=("import", "import", "cancel")),
+    "backlogs": Variant(8, SECONDS_PER_DAY // 3, operations=("absence",)),
+    "clocks": Variant(8, SECONDS_PER_DAY // 4, operations=("skew",)),
+    "blanks": Variant(
+        round_count=8,
+        round_seconds=SECONDS_PER_DAY // 4,
+        daily_label_budget=400,
+        is_on_call=True,
+        operations=("join", "leave", "evict", "restore", "rebuild", "cancel", "absence", "skew"),
+    ),
     "combined": Variant(
         round_count=7,
         has_shifts=True,

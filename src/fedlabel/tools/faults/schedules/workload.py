@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +14,6 @@ from fedlabel.errors import (
     EarlyClaimError,
     FedlabelError,
     NotFoundError,
-    UnavailableError,
 )
 from fedlabel.services.coordinator.rounds import RoundRegistry, RoundSummary
 from fedlabel.services.protocol.models import ModelRegistry
@@ -27,8 +25,8 @@ from fedlabel.tools.faults.history import (
     Claim,
     LabelSave,
     ModelRead,
+    RefusalPeriod,
     RoundRead,
-    SiteRestore,
     select_events,
 )
 from fedlabel.tools.faults.schedules.injection import Incarnation
@@ -36,12 +34,9 @@ from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
 from fedlabel.tools.faults.schedules.variants import Variant
 from fedlabel.tools.simulation.in_process import COORDINATOR_NAME
 
-_RETRY_SECONDS = 0.1
 _POLL_SECONDS = 0.15
 _UPLOAD_INTERVAL_SECONDS = 2.0
 _WORK_PERIOD_HOURS = 12
-
-T = TypeVar("T")
 
 
 class Workload:
@@ -109,15 +104,19 @@ class Workload:
         alliance.time = max(alliance.time, start_time + variant.round_seconds)
 
     async def _is_labeling(self, site_name: str) -> bool:
-        store, now = self._nodes.alliance.sites[site_name].store, self._nodes.alliance.time
-        if site_name in self._departed_sites or not self._variant.is_staffed(site_name, now):
+        site, now = self._nodes.alliance.sites[site_name], self._nodes.alliance.time
+        if site_name in self._departed_sites or not self._is_staffed(site_name):
             return False
-        progress = await read_slot_progress(store, now)
-        return bool(progress.today_count or await store.count_keys(CLAIM_PREFIX))
+        progress = await read_slot_progress(site.store, now + site.clock_offset_seconds)
+        return bool(progress.today_count or await site.store.count_keys(CLAIM_PREFIX))
+
+    def _is_staffed(self, site_name: str) -> bool:
+        now, return_time = self._nodes.alliance.time, self._nodes.return_times.get(site_name, 0)
+        return now >= return_time and self._variant.is_staffed(site_name, now)
 
     async def run_expert(self, site_name: str, expert: str, stop_event: asyncio.Event) -> None:
         while not stop_event.is_set():
-            if self._variant.is_staffed(site_name, self._nodes.alliance.time):
+            if self._is_staffed(site_name):
                 try:
                     await self._label_frame(site_name, expert)
                 except ConflictError:
@@ -130,7 +129,7 @@ class Workload:
     async def run_model_reader(self) -> None:
         while True:
             await asyncio.sleep(_POLL_SECONDS)
-            times, lineages = await self._call_until_answered(
+            times, lineages = await self._nodes.call_until_answered(
                 COORDINATOR_NAME, lambda node: ModelRegistry(node).list_lineages(limit=1)
             )
             self._nodes.history += [
@@ -148,9 +147,9 @@ class Workload:
         """The calendar advances while an expert waits for a turn."""
         alliance = self._nodes.alliance
         while True:
-            now = alliance.time
+            now, offset = alliance.time, alliance.sites[node.organization].clock_offset_seconds
             try:
-                return await LabelingQueue(node).claim(expert, now)
+                return await LabelingQueue(node).claim(expert, now + offset)
             except EarlyClaimError as error:
                 alliance.time = max(alliance.time, now + error.turn_seconds)
 
@@ -159,7 +158,7 @@ class Workload:
 
     async def _label_frame(self, site_name: str, expert: str) -> None:
         start_day = self._get_day()
-        times, assignment = await self._call_until_answered(
+        times, assignment = await self._nodes.call_until_answered(
             site_name, lambda node: self._claim_frame(node, expert)
         )
         if assignment is None:
@@ -179,12 +178,12 @@ class Workload:
             )
         )
         try:
-            times, _ = await self._call_until_answered(
+            times, _ = await self._nodes.call_until_answered(
                 site_name, lambda node: LabelingQueue(node).save_label(assignment_id, expert, label)
             )
         except FedlabelError:
-            restores = select_events(self._nodes.history, SiteRestore)
-            if not any(item.site == site_name and item.end_time >= times[0] for item in restores):
+            periods = select_events(self._nodes.history, RefusalPeriod)
+            if not any(item.site == site_name and item.end_time >= times[0] for item in periods):
                 raise
         else:
             self._nodes.history.append(LabelSave(*times, site_name, assignment_id, label))
@@ -192,20 +191,6 @@ class Workload:
     async def _read_round(
         self, call: Callable[[Incarnation], Awaitable[RoundSummary]]
     ) -> RoundSummary:
-        times, summary = await self._call_until_answered(COORDINATOR_NAME, call)
+        times, summary = await self._nodes.call_until_answered(COORDINATOR_NAME, call)
         self._nodes.history.append(RoundRead(*times, summary.round_index, summary.state))
         return summary
-
-    async def _call_until_answered(
-        self, organization: str, call: Callable[[Incarnation], Awaitable[T]]
-    ) -> tuple[tuple[float, float], T]:
-        """Retry `call` on random replicas. Return its start and end time, and its result."""
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
-        while True:
-            try:
-                result = await call(self._nodes.choose_replica(organization))
-            except UnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
-            else:
-                return (start_time, loop.time()), result

@@ -1,0 +1,59 @@
+"""An operator who imports labels for the frames of a pool while a round draws from it."""
+
+import asyncio
+import functools
+import random
+
+import numpy as np
+
+from fedlabel.services.site.assignments import format_assignment_id, read_assignments
+from fedlabel.services.site.import_registration import list_blocked_units
+from fedlabel.services.site.imports import ImportResult, ImportSource, LabelImporter
+from fedlabel.storage.pool.frame_index import EMPTY_INDEX
+from fedlabel.storage.pool.interface import Frame
+from fedlabel.tools.faults.history import LabelSave, SkippedImport
+from fedlabel.tools.faults.schedules.injection import Incarnation
+from fedlabel.tools.faults.schedules.nodes import SimulatedNodes
+
+_ROW_COUNT = 4
+_MAX_PAUSE_SECONDS = 0.2
+
+
+async def import_pool_frames(
+    nodes: SimulatedNodes, site_name: str, generator: random.Random, round_task: asyncio.Task[None]
+) -> None:
+    """Import small files until `round_task` is done. No expert has claimed their units before."""
+    site = nodes.alliance.sites[site_name]
+    while not round_task.done():
+        units = np.concatenate([segment.run_units for segment in site.pool.segments]).tolist()
+        ids = list(map(format_assignment_id, generator.sample(units, _ROW_COUNT)))
+        stored = await read_assignments(site.store, ids)
+        claimed_ids = {item.assignment_id for item in stored if item.state != "queued"}
+        shape = nodes.alliance.federation.feature_count
+        frames = [
+            Frame(int(key, 16), key, np.full(shape, generator.random(), np.float32))
+            for key in ids
+            if key not in claimed_ids
+        ]
+        call = functools.partial(_import_frames, nodes, frames)
+        times, result = await nodes.call_until_answered(site_name, call)
+        nodes.history += [
+            SkippedImport(*times, site_name, frame.frame_id)
+            if frame.frame_id in result.skipped_frame_ids
+            else LabelSave(
+                *times, site_name, frame.frame_id, 0, True, tuple(frame.features.tolist())
+            )
+            for frame in frames
+        ]
+        await asyncio.sleep(generator.uniform(0, _MAX_PAUSE_SECONDS))
+
+
+async def _import_frames(
+    nodes: SimulatedNodes, frames: list[Frame], node: Incarnation
+) -> ImportResult:
+    async def is_current() -> bool:
+        return True
+
+    list_blocked = functools.partial(list_blocked_units, node, nodes.participants[node])
+    source = ImportSource((), EMPTY_INDEX, is_current, list_blocked_units=list_blocked)
+    return await LabelImporter(node).import_labels([(frame, 0) for frame in frames], [], source)
