@@ -2,10 +2,11 @@
 
 import itertools
 import random
+from unittest import mock
 
 import pytest
 
-from fedlabel.services.site import restore
+from fedlabel.operations.backup import store as backup_store
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.schedules.injection import Schedule
 from fedlabel.tools.faults.schedules.runner import draw_schedule, generate_schedules, run_schedule
@@ -54,6 +55,6 @@ def test_other_workloads_violate_no_promise(workload):
 
 
 def test_schedules_detect_a_restore_that_keeps_the_queue(monkeypatch):
-    monkeypatch.setattr(restore, "_cancel_assignment", lambda *_: None)
+    monkeypatch.setattr(backup_store, "cancel_open_assignments", mock.AsyncMock())
     results = map(run_schedule, itertools.islice(generate_schedules(0, "restores"), 40))
     assert any("was sent" in text for result in results for text in result.violations)

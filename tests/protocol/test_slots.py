@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import itertools
 from collections import Counter
 
 import numpy as np
@@ -11,6 +13,7 @@ from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
+from fedlabel.services.site import participant
 from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.services.site.import_registration import list_blocked_units
 from fedlabel.services.site.imports import ImportSource
@@ -52,7 +55,8 @@ async def import_units(site, units):
     async def is_current():
         return True
 
-    source = ImportSource((), build_index([]), is_current, {}, lambda: list_blocked_units(site))
+    list_blocked = functools.partial(list_blocked_units, site.store, site.participant)
+    source = ImportSource((), build_index([]), is_current, {}, list_blocked)
     rows = [(Frame(unit, str(unit), np.ones(4, np.float32)), 1) for unit in units]
     return await site.queue.importer.import_labels(rows, (), source)
 
@@ -208,3 +212,25 @@ async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborte
     alliance.intercept = None
     assert (await blocked_round).releases_picks != is_aborted
     assert (await import_units(site, units)).imported_count == is_aborted * len(units)
+
+
+async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch):
+    alliance = create_alliance(is_scheduled=True, frame_count=3000, daily_label_budget=660)
+    site, draw_counts = alliance.sites["a"], Counter()
+    draw_slots = site.participant.builder.pool_reader.draw_slots
+
+    async def count_draws(*arguments):
+        draw_counts["a"] += 1
+        assert draw_counts["a"] == 1
+        return await draw_slots(*arguments)
+
+    async def import_continuously():
+        for unit in itertools.count(1):
+            await import_units(site, [unit])
+            await asyncio.sleep(0.001)
+
+    monkeypatch.setattr(site.participant.builder.pool_reader, "draw_slots", count_draws)
+    monkeypatch.setattr(participant, "wait_for_append_time", lambda *_: asyncio.sleep(0.01))
+    task = asyncio.create_task(import_continuously())
+    assert (await asyncio.wait_for(alliance.run_next_round(), 60)).releases_picks
+    assert task.cancel() and draw_counts == {"a": 1}

@@ -39,6 +39,11 @@ def test_counts_under_a_wrong_clock_count_against_the_true_day(wrong_days):
     assert counter.count >= 5 + len(wrong_days)
 
 
+def test_a_second_step_back_keeps_the_count_of_the_true_day():
+    counter = DayCounter(100).add_count(5).move_to_day(99, False, 400)
+    assert counter.move_to_day(97, False, 400).count == 5
+
+
 def test_days_after_a_correction_start_from_their_own_count():
     counter = DayCounter(100).add_count(5).move_to_day(102, True, 400).add_count(1)
     counts = []

@@ -35,7 +35,7 @@ class DayCounter(msgspec.Struct, frozen=True):
         days[self.day] = EarlierDay(self.day, self.count, self.total_count)
         start_total = self.total_count
         if day < self.day:
-            start_total -= self.count - self.carried_count
+            start_total -= self.count
         first_day = day if day < self.day else self.day + 1 if is_jump else day + 1
         if passed_days := [item for item in days.values() if first_day <= item.day <= day]:
             start_total = max(passed_days).total_count

@@ -69,6 +69,10 @@ _PICK_PREFIX = "labeling/open_import/picks/"
 _HEARTBEAT_KEY = "labeling/open_import/heartbeat"
 DRAW_KEY = "labeling/open_import/preemption"
 """Its revision changes with every draw, and whenever picks replace uncommitted records."""
+_OPEN_DRAW = b"open"
+"""The value of `DRAW_KEY` from the start of a draw until its record is stored."""
+_DRAW_TIMEOUT_SECONDS = 20.0
+"""An import waits this long for a draw, whose server may have failed. Safety does not need it."""
 LAST_IMPORT_KEY = "labeling/last_import"
 """Its revision is that of the last import's commit."""
 _PREEMPTION_BATCH_SIZE = 16
@@ -133,6 +137,16 @@ def is_contradicted(
         return label > 0 or stored.state == "unlabelable" or is_called_normal
     is_other_frame = frame is not None and not np.array_equal(frame.features, stored.frame.features)
     return label > 0 and is_called_normal and is_other_frame
+
+
+async def announce_draw(store: Store) -> int:
+    """Make imports wait, and return the revision of the last one, which the draw must compare.
+
+    Each import that commits during a draw repeats it, so frequent ones could stop the round.
+    """
+    await store.commit({}, {DRAW_KEY: _OPEN_DRAW})
+    last_import = await store.get(LAST_IMPORT_KEY)
+    return last_import.revision if last_import else ABSENT
 
 
 async def create_pick_assignments(store: Store, picks: Sequence[Assignment]) -> None:
@@ -225,7 +239,7 @@ class LabelImporter:
                 writes = await self._stage_index(import_id, lock, source) if source else {}
                 is_committed = False
                 while not is_committed:
-                    preemption = await self._store.get(DRAW_KEY)
+                    preemption = await self._wait_for_draw()
                     if source and source.list_blocked_units:
                         units = (await source.list_blocked_units()).tolist()
                         blocked_ids |= rows.keys() & set(map(format_assignment_id, units))
@@ -282,6 +296,17 @@ class LabelImporter:
                 await self._recover_import(lock)
             else:
                 await asyncio.sleep(_POLL_SECONDS)
+
+    async def _wait_for_draw(self) -> Item | None:
+        """Return the item of `DRAW_KEY`, once it announces no draw."""
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + _DRAW_TIMEOUT_SECONDS
+        while (item := await self._store.get(DRAW_KEY)) and item.value == _OPEN_DRAW:
+            if get_time() >= deadline:
+                await self._store.commit({DRAW_KEY: item.revision}, {DRAW_KEY: b""})
+            else:
+                await asyncio.sleep(_POLL_SECONDS)
+        return item
 
     async def _acquire_lock(self, import_id: int, assignment_ids: Sequence[str]) -> Item:
         units = np.array([int(assignment_id, 16) for assignment_id in assignment_ids], np.uint64)

@@ -31,7 +31,7 @@ from fedlabel.services.protocol.holds import get_reply_interval, has_planned_hol
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
-from fedlabel.services.site.imports import DRAW_KEY, LAST_IMPORT_KEY
+from fedlabel.services.site.imports import DRAW_KEY, LAST_IMPORT_KEY, announce_draw
 from fedlabel.services.site.label_publication import LabelPublisher, exclude_deferred_labels
 from fedlabel.services.site.pending_classes import adopt_class_order, prepare_classes
 from fedlabel.services.site.pool_sums import BlockingRunner
@@ -59,7 +59,7 @@ from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.timeline import acquire_lock
 from fedlabel.storage.pool.interface import Pool
-from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.interface import Store
 
 ReplyGuard = Callable[[Request, Reply], Awaitable[None]]
 """Raises an error if the reply must not be sent."""
@@ -369,8 +369,7 @@ class Participant:
         expected: dict[str, int] = {}
         writes: dict[str, bytes | None] = {}
         if any(isinstance(query, DrawQuery) for query in queries):
-            last_import = await self._store.get(LAST_IMPORT_KEY)
-            expected[LAST_IMPORT_KEY] = last_import.revision if last_import else ABSENT
+            expected[LAST_IMPORT_KEY] = await announce_draw(self._store)
             writes[DRAW_KEY] = b""
         record = await self.builder.build_record(state, proposal, is_void)
         prepared = prepare_action(state, record)

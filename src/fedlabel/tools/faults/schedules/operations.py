@@ -14,6 +14,7 @@ from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_allianc
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
 from fedlabel.operations.deployment.federation_edits import add_member, remove_member
+from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.site.assignments import cancel_unanswered_picks
 from fedlabel.storage.store.interface import iterate_items
 from fedlabel.storage.store.memory import MemoryStore
@@ -61,6 +62,8 @@ class Operator:
         elif operation == "absence":
             self._start_absence(site_name)
         elif operation == "skew":
+            while not await open_alliance_log(self._alliance.store).fetch_record_count():
+                await self._wait_random_delay()  # No node can know a day that it has never seen.
             self._toggle_clock_error()
         elif operation == "join" or len(site_names) == MIN_SITE_COUNT:
             self._add_site(f"joining-{len(self._alliance.sites)}")
@@ -98,8 +101,8 @@ class Operator:
         self._nodes.return_times[site_name] = (day + 1) * SECONDS_PER_DAY
 
     def _toggle_clock_error(self) -> None:
-        """Set all clocks back by whole days, or else correct them."""
-        day_count = 0 if self._clock_offset_seconds else self._random.choice([1, 3])
+        """Set all clocks back by whole days, or else correct them. See the manual's limits."""
+        day_count = 0 if self._clock_offset_seconds else self._random.choice([2, 3])
         self._clock_offset_seconds = -day_count * SECONDS_PER_DAY
         for site in self._alliance.sites.values():
             site.clock_offset_seconds = self._clock_offset_seconds
