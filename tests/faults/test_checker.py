@@ -130,6 +130,14 @@ def discard_first_unit(draw, _):
     return replace(draw, weights=np.append(0, draw.weights[1:]))
 
 
+def store_another_draw(site, _):
+    """The site has queued the frames of a second attempt, and not those of its record."""
+    records = site.generations[0].records
+    index = next(index for index, record in enumerate(records) if record.picks)
+    picks = [replace(frame, frame_id=f"first-{frame.frame_id}") for frame in records[index].picks]
+    records[index] = replace(records[index], picks=picks)
+
+
 def claim_on_one_day(_, history):
     history[:] = [
         replace(item, start_day=1, end_day=1) if isinstance(item, Claim) else item
@@ -185,6 +193,7 @@ ALTERATIONS = {
     "its budget for statistics": repeat_generation,
     "its budget for training": repeat_generation_that_spends_half,
     "its budget for slots": alter_draws(repeat_discarded_unit),
+    "lost frame first-": store_another_draw,
     "drew unit": alter_draws(repeat_discarded_unit),
     "the discarded unit": alter_draws(discard_first_unit),
     "one slot for each unit with a weight": alter_draws(discard_first_unit),

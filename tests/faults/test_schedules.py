@@ -4,10 +4,16 @@ import itertools
 import random
 from unittest import mock
 
+import numpy as np
 import pytest
 
+from fedlabel.core.day_counter import DayCounter
+from fedlabel.core.ledger import Ledger
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.operations.backup import store as backup_store
+from fedlabel.services.site.slot_queue import Turns
 from fedlabel.storage.store.memory import MemoryStore
+from fedlabel.tools.faults.schedules import imports
 from fedlabel.tools.faults.schedules.injection import Schedule
 from fedlabel.tools.faults.schedules.runner import draw_schedule, generate_schedules, run_schedule
 from fedlabel.tools.faults.schedules.variants import VARIANTS
@@ -58,3 +64,49 @@ def test_schedules_detect_a_restore_that_keeps_the_queue(monkeypatch):
     monkeypatch.setattr(backup_store, "cancel_open_assignments", mock.AsyncMock())
     results = map(run_schedule, itertools.islice(generate_schedules(0, "restores"), 40))
     assert any("was sent" in text for result in results for text in result.violations)
+
+
+def ignore_weights(monkeypatch):
+    compute_vector = LabelQuery.compute_vector
+    monkeypatch.setattr(LabelQuery, "compute_vector", lambda *args: compute_vector(*args[:3]))
+
+
+def return_discarded_units_to_the_pool(monkeypatch):
+    list_excluded_units = Ledger.list_excluded_units
+
+    def list_units_with_a_slot(ledger, public):
+        units = list_excluded_units(ledger, public)
+        return units[ledger.reduced_weights.get_weights(units) > 0]
+
+    monkeypatch.setattr(Ledger, "list_excluded_units", list_units_with_a_slot)
+
+
+def import_discarded_units(monkeypatch):
+    monkeypatch.setattr(imports, "list_blocked_units", mock.AsyncMock(return_value=np.zeros(0)))
+
+
+def ignore_the_claim_allowance(monkeypatch):
+    monkeypatch.setattr(Turns, "count_remaining_claims", lambda *_: 10**6)
+
+
+def reset_counts_on_each_change_of_day(monkeypatch):
+    def move_to_day(counter, day, *_):
+        return counter if day == counter.day else DayCounter(day)
+
+    monkeypatch.setattr(DayCounter, "move_to_day", move_to_day)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "workload", "expected_text"),
+    [
+        (ignore_weights, "basic", "is not that of the recorded labels"),
+        (return_discarded_units_to_the_pool, "basic", "drew unit"),
+        (import_discarded_units, "imports", "the discarded unit"),
+        (ignore_the_claim_allowance, "backlogs", "experts received"),
+        (reset_counts_on_each_change_of_day, "clocks", "experts received"),
+    ],
+)
+def test_schedules_detect_a_bug_of_slots(monkeypatch, plant_bug, workload, expected_text):
+    plant_bug(monkeypatch)
+    results = (run_schedule(Schedule(seed, {}, workload)) for seed in range(10))
+    assert any(expected_text in text for result in results for text in result.violations)

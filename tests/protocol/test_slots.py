@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 from collections import Counter
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -216,21 +217,17 @@ async def test_units_of_a_pending_draw_are_blocked_until_it_is_aborted(is_aborte
 
 async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch):
     alliance = create_alliance(is_scheduled=True, frame_count=3000, daily_label_budget=660)
-    site, draw_counts = alliance.sites["a"], Counter()
-    draw_slots = site.participant.builder.pool_reader.draw_slots
+    site = alliance.sites["a"]
+    reader = site.participant.builder.pool_reader
 
-    async def count_draws(*arguments):
-        draw_counts["a"] += 1
-        assert draw_counts["a"] == 1
-        return await draw_slots(*arguments)
-
-    async def import_continuously():
-        for unit in itertools.count(1):
+    async def import_until_second_draw():
+        for unit in itertools.takewhile(lambda _: draw_slots.call_count < 2, itertools.count(1)):
             await import_units(site, [unit])
             await asyncio.sleep(0.001)
 
-    monkeypatch.setattr(site.participant.builder.pool_reader, "draw_slots", count_draws)
+    monkeypatch.setattr(reader, "draw_slots", draw_slots := mock.AsyncMock(wraps=reader.draw_slots))
     monkeypatch.setattr(participant, "wait_for_append_time", lambda *_: asyncio.sleep(0.01))
-    task = asyncio.create_task(import_continuously())
-    assert (await asyncio.wait_for(alliance.run_next_round(), 60)).releases_picks
-    assert task.cancel() and draw_counts == {"a": 1}
+    task = asyncio.create_task(import_until_second_draw())
+    assert (await alliance.run_next_round()).releases_picks
+    task.cancel()
+    assert draw_slots.call_count == 1

@@ -34,6 +34,7 @@ def faults() -> None:
 @click.option("--faults", "fault_count", type=click.IntRange(0), help="Default: every kind once.")
 @click.option("--minutes", type=FiniteFloatRange(0), help="Start no fault after this time.")
 @click.option("--manual-rounds", is_flag=True, help="Start rounds on request, not on a schedule.")
+@click.option("--on-call", "is_on_call", is_flag=True, help="Pad draws with blanks, not fillers.")
 @click.option(
     "--max-hold-factor",
     default=TimingSettings().max_hold_factor,

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from fedlabel.storage.node.config import STORE_ROLES, Role
 from fedlabel.tools.faults import injection
-from fedlabel.tools.faults.procedures import labels, maintenance, membership, recovery
+from fedlabel.tools.faults.procedures import draws, labels, maintenance, membership, recovery
 from fedlabel.tools.faults.procedures.commands import Operator
 from fedlabel.tools.faults.testbed import Testbed
 
@@ -25,6 +25,7 @@ class FaultKind(NamedTuple):
     """The fault lasts until a whole round has run under it, within the scoring deadline."""
     is_site_cut_off: bool = False
     can_overlap: bool = False
+    starts_in_draw: bool = False
     count_effects: Callable[[injection.Target], int] | None = None
     """The fault is the only one, and lasts until this count has risen."""
 
@@ -79,6 +80,10 @@ FAULT_KINDS = {
     "kill-everything": FaultKind(
         lambda testbed: testbed.cluster.find_nodes(), injection.kill_nodes
     ),
+    "kill-node-in-draw": FaultKind(_choose_node, injection.kill_nodes, starts_in_draw=True),
+    "kill-organization-in-draw": FaultKind(
+        _choose_organization, injection.kill_nodes, starts_in_draw=True
+    ),
     "pause-coordinator": _create_single_node_kind(_choose_coordinator, injection.pause_nodes),
     "pause-site-server": _create_single_node_kind(_choose_server, injection.pause_nodes),
     "pause-store": _create_single_node_kind(_choose_member, injection.pause_nodes),
@@ -121,6 +126,11 @@ FAULT_KINDS = {
         injection.skew_clocks,
         requires_progress=True,
     ),
+    "all-clocks-behind": FaultKind(
+        lambda testbed: testbed.cluster.find_nodes(),
+        injection.set_clocks_back,
+        count_effects=lambda target: target.testbed.workload.latest_version,
+    ),
     "midnight": _create_overlapping_kind(_choose_site, injection.change_date),
     "new-year": FaultKind(_choose_site, partial(injection.change_date, is_new_year=True)),
     "simultaneous-ticks": FaultKind(
@@ -133,6 +143,7 @@ PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
     "restore-empty-store": partial(recovery.restore_site, lost_roles=STORE_ROLES),
     "restore-old-store": recovery.roll_back_site_store,
     "restore-empty-site": partial(recovery.restore_site, lost_roles=tuple(Role)),
+    "restore-in-draw": draws.restore_site,
     "rebuild-empty-store": partial(recovery.rebuild_alliance_store, is_rollback=False),
     "rebuild-old-store": partial(recovery.rebuild_alliance_store, is_rollback=True),
     "join": membership.join_site,
@@ -148,6 +159,7 @@ PROCEDURES: dict[str, Callable[[Operator], str | None]] = {
     "rename-class": labels.rename_class,
     "cancel-picks": labels.cancel_picks,
     "erase": labels.erase_group,
+    "change-drawn-units": draws.change_drawn_units,
 }
 OVERLAPPING_NAMES = [name for name, kind in FAULT_KINDS.items() if kind.can_overlap]
 OVERLAP = "overlap"
@@ -160,7 +172,9 @@ def _get_category(name: str) -> str:
     if not (kind := FAULT_KINDS.get(name)):
         return "procedure" if name in PROCEDURES else name
     is_alone = kind.is_site_cut_off or kind.count_effects or name == "kill-everything"
-    return name if is_alone else f"requires_progress={kind.requires_progress}"
+    return (
+        name if is_alone else f"requires_progress={kind.requires_progress}, {kind.starts_in_draw}"
+    )
 
 
 def plan_faults(names: Sequence[str], fault_count: int | None, seed: int) -> list[list[str]]:

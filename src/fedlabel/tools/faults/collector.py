@@ -31,11 +31,14 @@ class Collector:
         """Logs are truncated and pools are compacted, so call this after every fault."""
         self.read_alliance_log()
         for site in self._cluster.description.sites:
-            self._read_store(site.name, self.get_site(site.name).read_log)
+            self.read_site_log(site.name)
             self.read_pool(site.name)
 
     def read_alliance_log(self, was_rebuilt: bool = False) -> None:
         self._read_store(None, partial(self.evidence.read_alliance_log, was_rebuilt=was_rebuilt))
+
+    def read_site_log(self, name: str) -> None:
+        self._read_store(name, self.get_site(name).read_log)
 
     def read_site_store(self, name: str) -> None:
         self._read_store(name, self.get_site(name).read_store)

@@ -21,7 +21,11 @@ def get_site_weight(site: str) -> float:
 
 
 def create_upload(site_index: int, batch_id: int) -> bytes:
-    """Return a Parquet file. A frame id ends with the frame's class.
+    return create_batch(site_index, batch_id).encode_parquet()
+
+
+def create_batch(site_index: int, batch_id: int) -> FrameBatch:
+    """A frame id ends with the frame's class.
 
     A negative `batch_id` gives other frames of the groups of the positive one.
     """
@@ -33,7 +37,7 @@ def create_upload(site_index: int, batch_id: int) -> bytes:
     prefix = f"{site_index}-{abs(batch_id)}"
     frame_ids = [f"{prefix}-{batch_id < 0:d}-{row}-{label}" for row, label in enumerate(labels)]
     group_ids = [f"{prefix}-{row // _FRAMES_PER_GROUP:03d}" for row in range(row_count)]
-    return FrameBatch(pa.array(frame_ids), features, pa.array(group_ids)).encode_parquet()
+    return FrameBatch(pa.array(frame_ids), features, pa.array(group_ids))
 
 
 def parse_true_label(frame_id: str) -> int:

@@ -211,6 +211,10 @@ def skew_clocks(target: Target) -> AbstractContextManager[None]:
     return target.testbed.clocks.skew_clocks(target.nodes, seconds)
 
 
+def set_clocks_back(target: Target) -> AbstractContextManager[None]:
+    return target.testbed.clocks.skew_clocks(target.nodes, -3 * SECONDS_PER_DAY)
+
+
 @contextmanager
 def change_date(target: Target, is_new_year: bool = False) -> Iterator[None]:
     """Move the calendar past midnight while the paused nodes keep a round open."""

@@ -31,8 +31,9 @@ _DAILY_LABELS_PER_EXPERT = 5
 _JOINING_EXPERT_COUNT = 12
 _FRAME_SECONDS = 0.2
 """The calendar runs at real speed while the experts label, and the fastest one needs less."""
-ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 600, "hourly_label_capacity": None}
+ALL_DAY = {"shifts": (Shift(0, 24, 2),), "daily_label_capacity": 600}
 """What each site declares, except under the procedure `shifts`."""
+ON_CALL_HOURLY_CAPACITY = 120
 
 
 def list_configs(cluster: LocalCluster, site: str | None) -> list[NodeConfig]:
@@ -58,11 +59,12 @@ def _separate_organization(cluster: LocalCluster, site: str | None) -> None:
     write_client_file(organization, service.operator_token)
 
 
-def _create_site_spec(name: str, expert_count: int, worker_count: int = 2) -> SiteSpec:
+def _create_site_spec(
+    name: str, expert_count: int, worker_count: int, hourly_capacity: int | None
+) -> SiteSpec:
     frame_count = int(2e6 * get_site_weight(name))
-    calendar = replace(
-        Member("", "", monthly_frame_count=frame_count, frame_seconds=_FRAME_SECONDS), **ALL_DAY
-    )
+    calendar = Member("", "", monthly_frame_count=frame_count, frame_seconds=_FRAME_SECONDS)
+    calendar = replace(calendar, **ALL_DAY, hourly_label_capacity=hourly_capacity)
     return SiteSpec(name, worker_count, expert_count, calendar)
 
 
@@ -73,6 +75,7 @@ def open_cluster(
     worker_count: int,
     manual_rounds: bool,
     max_hold_factor: float = 0,
+    is_on_call: bool = False,
 ) -> LocalCluster:
     """Write a cluster of very uneven sites behind proxies, or open that of an earlier run."""
     if sys.platform != "linux":
@@ -86,8 +89,9 @@ def open_cluster(
     spare_count = max(0, expert_count - 2 * site_count)
     counts = [2 + int(spare_count * weight / sum(weights)) for weight in weights]
     counts[0] += max(0, expert_count - sum(counts))
+    hourly_capacity = ON_CALL_HOURLY_CAPACITY if is_on_call else None
     sites = [
-        _create_site_spec(name, count, worker_count + (name == names[0]))
+        _create_site_spec(name, count, worker_count + (name == names[0]), hourly_capacity)
         for name, count in zip(names, counts, strict=True)
     ]
     scale = 3 if manual_rounds else 1  # Manual rounds can draw several times in a batch.
@@ -106,7 +110,8 @@ def create_site(cluster: LocalCluster) -> str:
     """Write the files of a site that is not yet a member, and return its name."""
     index = len(list(cluster.directory.glob("site_*")))
     builder = ClusterBuilder(cluster.directory, ClusterSpec(CLASSES, FEATURE_COUNT))
-    spec = _create_site_spec(f"site_{index}", _JOINING_EXPERT_COUNT)
+    hourly_capacity = cluster.federation.members[0].hourly_label_capacity
+    spec = _create_site_spec(f"site_{index}", _JOINING_EXPERT_COUNT, 2, hourly_capacity)
     member, description = builder.create_site(index, spec)
     sites = [*cluster.description.sites, description]
     write_description(cluster.directory, replace(cluster.description, sites=sites))

@@ -106,7 +106,10 @@ class FaultRunner:
             if name in remaining and (target := self._choose_target(name)).site not in targets:
                 targets[target.site] = name, target
                 remaining.remove(name)
-        testbed.wait_for_activity()
+        if FAULT_KINDS[name].starts_in_draw:
+            testbed.wait_for_draw()
+        else:
+            testbed.wait_for_activity()
         count_effects = FAULT_KINDS[name].count_effects
         initial_count = count_effects(target) if count_effects else 0
         with contextlib.ExitStack() as stack:

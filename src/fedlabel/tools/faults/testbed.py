@@ -1,5 +1,6 @@
 """A cluster under load, and the waits for its progress. A wait that times out is a violation."""
 
+import asyncio
 import contextlib
 import random
 import re
@@ -10,10 +11,13 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
+from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import InvalidInputError, UnavailableError
 from fedlabel.operations.cluster.local import LocalCluster
 from fedlabel.operations.deployment.processes import get_log_file
+from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.storage.node.config import Role
+from fedlabel.storage.store.etcd import open_store
 from fedlabel.tools.faults.clients import StallError
 from fedlabel.tools.faults.clocks import ClusterClocks
 from fedlabel.tools.faults.collector import Collector
@@ -25,7 +29,7 @@ from fedlabel.tools.faults.history import (
     Stall,
     select_events,
 )
-from fedlabel.tools.faults.layout import ALL_DAY, list_configs, read_replies
+from fedlabel.tools.faults.layout import ALL_DAY, get_server, list_configs, read_replies
 from fedlabel.tools.faults.network import Network, move_listeners
 from fedlabel.tools.faults.workload import Workload
 
@@ -34,6 +38,7 @@ BATCH_TIMEOUT_SECONDS = 300.0
 _LABELING_FAULT_PROBABILITY = 0.3
 _TYPICAL_REQUEST_SECONDS = 0.25
 _POLL_SECONDS = 0.1
+_DRAW_SEARCH_SECONDS = 5.0
 _BACKOFF_PATTERN = re.compile(rb"holds are now (\d+) times as long")
 
 
@@ -172,6 +177,26 @@ class Testbed:
         if self.random.random() > _LABELING_FAULT_PROBABILITY:
             self.wait_for_rounds("a round starts", lambda: self.workload.is_round_running)
             time.sleep(self.random.uniform(0, statistics.median(self.workload.round_seconds)))
+
+    def wait_for_draw(self) -> int:
+        """Return the index of a draw's entry, as soon as it is the last of the alliance's log."""
+        indexes = list[int]()
+
+        async def find_draw() -> bool:
+            async with open_store(get_server(self.cluster, None)) as store:
+                log, deadline = open_alliance_log(store), time.time() + _DRAW_SEARCH_SECONDS
+                while not indexes and time.time() < deadline:
+                    if count := await log.fetch_record_count():
+                        entry = (await log.read_record(count - 1)).entry
+                        if isinstance(getattr(entry.action, "query", None), DrawQuery):
+                            indexes.append(entry.index)
+                    await asyncio.sleep(_POLL_SECONDS / 5)
+            return bool(indexes)
+
+        self.wait_for_rounds(
+            "a draw starts", lambda: asyncio.run(find_draw()), BATCH_TIMEOUT_SECONDS
+        )
+        return indexes[0]
 
     def start_requests(self, site: str | None) -> None:
         """Make all clients of `site` send at once, and return while the requests are in flight."""

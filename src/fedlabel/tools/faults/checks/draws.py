@@ -65,8 +65,10 @@ def _check_assignments(
         for index, row in enumerate(row for row in item.draw.slot_rows.tolist() if row >= 0):
             day = item.query.day + index // allowance
             released[identify_frame(item.frames[row]), step.round_index, day] = step.entry.index
-    assigned = set()
-    for record in evidence.sites[name].list_all_assignments():
+    assigned, stored = set(), evidence.sites[name].list_all_assignments()
+    tombstone_ids = {item.assignment_id for item in stored if item.state == "erased"}
+    tombstone_ids &= {assignment_id for site, assignment_id in erased if site == name}
+    for record in stored:
         if record.round_index is not None and record.budget_day is not None:
             assigned.add((identify_frame(record.frame), record.round_index, record.budget_day))
         expected = weights.get(record.assignment_id, FULL_WEIGHT)
@@ -76,7 +78,8 @@ def _check_assignments(
                 f"but its draw gave it {expected}"
             )
     for frame_id, round_index, day in released.keys() - assigned:
-        if released[frame_id, round_index, day] in received:
+        # An erasure before the commit makes the slot a blank.
+        if released[frame_id, round_index, day] in received and frame_id not in tombstone_ids:
             yield f"{name} lost frame {frame_id}, which round {round_index} released"
     for frame_id, round_index, day in assigned - released.keys():
         yield f"{name} assigned {frame_id}, which round {round_index} did not release on day {day}"

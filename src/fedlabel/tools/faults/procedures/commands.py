@@ -27,6 +27,7 @@ class Operator:
     def __init__(self, testbed: Testbed) -> None:
         self.testbed = testbed
         self.initial_site_count = len(testbed.cluster.description.sites)
+        self.initial_hourly_capacity = testbed.cluster.federation.members[0].hourly_label_capacity
         self.backups: dict[str, dict[Path, float]] = {}
         """For each site, the start time of the backup in each directory."""
         self._effect_counts: dict[str, int] = {}

@@ -10,7 +10,7 @@ from fedlabel.core.federation import Shift
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import write_federation
-from fedlabel.tools.faults.layout import ALL_DAY, get_organization
+from fedlabel.tools.faults.layout import ALL_DAY, ON_CALL_HOURLY_CAPACITY, get_organization
 from fedlabel.tools.faults.procedures.commands import FEDERATION, Operator
 
 
@@ -65,7 +65,7 @@ def start_shifts(operator: Operator) -> None:
 
     def draw_calendar() -> dict[str, object]:
         shift = Shift(generator.randrange(24), generator.randint(10, 24), 2)
-        speed = generator.choice([None, 120])  # Experts on call.
+        speed = generator.choice([None, ON_CALL_HOURLY_CAPACITY])
         return {"shifts": (shift,), "daily_label_capacity": 300, "hourly_label_capacity": speed}
 
     _set_calendars(operator, draw_calendar)
@@ -73,7 +73,8 @@ def start_shifts(operator: Operator) -> None:
 
 def end_shifts(operator: Operator) -> None:
     if operator.testbed.has_shifts():
-        _set_calendars(operator, ALL_DAY.copy)
+        speed = {"hourly_label_capacity": operator.initial_hourly_capacity}
+        _set_calendars(operator, lambda: ALL_DAY | speed)
 
 
 def _set_calendars(operator: Operator, get_calendar: Callable[[], Mapping[str, object]]) -> None:

@@ -110,11 +110,13 @@ def back_up_site(operator: Operator) -> str:
     return site
 
 
-def restore_site(operator: Operator, lost_roles: Sequence[Role]) -> str:
+def restore_site(operator: Operator, lost_roles: Sequence[Role], is_in_draw: bool = False) -> str:
     """Erase the disks of a site's nodes with `lost_roles`, and restore a backup."""
     testbed, are_workers_lost = operator.testbed, Role.WORKER in lost_roles
     with operator.reserve_site() as site:
         directory, backup_time = _choose_backup(operator, site)
+        if is_in_draw:
+            testbed.wait_for_draw()
         with testbed.allow_refusals(site):
             with _stop_servers(testbed, site):
                 testbed.collector.read_pool(site)
