@@ -96,9 +96,10 @@ class Operator:
         history[history.index(period)] = replace(period, end_time=get_time())
 
     def _start_absence(self, site_name: str) -> None:
-        """The site's slots become a backlog of the next day."""
-        day = self._alliance.time // SECONDS_PER_DAY
-        self._nodes.return_times[site_name] = (day + 1) * SECONDS_PER_DAY
+        """The site's slots become a backlog of the next day, on which nobody is absent."""
+        midnight = self._alliance.time // SECONDS_PER_DAY * SECONDS_PER_DAY
+        if midnight not in self._nodes.return_times.values():
+            self._nodes.return_times[site_name] = midnight + SECONDS_PER_DAY
 
     def _toggle_clock_error(self) -> None:
         """Set all clocks back by whole days, or else correct them. See the manual's limits."""
