@@ -102,3 +102,16 @@ Since the barrier also waits for open frames, a page that claims one for an abse
 site's model. So a hidden or stopped page now only reads the queue's length. A visible page without input
 for five minutes still sends empty claims, but waits for a click when frames are queued. A release between
 its two requests can still give it a frame.
+
+## When the page takes a turn, with slots
+
+Slots removed the empty claims, but the times of claims must not depend on what the slots hold.
+
+| Rule for an absent expert | Why it lost or won |
+|---|---|
+| Five minutes since the last key | An answer is a key, and a blank needs none. Five blanks of 60 s stop the page of an expert who is present, and five frames do not. |
+| A prompt every five minutes, which answers do not reset | After the expert has left, the page runs through blanks until the prompt, but stops at the first frame. The number of turns shows the slots. |
+| One input for each turn: the answer, or `Enter` for a blank (chosen) | The page stops after exactly one more turn, whatever it holds. It costs a key press in each blank's countdown. |
+
+The page could not tell a blank from an early claim, since both were 503 with `turn_seconds`, so the problem document got `is_blank`.
+The count of remaining turns first stood above the classes, where it pushed the last of 16 answers off a tablet's screen. It is now in the header.
