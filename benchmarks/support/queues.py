@@ -5,19 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+from fedlabel.core import codec
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
-from fedlabel.services.site.slot_queue import (
-    SLOT_PREFIX,
-    TURNS_KEY,
-    Slot,
-    decode_turns,
-    write_slots,
-)
+from fedlabel.services.site.slot_queue import SLOT_PREFIX, TURNS_KEY, Slot, decode_turns
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.etcd import open_store
-from fedlabel.storage.store.interface import iterate_items
+from fedlabel.storage.store.interface import MAX_TRANSACTION_OPERATIONS, iterate_items
 
 
 async def queue_assignments(store, assignments, frame_seconds=0.0, claim_allowance=10**9):
@@ -25,23 +20,26 @@ async def queue_assignments(store, assignments, frame_seconds=0.0, claim_allowan
     await create_assignments(store, list(filter(None, assignments)))
     keys = [item.key async for item in iterate_items(store, SLOT_PREFIX)]
     keys.append(decode_turns(await store.get(TURNS_KEY)).last_slot_key)
-    last_index = max((int(key.split("/")[-2]) for key in keys if key), default=-1)
+    # The slots continue those of the last round, so that the next round's follow them.
+    round_prefix, last_position = (max(keys) or f"{SLOT_PREFIX}-/0").rsplit("/", 1)
     slots = [
         Slot(item.assignment_id if item else "", claim_allowance, frame_seconds)
         for item in assignments
         if item is None or item.state == "queued"
     ]
-    await write_slots(store, last_index + 1, slots)
+    writes = [
+        (f"{round_prefix}/{position:06d}", codec.encode(slot))
+        for position, slot in enumerate(slots, int(last_position) + 1)
+    ]
+    for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
+        await store.commit({}, dict(writes[start : start + MAX_TRANSACTION_OPERATIONS]))
 
 
-def queue_frames(cluster, site_name, frame_ids, frame_seconds=0.0, **frame_fields):
-    """Queue one slot for each of `frame_ids`, as a committed round would. `None` is a blank."""
+def queue_frames(cluster, site_name, frame_ids, **frame_fields):
+    """Queue one slot for each of `frame_ids`, as a committed round would."""
     generator, feature_count = np.random.default_rng(0), cluster.federation.feature_count
     assignments = []
     for frame_id in frame_ids:
-        if frame_id is None:
-            assignments.append(None)
-            continue
         features = generator.standard_normal(feature_count, np.float32)
         frame = Frame(
             hash_unit(frame_id, frame_fields.get("group_id")), frame_id, features, **frame_fields
@@ -51,7 +49,7 @@ def queue_frames(cluster, site_name, frame_ids, frame_seconds=0.0, **frame_field
     async def store_assignments():
         config = cluster.configs[cluster.find_nodes(Role.SITE_SERVER, site_name)[0]]
         async with open_store(config) as store:
-            await queue_assignments(store, assignments, frame_seconds)
+            await queue_assignments(store, assignments)
 
     # Playwright's synchronous API runs an event loop in the calling thread.
     with ThreadPoolExecutor(1) as executor:
