@@ -65,9 +65,9 @@ def test_location_audit_fails_without_the_barrier():
     assert result.mean_rho > 1 and result.list_violations()
 
 
-def test_location_audit_of_unequal_pools_fails_without_the_barrier():
-    options = create_options("rationed-pools", 22, has_barrier=False, defect_count=800)
-    assert audit_location(options, range(1), 1).mean_rho > MAX_RHO
+def test_location_audit_fails_if_a_site_holds_far_more_than_its_declared_share():
+    result = audit_location(create_options("on-call-pools", 20, defect_count=3000), range(1), 1)
+    assert result.mean_rho > 1
 
 
 @pytest.mark.parametrize(

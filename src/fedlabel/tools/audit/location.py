@@ -5,8 +5,8 @@ steps is the divergence rho between the two worlds along that log.
 
 A defect's picks displace fillers, so the worlds would draw different ordinary units. Suspects of
 equal volume therefore exchange their ordinary units and their noise too, which bounds rho for any
-observer who does not know the sites of those units. Unequal volumes allow no such exchange. The
-product of two independent pairs' differences then estimates the rho of the mean difference.
+observer who does not know the sites of those units. Unequal volumes or cameras allow no exchange.
+The product of two independent pairs' differences then estimates the rho of the mean difference.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ import numpy as np
 from fedlabel.core.accounting import NOISE_STD
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.tools.audit.alliance import Observation, StaffedAlliance
-from fedlabel.tools.audit.settings import SETTINGS, SUSPECTS, World, WorldOptions
+from fedlabel.tools.audit.settings import SUSPECTS, World, WorldOptions
 from fedlabel.tools.audit.statistics import run_trials
 
 MAX_RHO = 0.02
@@ -98,7 +98,7 @@ def audit_location(
 def run_trial(options: WorldOptions, seed: int) -> Trial:
     """The suspects take turns at holding the defect in the world that writes the log."""
     holder, other = SUSPECTS[seed % 2], SUSPECTS[1 - seed % 2]
-    is_symmetric = SETTINGS[options.setting].is_symmetric
+    is_symmetric = options.is_symmetric
     with asyncio.Runner() as runner:
         alliance = options.create_alliance(_PairedAlliance, seed, runner)
 

@@ -61,11 +61,6 @@ class Setting:
         """Of the sites, as declared and as uploaded."""
         return [site.monthly_frame_count or _VOLUME for site in self.scenario.sites]
 
-    @property
-    def is_symmetric(self) -> bool:
-        """Whether the suspects have equal volumes, and so equal slots and weights."""
-        return self.volumes[0] == self.volumes[1]
-
 
 def change_site(scenario: Scenario, index: int, **changes: Any) -> Scenario:
     sites = [replace(site, **changes) if site.site == index else site for site in scenario.sites]
@@ -159,6 +154,12 @@ class WorldOptions:
     frame_seconds: float | None = None
     """Declared by every site. Unless they are paced, experts need a mean of 60 s for a defect."""
 
+    @property
+    def is_symmetric(self) -> bool:
+        """Whether the suspects have equal volumes and cameras, so that they can exchange pools."""
+        volumes = SETTINGS[self.setting].volumes
+        return volumes[0] == volumes[1] and not self.camera_offset
+
     def create_alliance(
         self, kind: type[_Alliance], seed: int, runner: asyncio.Runner
     ) -> _Alliance:
@@ -174,7 +175,7 @@ class WorldOptions:
 class World:
     """Uploads one trial's data to `sites`, of which `holder` gets the rare defect.
 
-    If the suspects have equal volumes, their ordinary frames are exchanged with the defect.
+    If the suspects are symmetric, their ordinary frames are exchanged with the defect.
     """
 
     def __init__(
@@ -195,7 +196,7 @@ class World:
         daily_count = setting.has_arrivals * options.defect_count // (2 * _ARRIVAL_DAY_COUNT)
         if round_index == 0:
             generator, names = np.random.default_rng(self._seed), list(alliance.sites)
-            if setting.is_symmetric and self._holder == SUSPECTS[1]:
+            if options.is_symmetric and self._holder == SUSPECTS[1]:
                 names[:2] = reversed(SUSPECTS)
             for name, volume in zip(names, setting.volumes, strict=True):
                 count = options.frames_per_site * volume // _VOLUME
