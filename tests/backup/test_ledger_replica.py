@@ -130,27 +130,6 @@ async def test_step_that_missed_the_replica_costs_its_public_maximum():
     assert site.participant.log.state.ledger.retired_sequence == 1
 
 
-async def test_pick_keeps_the_charge_of_a_lost_step_after_its_pool_has_expired():
-    alliance, observer, site, _ = await start_alliance()
-    states = []
-
-    async def record_state(other, _):
-        states.append(site.participant.log.state)
-
-    observer.on_record = record_state
-    await run_round(alliance)
-    state = next(item for item in reversed(states) if len(item.ledger.reserved.units))
-    current, units = replace(state.public.round, released=True), state.ledger.reserved.units
-    public = replace(state.public, round=current)
-
-    def compute_label_limits(lost_charge):
-        ledger = replace(state.ledger, lost_tail_charge=(public.round_index, lost_charge))
-        expired = replace(ledger.close_round(public, True), lost_tail_charge=(-1, 0))
-        return expired.create_labels(public, units, 0 * units, units > 0).limits
-
-    assert np.all(compute_label_limits(0) - compute_label_limits(7) == 7)
-
-
 async def test_site_that_is_restored_while_suspended_has_lost_no_step():
     alliance, observer, site, _ = await start_alliance(members=tuple(map(create_member, "abcd")))
     backup = await create_backup(site)

@@ -383,8 +383,7 @@ async def test_newer_backup_restores_its_frames_after_an_expiry(site, tmp_path, 
             await pool.ingest([dataclasses.replace(create_batch(seed, 200), group_ids=None)])
             await pool.expire_units(2 if seed else 0)
             await create.create_backup(site.config, tmp_path / name)
-    for path in site.list_segment_paths():
-        path.unlink()
+    site.delete_segments(site.list_stored_names())
     site.store = SnapshotStore()
     for name in backup_names:
         await restore.restore_site(site.config, tmp_path / name)

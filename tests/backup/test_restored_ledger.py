@@ -128,7 +128,7 @@ async def test_two_restored_sites_rejoin_and_pick_within_the_daily_budget():
     alliance, observer, _, _ = await start_alliance(daily_label_budget=1000)
     sites = [alliance.sites[name] for name in "ab"]
     backups = [await create_backup(site) for site in sites]
-    while alliance.driver.log.state.budget.upper_bound < 600:
+    while alliance.driver.log.state.budget.drawn.count < 600:
         await observer.run_rounds(1)
     earlier_ids = {item.assignment_id for item in await list_assignments(alliance)}
     for site, backup in zip(sites, backups, strict=True):
@@ -138,22 +138,6 @@ async def test_two_restored_sites_rejoin_and_pick_within_the_daily_budget():
     assert len(earlier_ids) < len(earlier_ids | later_ids) <= 1000
     for site in sites:
         await observer.check_spend(site)
-
-
-@pytest.mark.usefixtures("no_late_picks")
-async def test_restore_after_a_barrier_test_draws_no_second_wait():
-    alliance = create_alliance(is_scheduled=True)
-    observer, site = RecordObserver(alliance), alliance.sites["a"]
-    await run_round(alliance)
-    backup = await create_backup(site)
-    while not alliance.driver.log.state.batch.is_late:
-        await run_round(alliance)
-    await restore_backup(site, backup)
-    while alliance.driver.log.state.lineage.version == 1:
-        await alliance.finish_queues(["b", "c"])
-        await run_round(alliance)
-    waits = {record.contribution.wait_slot_count for record in observer.answers["a"]}
-    assert len(waits - {None, 0.0}) == 1
 
 
 async def test_sites_that_were_all_restored_assume_that_every_budget_is_spent():

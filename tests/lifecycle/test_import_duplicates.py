@@ -80,7 +80,10 @@ def test_import_detects_a_concurrent_change_of_its_duplicate_row(
     assignment_id = client.find_label(frame_id=frame_id)["assignment_id"]
     monkeypatch.setattr(imports, "read_label_file", AsyncMock(return_value=(batch, [1])))
     monkeypatch.setattr(imports, "register_import", write_after_lookup)
-    monkeypatch.setattr(imports, "classify_training", AsyncMock(return_value=[]))
+    monkeypatch.setattr(imports, "classify_training", Mock(return_value="full"))
+    monkeypatch.setattr(
+        imports, "list_blocked_units", AsyncMock(return_value=np.zeros(0, np.uint64))
+    )
     for expected_code in expected_codes:
         status_code = asyncio.run(serve_import(config, replace))
         label = client.find_label(frame_id=frame_id)["label"]

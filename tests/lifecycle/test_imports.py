@@ -6,11 +6,11 @@ import math
 import msgspec
 import numpy as np
 import pytest
-from fedlabel.services.site.cancellation import find_cancelled_batches, record_failed_import
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from benchmarks.support.queues import queue_assignments
 from fedlabel.core import codec
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.errors import ConflictError, UnavailableError
@@ -19,7 +19,6 @@ from fedlabel.services.site.assignments import (
     IMPORT_COMMIT_PREFIX,
     Assignment,
     advance_cutoff,
-    create_assignments,
     format_assignment_id,
     mark_labels_published,
     read_assignments,
@@ -81,6 +80,11 @@ async def run_import(queue, new_count=100):
 
 async def read_training_labels(store):
     return {item.frame.unit: item.label for item in await advance_cutoff(store, b"")}
+
+
+async def classify_picks(queue):
+    picks, _ = await queue.list_assignments()
+    return [classify_training(pick, LabelAccounts()) for pick in picks]
 
 
 def list_former_answers(assignment):
@@ -162,7 +166,7 @@ async def test_correction_after_the_cutoff_stays_unpublished():
 async def test_other_defect_is_trained_on_only_after_its_review():
     store, assignment_id = MemoryStore(), format_assignment_id(7)
     queue = LabelingQueue(store)
-    await create_assignments(store, [Assignment(assignment_id, create_frame(7), "queued", 0, 0)])
+    await queue_assignments(store, [Assignment(assignment_id, create_frame(7), "queued", 0, 0)])
     with pytest.raises(ConflictError, match="no answer"):
         await correct_label(store, create_correction(7, 1))
     await queue.claim("x")
@@ -184,7 +188,7 @@ async def test_interrupted_import_labels_all_of_its_picks_or_changes_none(commit
     store = InterruptedStore()
     queue, frames = LabelingQueue(store), list(map(create_frame, range(3)))
     picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
-    await create_assignments(store, picks)
+    await queue_assignments(store, picks)
     await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
     await queue.claim("expert")
     rows = [(frame, 1) for frame in [*frames, create_frame(3)]]
@@ -197,8 +201,7 @@ async def test_interrupted_import_labels_all_of_its_picks_or_changes_none(commit
     await queue.importer.wait_until_idle()
     expected = ["labeled"] * 3 if is_committed else ["labeled", "claimed", "queued"]
     assert [item.state for item in (await queue.list_assignments())[0]] == expected
-    assert (await find_cancelled_batches(store, picks)).tolist() == [-1] * 3
-    assert await classify_training(store, picks, LabelAccounts()) == ["full"] * 3
+    assert await classify_picks(queue) == ["full"] * 3
     assert await queue.import_labels(rows) == (0 if is_committed else 3)
     assert (await queue.get_counts()).unpublished_count == 4
 
@@ -225,33 +228,33 @@ async def test_rolled_back_legacy_import_leaves_its_picks_cancelled_and_can_be_r
     store = MemoryStore()
     queue, frames = LabelingQueue(store), list(map(create_frame, range(3)))
     picks = [Assignment(format_assignment_id(item.unit), item, "queued", 0, 0) for item in frames]
-    await create_assignments(store, picks)
+    await queue_assignments(store, picks)
     await queue.claim("expert")
     await stage_legacy_import(store, frames)
     await queue.importer.wait_until_idle()
     assert [item.state for item in (await queue.list_assignments())[0]] == ["cancelled"] * 3
-    assert (await find_cancelled_batches(store, picks)).tolist() == [0] * 3
-    assert await classify_training(store, picks, LabelAccounts()) == ["none"] * 3
+    assert await classify_picks(queue) == ["full"] * 3
     assert await queue.claim("expert") is None
     assert await queue.import_labels([(frame, 1) for frame in frames]) == 3
     assert (await queue.get_counts()).unpublished_count == 3
 
 
-async def test_failed_legacy_import_counts_as_a_cancellation_although_every_pick_was_answered():
+async def test_failed_legacy_import_keeps_the_answer_of_a_pick():
     store, frame = MemoryStore(), create_frame(0)
     queue = LabelingQueue(store)
     pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
-    await create_assignments(store, [pick])
+    await queue_assignments(store, [pick])
     await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 1)
     await stage_legacy_import(store, [frame])
     await queue.importer.wait_until_idle()
-    assert (await find_cancelled_batches(store, [pick])).tolist() == [0]
+    assert await read_training_labels(store) == {frame.unit: 1}
+    assert await classify_picks(queue) == ["full"]
 
 
 async def test_import_does_not_overwrite_a_concurrent_import_of_a_pick():
     store, frame = MemoryStore(), create_frame(0)
     queue, pick = LabelingQueue(store), Assignment(format_assignment_id(0), frame, "queued", 0, 0)
-    await create_assignments(store, [pick])
+    await queue_assignments(store, [pick])
     await queue.import_labels([(frame, 1)])
     with pytest.raises(ConflictError, match="another answer"):
         await queue.import_labels([(frame, 2)])
@@ -266,7 +269,7 @@ def test_normal_row_of_any_frame_contradicts_cannot_label():
 async def test_correction_to_normal_replaces_an_answer_between_commit_and_completion():
     store, picked = InterruptedStore(), create_frame(0)
     queue, pick_id = LabelingQueue(store), format_assignment_id(0)
-    await create_assignments(store, [Assignment(pick_id, picked, "queued", 0, 0)])
+    await queue_assignments(store, [Assignment(pick_id, picked, "queued", 0, 0)])
     await queue.claim("expert")
     first = Frame(0, "first", np.ones(2, np.float32))
     source = imports.ImportSource({"first", picked.frame_id}, EMPTY_INDEX, None)
@@ -286,15 +289,15 @@ async def test_import_that_races_with_the_experts_answer_cancels_nothing():
     store, frame = InterruptedStore(), create_frame(0)
     queue = LabelingQueue(store)
     pick = Assignment(format_assignment_id(frame.unit), frame, "queued", 0, 0)
-    await create_assignments(store, [pick])
+    await queue_assignments(store, [pick])
     await queue.save_label((await queue.claim("expert")).assignment_id, "expert", 0)
     assert await queue.import_labels([(frame, 1)]) == 1
     stored = await queue.get_assignment(pick.assignment_id)
     assert (stored.label, [item.label for item in stored.history]) == (1, [0])
-    assert (await find_cancelled_batches(store, [pick])).tolist() == [-1]
+    assert await classify_picks(queue) == ["full"]
 
 
-async def test_failed_import_for_a_later_release_leaves_no_label_of_the_batch_out():
+async def test_failed_legacy_import_leaves_no_label_of_the_batch_out():
     alliance = create_alliance()
     site = alliance.sites["a"]
     await alliance.run_next_round()
@@ -304,7 +307,9 @@ async def test_failed_import_for_a_later_release_leaves_no_label_of_the_batch_ou
         await alliance.run_next_round()
     labels = (await alliance.finish_queues())["a"]
     assert len({item.round_index for item in labels}) == 2
-    await record_failed_import(site.store, [old, max(labels, key=lambda item: item.round_index)])
+    latest = max(labels, key=lambda item: item.round_index)
+    await stage_legacy_import(site.store, [old.frame, latest.frame])
+    await site.queue.importer.wait_until_idle()
     labels.append(await correct_label(site.store, Correction(old.assignment_id, 1, "operator", 0)))
     assert (await alliance.run_next_round()).model_version
     records = await site.participant.log.list_retained_records(0, site.participant.log.record_count)

@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.errors import ConflictError
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from tests.support.cluster import FAST_TIMING, create_test_cluster, wait_until
 from tests.support.commands import run_command, start_command
-from tests.support.sites import OperatedSite, get_group_id
+from tests.support.sites import ROW_COUNT, OperatedSite, get_group_id
 
 NOON = 1_900_065_600
 
@@ -125,3 +126,32 @@ def test_round_requested_during_a_scheduled_one_admits_the_uploads(tmp_path, opt
             cluster.start(servers, wait=False)
             assert process.wait() == 0
         wait_until(lambda: site.client.get_queue()["queued_count"], 30 * (option == "--no-wait"))
+
+
+def test_import_reports_the_drawn_groups_that_it_skips(tmp_path):
+    cluster = create_test_cluster(tmp_path, timing=replace(FAST_TIMING, manual_rounds=False))
+    cluster.set_clock(ClockSetting(fixed_time=NOON))
+    with cluster:
+        coordinator = cluster.create_coordinator_client()
+        coordinator.run_round(scheduled=True)
+        site = OperatedSite(cluster, "site_0", tmp_path)
+        site.client.upload_frames(site.write_frames(0))
+        cluster.set_clock(ClockSetting(fixed_time=NOON + SECONDS_PER_DAY // 2))
+        coordinator.run_round(scheduled=True)
+        claim = cluster.create_site_client(site.name, 0).claim_assignment()
+        queued_ids = list_frame_ids(site, "queued")
+        result = import_labels(site, [claim["frame_id"], queued_ids[0]], "normal")
+        assert (result["imported_count"], result["duplicate_count"]) == (1, 0)
+        assert (result["skipped_count"], result["skipped_frame_ids"]) == (1, queued_ids[:1])
+
+        result = import_labels(site, [f"0-{index}/0" for index in range(ROW_COUNT)], "normal")
+        assert result["skipped_count"] > len(queued_ids)  # The others were discarded.
+        assert result["duplicate_count"] == 1
+        label_count = len(site.client.list_labels())
+        assert label_count == 1 + result["imported_count"] == ROW_COUNT - result["skipped_count"]
+        assert list_frame_ids(site, "queued") == queued_ids
+
+        label_file = tmp_path / "labels.csv"
+        label_file.write_text(f"frame_id,label\n{queued_ids[0]},normal\n")
+        output = run_command("labels", "import", label_file, "--confirm", *site.options).stdout
+        assert "that a round has drawn" in output and queued_ids[0] in output

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import itertools
 from collections import Counter
 from unittest import mock
@@ -16,15 +15,12 @@ from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
 from fedlabel.services.site import participant
 from fedlabel.services.site.assignments import cancel_unanswered_picks
-from fedlabel.services.site.import_registration import list_blocked_units
-from fedlabel.services.site.imports import ImportSource
-from fedlabel.storage.pool.frame_index import build_index
-from fedlabel.storage.pool.interface import Frame
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
     create_member,
     get_label_versions,
+    import_units,
     label_queue,
     list_assignments,
     upload_frames,
@@ -48,18 +44,6 @@ async def open_batch(is_on_call=False, **settings):
 
 async def count_slots(site):
     return (await site.participant.get_status()).slot_count
-
-
-async def import_units(site, units):
-    """Import as the API does. Return the number of labels and the skipped ids."""
-
-    async def is_current():
-        return True
-
-    list_blocked = functools.partial(list_blocked_units, site.store, site.participant)
-    source = ImportSource((), build_index([]), is_current, {}, list_blocked)
-    rows = [(Frame(unit, str(unit), np.ones(4, np.float32)), 1) for unit in units]
-    return await site.queue.importer.import_labels(rows, (), source)
 
 
 @pytest.mark.parametrize("is_on_call", [False, True])

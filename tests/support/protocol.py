@@ -2,13 +2,20 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
+
+import numpy as np
 
 from fedlabel.core.entries import list_queries
 from fedlabel.core.federation import Federation, Member, Shift, TimingSettings
 from fedlabel.core.messages import StepRequest
 from fedlabel.errors import EarlyClaimError, UnavailableError
+from fedlabel.services.site.import_registration import list_blocked_units
+from fedlabel.services.site.imports import ImportSource
 from fedlabel.services.site.state import open_site_log
+from fedlabel.storage.pool.frame_index import build_index
+from fedlabel.storage.pool.interface import Frame
 from fedlabel.tools.simulation.in_process import InProcessAlliance, derive_masking_key
 from tests.support.pools import create_batch, draw_features
 
@@ -113,6 +120,18 @@ async def label_queue(site, max_turn_count=None, time=None):
             label = int(assignment.frame.features[0] > 1)
             labeled.append(await site.queue.save_label(assignment.assignment_id, expert, label))
     return labeled
+
+
+async def import_units(site, units):
+    """Import as the API does. Return the number of labels and the skipped ids."""
+
+    async def is_current():
+        return True
+
+    list_blocked = functools.partial(list_blocked_units, site.store, site.participant)
+    source = ImportSource((), build_index([]), is_current, {}, list_blocked)
+    rows = [(Frame(unit, str(unit), np.ones(4, np.float32)), 1) for unit in units]
+    return await site.queue.importer.import_labels(rows, (), source)
 
 
 async def list_assignments(alliance):

@@ -165,7 +165,7 @@ def apply_results(state: PublicState, entry: Entry) -> PublicState:
         unconfirmed_arrays=replaced,
         published_arrays=replaced | state.published_arrays,
         batch=state.batch.shift_times(elapsed_seconds) if elapsed_seconds < 0 else state.batch,
-        budget=_move_budget(state, entry.time),
+        budget=move_budget(state, entry.time),
     )
     if entry.opening is None:
         return state
@@ -197,7 +197,8 @@ def _apply_total(state: PublicState, query: StepQuery, total: np.ndarray) -> Pub
     return replace(state, round=current)
 
 
-def _move_budget(state: PublicState, time: int) -> Budget:
+def move_budget(state: PublicState, time: int) -> Budget:
+    """Return the budget period that an entry at `time` would belong to."""
     if (day := time // SECONDS_PER_DAY) == state.budget.day:
         return state.budget
     batch = Batch() if state.batch.is_closed else state.batch

@@ -290,7 +290,7 @@ class Participant:
             await self._refuse_regression(state, request, snapshot.state.next_index)
         if state.restore:
             record = await prepare_installation(
-                self._store, self.name, state, request, is_attested=True
+                self._store, self.name, state, request, is_attested=True, now=self._clock()
             )
             writes = create_departure_writes(self.name, record.public_state)
             return await self._append_record(state, record, writes)
@@ -356,7 +356,9 @@ class Participant:
         else:
             await self._refuse_regression(state, request, public.next_index)
         await adopt_class_order(self._store, own, public, local)
-        record = await prepare_installation(self._store, self.name, state, request, is_attested)
+        record = await prepare_installation(
+            self._store, self.name, state, request, is_attested, self._clock()
+        )
         return await self._append_record(state, record, create_departure_writes(self.name, public))
 
     async def _apply_proposal(

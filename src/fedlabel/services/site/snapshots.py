@@ -4,9 +4,10 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.entries import Step
+from fedlabel.core.ledger import Ledger
 from fedlabel.core.messages import SyncRequest
 from fedlabel.core.snapshots import has_missed_last_commit
-from fedlabel.core.state import PublicState
+from fedlabel.core.state import PublicState, move_budget
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import DEPARTURE_KEY
@@ -41,8 +42,25 @@ def create_departure_writes(site_name: str, public: PublicState) -> dict[str, by
     return {DEPARTURE_KEY: codec.encode(public.next_index) if has_departed else None}
 
 
+async def _count_lost_claims(
+    store: Store, site_name: str, ledger: Ledger, public: PublicState, now: float
+) -> None:
+    """Count as claimed every frame that the experts could have claimed before a restore."""
+    site, frame_count = public.budget.get_site(site_name), ledger.get_day_counts(public).frame_count
+    claim_count = min(site.claim_count, site.backlog_count + frame_count)
+    await raise_claim_count(store, public.budget.day, claim_count)
+    # Experts can claim the backlog from 00:00 UTC, before a round has started the day's period.
+    if (budget := move_budget(public, int(now))).day > public.budget.day:
+        await raise_claim_count(store, budget.day, budget.get_site(site_name).claim_count)
+
+
 async def prepare_installation(
-    store: Store, site_name: str, state: SiteState, request: SyncRequest, is_attested: bool
+    store: Store,
+    site_name: str,
+    state: SiteState,
+    request: SyncRequest,
+    is_attested: bool,
+    now: float,
 ) -> SnapshotRecord:
     """Write what the skipped commits would have written, and return the record to append."""
     assert request.snapshot is not None
@@ -69,10 +87,5 @@ async def prepare_installation(
             for purpose, charge in source.max_charges.items():
                 ledger = ledger.raise_max_charge(purpose, charge)
     if state.restore and public.federation:
-        site, frame_count = (
-            public.budget.get_site(site_name),
-            ledger.get_day_counts(public).frame_count,
-        )
-        claim_count = min(site.claim_count, site.backlog_count + frame_count)
-        await raise_claim_count(store, public.budget.day, claim_count)
+        await _count_lost_claims(store, site_name, ledger, public, now)
     return SnapshotRecord(public, ledger, is_attested)
