@@ -58,3 +58,12 @@ change of cameras was measured.
 pack is about 2 ms, most of it the Parquet reader's. The first server also answers the rounds, and had a p99 of 16 to
 24 ms in six runs. The second receives the uploads, which a child process parses, and had 10 to 12 ms in three. So
 `Client` asks it first. A process of its own for verdicts was not tried. The lease was not measured by itself.
+
+## The pool summary in exported files
+
+At first, `model export` and `?with_threshold=true` always added the summary, and the command did not say so. It is not
+harmless: its centers are medians, which equal stored feature values if the fitted count is odd, and its 32 axes are fitted to at
+most about 1,500 frames. The length of a frame's projection on those axes separated fitted frames from new ones with an AUC of
+0.99 and 0.98, for samples of 200 and 2,000 Gaussian frames of 384 features, and of 0.70 for 402 frames of 32 (one seed each).
+A warning would not reach scripts that already pass exports on, so the summary now needs `--with-pool-summary`. The cost is that a
+default file cannot report a new camera, which `predict` says in a warning.

@@ -158,7 +158,7 @@ def main(directory, feature_count=384, seconds=60):
         print_times("Predictor, a pack's features", lambda: predictor.predict_features(rows), 5000)
         print_times("Predictor, a pack's file", lambda: predictor.predict_groups(pack), 1000)
         print_times("Predictor, 50,000 frames", lambda: predictor.predict_groups(large), 3)
-        (directory / "model.onnx").write_bytes(site.download_model(1, with_threshold=True))
+        (directory / "model.onnx").write_bytes(site.download_model(1, with_pool_summary=True))
         print_command_time(directory, "a pack", pack)
         print_command_time(directory, "50,000 frames", large)
         os.sched_setaffinity(0, other_cpus)

@@ -281,9 +281,15 @@ class Client:
     def remove_test_file(self) -> None:
         self._call("DELETE", "/v1/quality/test-file")
 
-    def download_model(self, version: int, *, with_threshold: bool = False) -> bytes:
-        """Return `version` as an ONNX file, optionally with the site's alarm threshold."""
+    def download_model(
+        self, version: int, *, with_threshold: bool = False, with_pool_summary: bool = False
+    ) -> bytes:
+        """Return `version` as an ONNX file, optionally with the site's alarm threshold.
+
+        `with_pool_summary` adds that and a summary of the pool. Keep such a file at the site.
+        """
         path = f"/v1/models/{version}/onnx?with_threshold={int(with_threshold)}"
+        path += "&with_pool_summary=1" * with_pool_summary
         return self._transport.send("GET", path, wait_seconds=30)
 
     def download_site_model(self, version: int | None = None) -> bytes:

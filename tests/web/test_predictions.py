@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 
 from fedlabel import Client, Predictor
 from fedlabel.errors import ConflictError, InvalidInputError, TooLargeError
+from fedlabel.learning.model.onnx_inference import OnnxModel
 from fedlabel.services.site.api.predictions import MAX_FRAME_COUNT
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.tables.frames import FrameBatch
@@ -95,7 +96,9 @@ def test_all_interfaces_give_the_verdict_of_each_groups_worst_frame(cluster, ope
         assert item["probability"] == pytest.approx(expected, abs=1e-5)
         assert (item["version"], item["threshold"], item["frame_count"]) == (2, 0.5, 10)
 
-    export_model(cluster, model_file := tmp_path / "model.onnx", "--approved")
+    export_model(
+        cluster, model_file := tmp_path / "model.onnx", "--approved", "--with-pool-summary"
+    )
     output = tmp_path / "verdicts.parquet"
     run_command("predict", path, "--model", model_file, "--output", output, "--per-group")
     results = [Predictor(source).predict_groups(path) for source in (operator, model_file)]
@@ -104,6 +107,21 @@ def test_all_interfaces_give_the_verdict_of_each_groups_worst_frame(cluster, ope
     verdict = Predictor(operator).predict_features(features[np.array(GROUP_IDS) == "b"], "b")
     del verdict["warnings"]
     assert verdict == pytest.approx(items[0] | {"frame_id": "1"}, abs=1e-5)
+
+
+def test_an_export_has_the_pool_summary_only_on_request(cluster, operator, tmp_path):
+    path, site = tmp_path / "model.onnx", ("--directory", cluster.directory, "--site", "site_0")
+    for options in ["--approved"], ["--version", "1"]:
+        run_command("model", "export", path, *options, *site)
+        default = OnnxModel(path.read_bytes()).metadata
+        assert default.threshold is not None and not default.pool_profile
+        result = run_command("model", "export", path, *options, "--with-pool-summary", *site)
+        requested = OnnxModel(path.read_bytes()).metadata
+        assert requested.threshold == default.threshold and requested.pool_profile
+        assert "Keep the file at the site" in result.stderr
+    for with_threshold in False, True:
+        content = operator.download_model(2, with_threshold=with_threshold)
+        assert not OnnxModel(content).metadata.pool_profile
 
 
 def test_frames_of_another_camera_are_reported_also_after_their_upload(operator):

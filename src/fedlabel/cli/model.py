@@ -19,9 +19,19 @@ model = click.Group("model")
 @click.option("--version", type=click.IntRange(1), show_default="latest", help="The model version.")
 @click.option("--approved", is_flag=True, help="Export the version that this site has approved.")
 @click.option("--site-model", is_flag=True, help="Refit the version on this site's own labels.")
+@click.option(
+    "--with-pool-summary",
+    is_flag=True,
+    help="Let predictions report frames unlike the pool. The file must then stay at the site.",
+)
 @client_options()
 def export_model(
-    client: Client, output: Path, version: int | None, approved: bool, site_model: bool
+    client: Client,
+    output: Path,
+    version: int | None,
+    approved: bool,
+    site_model: bool,
+    with_pool_summary: bool,
 ) -> None:
     """Write a model version to OUTPUT as ONNX: raw features in, class probabilities out."""
     if approved and version:
@@ -31,6 +41,9 @@ def export_model(
     if site_model:
         content = client.download_site_model(version)
         print_progress("The site model reveals this site's labeled frames. Keep it at the site.")
+    elif with_pool_summary:
+        content = client.download_model(version, with_pool_summary=True)
+        print_progress("The pool summary reveals this site's frames. Keep the file at the site.")
     else:
         content = client.download_model(version, with_threshold=True)
     exported = OnnxModel(content).metadata

@@ -104,7 +104,8 @@ class ProductionModel:
         else:
             self._warnings.append(
                 "Frames are not compared with the pool, so a new camera would go unnoticed. That "
-                f"needs a model from a site with {MIN_SAMPLE_COUNT} groups on running workers."
+                f"needs a site with {MIN_SAMPLE_COUNT} groups on running workers, and for a model "
+                "file also `model export --with-pool-summary`."
             )
 
     def read_table(self, source: TableSource, require_ids: bool = False) -> Iterator[FrameBatch]:

@@ -49,17 +49,25 @@ async def describe_classifier(
     )
 
 
+async def review_version(
+    services: SiteServices, version: int, approval: Approval | None
+) -> local_fits.ModelReview:
+    """`approval` is the current one. Another version has its last approval, or an estimate."""
+    if not approval or approval.version != version:
+        approval = await services.models.get_version_approval(version)
+    classes = await services.list_model_classes()
+    return await local_fits.get_version_review(services.store, version, classes, approval)
+
+
 async def describe_version(
     services: SiteServices, version: int, classifier: Classifier, approval: Approval | None
 ) -> ModelMetadata:
     """`approval` is the current one. Its version keeps the pool profile that was stored with it."""
-    classes = await services.list_model_classes()
     if approval and approval.version == version:
         profile = await services.models.get_pool_profile()
     else:
-        approval = await services.models.get_version_approval(version)
         profile = await local_fits.measure_pool_profile(services.pool)
-    review = await local_fits.get_version_review(services.store, version, classes, approval)
+    review = await review_version(services, version, approval)
     return await describe_classifier(services, version, classifier, review, profile)
 
 

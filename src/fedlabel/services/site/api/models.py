@@ -16,6 +16,7 @@ from fedlabel.services.site.api.exports import (
     describe_classifier,
     describe_version,
     export_classifier,
+    review_version,
 )
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.latest_version import confirm_latest_version
@@ -143,16 +144,21 @@ class ModelApi:
         return describe_model(await self._models.get_lineage(version))
 
     @endpoint("GET", "/v1/models/{version}/onnx", OPERATOR + EXPERT, download_type=ONNX_TYPE)
-    async def download_model(self, version: Index, with_threshold: bool = False) -> Download:
+    async def download_model(
+        self, version: Index, with_threshold: bool = False, with_pool_summary: bool = False
+    ) -> Download:
         """Return a version as ONNX: raw float32 features in, class probabilities out.
 
-        The file is the same at all sites, unless `with_threshold` adds this site's alarm threshold,
-        its warnings and the profile of its pool.
+        The file is the same at all sites, unless `with_threshold` adds this site's alarm threshold
+        and its warnings. `with_pool_summary` adds these and a summary that reveals pool frames.
         """
         services, classifier = self._services, await self._models.get_classifier(version)
-        if with_threshold:
+        if with_pool_summary:
             approval = await self._models.get_approval()
             metadata = await describe_version(services, version, classifier, approval)
+        elif with_threshold:
+            review = await review_version(services, version, await self._models.get_approval())
+            metadata = await describe_classifier(services, version, classifier, review)
         else:
             metadata = await describe_classifier(services, version, classifier)
         return Download(await asyncio.to_thread(export_classifier, classifier, metadata), ONNX_TYPE)
