@@ -5,7 +5,7 @@ import hashlib
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -76,10 +76,10 @@ class Predictor:
         return _predict_pack(model, warnings, rows, list(map(str, range(len(rows)))), group_id)
 
     def predict_images(
-        self, paths: Sequence[str | Path], group_id: str | None = None
+        self, paths: Iterable[str | Path], group_id: str | None = None
     ) -> JsonObject:
         """Return the verdict on one pack, from the image file of each of its frames."""
-        if isinstance(paths, str | Path) or not paths:
+        if isinstance(paths, str | Path) or not (paths := list(paths)):
             raise InvalidInputError(f"paths must be a list of image files, not {paths!r}")
         if self._extractor is None:
             raise InvalidInputError("images need a Predictor with an extractor")
@@ -166,7 +166,7 @@ def _convert_features(features: ArrayLike, feature_count: int) -> np.ndarray:
         )
     try:
         with np.errstate(over="ignore"):
-            rows = np.atleast_2d(np.asarray(features, np.float32))
+            rows = np.atleast_2d(np.ma.asarray(features, np.float32).filled(np.nan))
     except (TypeError, ValueError) as error:
         raise InvalidInputError(f"features is not an array of numbers: {error}") from error
     if rows.shape[1:] != (feature_count,):

@@ -42,6 +42,9 @@ def test_images_get_the_verdict_of_the_command(settings, tmp_path):
     predictor, paths = Predictor("model.onnx", "extractor.onnx"), sorted(tmp_path.rglob("*.tif"))
     verdict = predictor.predict_images(paths, "pack")
     assert (verdict["prediction"], verdict["frame_id"]) == ("hot_spot", str(paths[1]))
+    assert predictor.predict_images(iter(paths), "pack") == verdict
+    with pytest.raises(InvalidInputError, match="frame 1 is not finite"):
+        predictor.predict_features(np.ma.masked_equal([[0, 0], [0, -9999]], -9999))
     assert predictor.predict_images(paths[::2])["prediction"] == "normal"
     line = "predict images --extractor extractor.onnx --model model.onnx --output out.parquet"
     invoke_command([*shlex.split(line), "--per-group"])

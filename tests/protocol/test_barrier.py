@@ -172,3 +172,15 @@ async def test_site_without_experts_changes_no_sum():
         assert (await alliance.run_next_round()).model_version == 2
         totals.append([entry.total.tolist() for entry in await list_entries(alliance)])
     assert totals[0] == totals[1]
+
+
+async def test_a_round_that_fills_an_empty_batch_reports_no_unfinished_site():
+    alliance = create_alliance(is_scheduled=True)
+    alliance.time += (20 * 3600 - alliance.time) % 86_400
+    while (await alliance.run_next_round()).releases_picks:
+        await alliance.finish_queues("abc")
+        alliance.time += 600
+    alliance.time += -alliance.time % 86_400
+    summary = await alliance.run_next_round()
+    assert (summary.releases_picks, summary.model_version) == (True, None)
+    assert summary.note == "No model was published, because none was due."

@@ -57,7 +57,8 @@ def summarize_round(
             "version. Saved labels wait for it."
         )
     elif not (is_aborted or is_published):
-        reason = "not every site has finished its queue" if batch.sites else "none was due"
+        is_waiting = batch.sites and previous.batch.sites
+        reason = "not every site has finished its queue" if is_waiting else "none was due"
         note = f"No model was published, because {reason}."
     if not is_aborted and (gap_days := count_expiry_gap_days(ended)):
         note = (

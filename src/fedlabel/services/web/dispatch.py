@@ -56,7 +56,7 @@ async def _authorize_request(
     account = await accounts.authenticate_token(token.strip())
     if account.role not in route.roles:
         raise ForbiddenError(
-            f"{route.method} {route.path} needs the token of an {route.roles[0]}, "
+            f"{route.method} {route.path} needs the role {' or '.join(route.roles)}, "
             f"but {account.name!r} has the role {account.role}"
         )
     return account
