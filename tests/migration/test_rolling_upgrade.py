@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import json
-import os
 import signal
-import sys
 import time
 import tomllib
 
@@ -26,37 +24,14 @@ from fedlabel.tools.faults.checks import assignments, durability, privacy
 from fedlabel.tools.faults.evidence import Evidence, SiteEvidence
 from fedlabel.tools.faults.frames import CLASSES, FEATURE_COUNT
 from fedlabel.tools.faults.history import find_regressions
+from tests.migration.conftest import OLD_RELEASE
 from tests.support.cluster import wait_until
-from tests.support.commands import FEDLABEL, REPOSITORY, run_command, start_command
+from tests.support.commands import FEDLABEL, run_command, start_command
 from tests.support.sites import OperatedSite
 
-RELEASE_COMMITS = {"0.1.0": "3739adc", "0.2.0": "d2093cb"}
-OLD_RELEASE = os.environ.get("FEDLABEL_OLD_RELEASE", "0.2.0")
 SITES = ("site_0", "site_1", "site_2")
 TASK_OPTIONS = "--classes", ",".join(CLASSES), "--feature-count", FEATURE_COUNT
 EXPERT_COUNT = 8
-COMPILE_SCRIPT = """
-import importlib, pkgutil, fedlabel
-for module in pkgutil.walk_packages(fedlabel.__path__, "fedlabel."):
-    if ".pool." in module.name:
-        importlib.import_module(module.name)
-"""
-"""Fills Numba's cache. Otherwise every site compiles for longer than a command waits for it."""
-
-
-@pytest.fixture(scope="module")
-def old_program(tmp_path_factory):
-    """The old source from the Git history, which runs with the current dependencies."""
-    directory = tmp_path_factory.mktemp("old_release")
-    archive = "archive", "--output", directory / "source.tar", RELEASE_COMMITS[OLD_RELEASE], "src"
-    run_command(*archive, program=["git"], cwd=REPOSITORY)
-    run_command("-xf", "source.tar", program=["tar"], cwd=directory)
-    metadata_directory = directory / f"src/fedlabel-{OLD_RELEASE}.dist-info"
-    metadata_directory.mkdir()
-    (metadata_directory / "METADATA").write_text(f"Name: fedlabel\nVersion: {OLD_RELEASE}\n")
-    prefix = "env", f"PYTHONPATH={directory / 'src'}"
-    run_command("-c", COMPILE_SCRIPT, program=[*prefix, sys.executable])
-    return *prefix, *FEDLABEL
 
 
 class OldCluster:

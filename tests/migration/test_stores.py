@@ -1,8 +1,9 @@
-"""Stores that releases 0.1.0 and 0.2.0 wrote, stopped after each kind of entry."""
+"""Stores that releases 0.1.0, 0.2.0 and 0.3.0 wrote, stopped after each kind of entry."""
 
 import asyncio
 import contextlib
 import itertools
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 from sklearn.metrics import average_precision_score
 
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.messages import Snapshot, SyncRequest
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.model.classifier import predict_probabilities
@@ -17,6 +19,7 @@ from fedlabel.learning.settings import get_versions
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
 from fedlabel.operations.backup.bulk_writes import delete_prefix
 from fedlabel.operations.backup.store import restore_store
+from fedlabel.operations.migration import labeling
 from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
 from fedlabel.services.site.api.corrections import CorrectionApi
 from fedlabel.storage.store.interface import iterate_items
@@ -43,6 +46,7 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
         # The last bit of the conversion to epsilon depends on the processor.
         assert report.epsilon_spent >= STOPS[name]["sites"][site.name]["epsilon"] - 1e-12
     site_names = alliance.federation.select_active().site_names
+    alliance.time += SECONDS_PER_DAY * name.startswith("3-")  # Its timed batches need a draw.
     for _ in range(2):
         await alliance.finish_queues(site_names)
         await run_round(alliance)
@@ -90,10 +94,14 @@ async def test_opened_steps_of_an_interrupted_epoch_are_kept():
     assert await compute_precision(alliance) > (before + completed) / 2
 
 
-@pytest.mark.parametrize("name", ["1-new_units", "2-training-ReservationQuery"])
-@pytest.mark.parametrize("migrate_store", [migrate_alliance_store, migrate_site_store])
-async def test_killed_and_concurrent_migrations_give_the_same_store(name, migrate_store):
-    organization = STOPS[name]["sites"]["b"] if migrate_store is migrate_site_store else STOPS[name]
+@pytest.mark.parametrize("name", ["1-new_units", "2-training-ReservationQuery", "3-mid_batch"])
+@pytest.mark.parametrize("is_site", [False, True])
+async def test_killed_and_concurrent_migrations_give_the_same_store(name, is_site, monkeypatch):
+    organization = STOPS[name]["sites"]["b"] if is_site else STOPS[name]
+    migrate_store = (
+        partial(migrate_site_store, site_name="b") if is_site else migrate_alliance_store
+    )
+    monkeypatch.setattr(labeling, "_draw_margins", lambda _: [30, 30])
     expected = MemoryStore(list_items(organization))
     await migrate_store(expected)
     for write_count in itertools.count():
@@ -110,7 +118,8 @@ async def test_killed_and_concurrent_migrations_give_the_same_store(name, migrat
 
 @pytest.mark.parametrize("round_count", [0, 2])
 @pytest.mark.parametrize(
-    "names", [("1-new_units", "1-idle"), ("2-late", "2-training-BarrierQuery")]
+    "names",
+    [("1-new_units", "1-idle"), ("2-late", "2-training-BarrierQuery"), ("3-mid_batch", "3-late")],
 )
 async def test_old_backup_restores_after_the_upgrade(names, round_count):
     backup, stop = map(STOPS.get, names)
@@ -133,7 +142,9 @@ async def test_old_backup_restores_after_the_upgrade(names, round_count):
     assert await read_answers(site.store) == expected
 
 
-@pytest.mark.parametrize("name", ["1-new_units", "2-training-training.gradient"])
+@pytest.mark.parametrize(
+    "name", ["1-new_units", "2-training-training.gradient", "3-training-LabelQuery"]
+)
 async def test_alliance_store_can_be_rebuilt_during_the_upgrade(name):
     alliance = await upgrade_alliance(STOPS[name])
     version = alliance.driver.log.state.lineage.version
@@ -162,7 +173,7 @@ def replace_member(state):
         (lambda state: replace(state, min_member_index=state.next_index + 1), "diverged_log"),
     ],
 )
-@pytest.mark.parametrize("name", ["1-idle", "2-late"])
+@pytest.mark.parametrize("name", ["1-idle", "2-late", "3-late"])
 async def test_site_verifies_the_coordinators_migration(name, change_state, status):
     alliance = await upgrade_alliance(STOPS[name])
     state = change_state(alliance.driver.log.state)
@@ -177,8 +188,6 @@ async def test_scheduled_alliance_publishes_only_after_the_old_queues_are_finish
     old, alliance.is_scheduled = alliance.driver.log.state, True
     alliance.federation = old.federation
     await alliance.finish_queues(["a", "b"])
-    await alliance.set_time(old.batch.deadline)
     assert (await run_round(alliance)).model_version is None
-    await alliance.set_time(alliance.driver.log.state.batch.next_test_time)
     await alliance.finish_queues()
     assert (await run_round(alliance)).model_version == old.lineage.version + 1

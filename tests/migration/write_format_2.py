@@ -10,10 +10,10 @@ from collections import Counter
 from pathlib import Path
 
 import msgspec
+from fedlabel.core.mechanisms.reservation import ReservationQuery
 from msgspec.structs import replace
 
 from fedlabel.core import codec
-from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.learning.model.classifier import predict_probabilities
 from fedlabel.operations.backup.alliance import read_checkpoint
 from fedlabel.operations.backup.bulk_writes import delete_prefix
@@ -35,7 +35,7 @@ async def read_items(store):
 async def describe_site(site, records):
     spent = Counter()
     for record in records:
-        if not isinstance(record.proposal.entry.action.query, DrawQuery):
+        if not isinstance(record.proposal.entry.action.query, ReservationQuery):
             paid = record.contribution
             spent.update(dict(zip(paid.units.tolist(), paid.charges.tolist(), strict=True)))
     return {

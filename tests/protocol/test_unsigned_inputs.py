@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlabel.core.batches import Budget, SiteBudget
+from fedlabel.core.day_counter import DayCounter
 from fedlabel.core.entries import Opening
+from fedlabel.core.mechanisms.draw import SiteSlots
 from fedlabel.core.messages import SyncRequest
 from fedlabel.core.refusals import RefusalError
 from fedlabel.core.snapshots import verify_upgrade
@@ -28,12 +31,18 @@ async def run_timed_round():
     [
         ("batch", {"is_timed": False}),
         ("batch", {"is_closed": True}),
-        ("budget", {"carried_bound": -1000}),
+        ("batch", {"sites": {}}),
+        ("batch", {"sites": {"a": SiteSlots(9000, 9000, 0)}}),
+        ("budget", {"drawn": DayCounter(MIDNIGHT // 86_400, 99, 99)}),
+        ("budget", {"drawn": DayCounter(MIDNIGHT // 86_400, 100, 0)}),
+        ("budget", {"sites": {"x": SiteBudget(claim_count=-1000)}}),
     ],
 )
 async def test_upgrade_keeps_the_barrier_and_the_count(field, changes):
     alliance = await run_timed_round()
-    own = alliance.driver.log.state
+    own = replace(
+        alliance.driver.log.state, budget=Budget(1, DayCounter(MIDNIGHT // 86_400, 100, 100))
+    )
     verify_upgrade(own, own, alliance.federation)
     forged = replace(own, **{field: replace(getattr(own, field), **changes)})
     with pytest.raises(RefusalError, match="lacks the barrier"):

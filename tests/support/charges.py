@@ -3,7 +3,8 @@
 import asyncio
 from collections import Counter, defaultdict
 
-from fedlabel.core.accounting import Purpose, compute_budgets, compute_epsilon
+from fedlabel.core.accounting import FULL_WEIGHT, Purpose, compute_budgets, compute_epsilon
+from fedlabel.operations.migration.ledger import compute_old_budgets
 from fedlabel.services.site.ledger_replication import create_replica
 from fedlabel.services.site.records import EntryRecord
 from fedlabel.tools.audit.site import audit_site
@@ -49,11 +50,15 @@ class RecordObserver:
         assert max_charge <= sum(budgets.values()) - budgets[Purpose.STATISTICS]
         ledger = (await site.participant.log.refresh()).ledger
         remaining_charges = (ledger.labels.limits - ledger.labels.charges).tolist()
-        for unit, remaining in zip(ledger.labels.units.tolist(), remaining_charges, strict=True):
-            assert (
-                not remaining
-                or spent[unit] + remaining <= budgets[Purpose.TAILS] + budgets[Purpose.TRAINING]
-            )
+        limits = compute_old_budgets(privacy) if earlier_charges else budgets
+        labels = ledger.labels
+        for row, (unit, remaining) in enumerate(
+            zip(labels.units.tolist(), remaining_charges, strict=True)
+        ):
+            total = spent[unit] + remaining
+            if earlier_charges:  # After an upgrade, a reduced weight keeps the unit within the cap.
+                total -= labels.limits[row] * (1 - (labels.weights[row] / FULL_WEIGHT) ** 2)
+            assert not remaining or total <= limits[Purpose.TAILS] + limits[Purpose.TRAINING]
         report = await site.participant.get_privacy_report()
         assert compute_epsilon(max_charge, privacy) <= report.epsilon_spent <= privacy.epsilon
 

@@ -1,10 +1,13 @@
-"""The stores that releases 0.1.0 and 0.2.0 wrote, each stopped at one point of a round."""
+"""The stores that releases 0.1.0, 0.2.0 and 0.3.0 wrote, each stopped at one point of a round."""
 
+import asyncio
 import lzma
+from unittest import mock
 
 import msgspec
 
 from fedlabel.core.federation import Federation
+from fedlabel.operations.migration import labeling
 from fedlabel.operations.migration.old_log import decode_value
 from fedlabel.operations.migration.stores import migrate_alliance_store, migrate_site_store
 from fedlabel.services.site.assignments import iterate_assignments
@@ -25,7 +28,7 @@ def read_stops(format_version):
     }
 
 
-STOPS = read_stops(1) | read_stops(2)
+STOPS = read_stops(1) | read_stops(2) | read_stops(3)
 
 
 def list_items(organization):
@@ -48,10 +51,15 @@ async def upgrade_alliance(stop):
         alliance = create_alliance(frame_count=4000)
     alliance.store.__init__(list_items(stop))
     await migrate_alliance_store(alliance.store)
+    alliance.time = (
+        await alliance.driver.log.refresh()
+    ).time + alliance.federation.timing.round_seconds
+    alliance.time = max(alliance.time, alliance.driver.log.state.batch.first_test_time)
     for name, site in alliance.sites.items():
         site.store.__init__(list_items(stop["sites"][name]))
         answers = await read_answers(site.store)
-        await migrate_site_store(site.store)
+        with mock.patch.object(labeling, "time", mock.Mock(time=lambda: alliance.time)):
+            await migrate_site_store(site.store, name)
         assert await read_answers(site.store) == answers
-    alliance.time = (await alliance.driver.log.refresh()).time + 60
+    await asyncio.gather(*(site.participant.log.refresh() for site in alliance.sites.values()))
     return alliance

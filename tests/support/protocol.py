@@ -112,8 +112,9 @@ async def label_queue(site, max_turn_count=None, time=None):
     Each turn has another expert, so all fit at one `time`, by default that of the last round.
     """
     labeled, public = [], site.participant.log.state.public
+    is_paced = public.batch.is_timed or site.participant.log.state.is_upgrading
     for index in itertools.islice(itertools.count(), max_turn_count):
-        expert = f"expert-{index}" if public.batch.is_timed else "expert"
+        expert = f"expert-{index}" if is_paced else "expert"
         with contextlib.suppress(EarlyClaimError):
             if not (assignment := await site.queue.claim(expert, time or public.time)):
                 break

@@ -48,7 +48,7 @@ def export_checkpoint(output: Path, directory: Path, site: str | None) -> None:
 
     async def read_from_store() -> Checkpoint:
         async with open_store(config) as store:
-            await migrate_site_store(store)
+            await migrate_site_store(store, config.site)
             return await read_checkpoint(store, str(config.site), watch_federation(config)())
 
     checkpoint = asyncio.run(read_from_store())

@@ -27,6 +27,8 @@ class Batch(msgspec.Struct, frozen=True):
     draw_round_index: int = -1
     pick_count: float = 0.0
     """The expected picks of all sites."""
+    first_test_time: int = 0
+    """For a migrated batch, whose queues have no public length: timed rounds wait until then."""
 
     @property
     def max_slot_count(self) -> int:
@@ -54,6 +56,7 @@ class Batch(msgspec.Struct, frozen=True):
             empty_until=self.empty_until + seconds,
             failed_test_time=self.failed_test_time and self.failed_test_time + seconds,
             drawn_at=self.drawn_at and self.drawn_at + seconds,
+            first_test_time=self.first_test_time and self.first_test_time + seconds,
         )
 
 

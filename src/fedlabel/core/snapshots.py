@@ -110,10 +110,15 @@ def verify_upgrade(own: PublicState, state: PublicState, local: Federation) -> N
         state.budget,
         (own.federation or local).timing.manual_rounds,
     )
-    has_barrier = not batch.is_closed and (batch.is_timed or is_manual)
+    has_barrier = bool(batch.sites) and not batch.is_closed and (batch.is_timed or is_manual)
+    if own.lineage.version and own.federation == state.federation:
+        has_barrier &= batch.sites == own.batch.sites
+    min_count = min(own.budget.drawn.count, state.get_federation().daily_label_budget)
+    min_count *= budget.day <= own.budget.day
     require(
         (has_barrier and own.next_index > 0 if state.lineage.version else batch == Batch())
-        and budget.drawn.count >= own.budget.drawn.count * (budget.day <= own.budget.day)
+        and budget.drawn.count == budget.drawn.carried_count >= min_count
+        and not budget.sites
         and (own.next_index > 0 or not state.learner),
         "the migrated state lacks the barrier or today's picks, or has a model without sums",
         "diverged_log",

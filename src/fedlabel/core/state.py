@@ -213,7 +213,8 @@ def _open_round(state: PublicState, opening: Opening) -> PublicState:
     timing, batch, cohorts = federation.timing, state.batch, state.cohorts
     is_timed, due_test = opening.is_timed(federation), None
     if batch.sites and not batch.is_closed:
-        due_test = BarrierQuery(state.time, is_timed and batch.is_timed)
+        if not is_timed or state.time >= batch.first_test_time:
+            due_test = BarrierQuery(state.time, is_timed and batch.is_timed)
     elif leaving_sites or not (is_timed and batch.is_timed and state.time < batch.empty_until):
         batch = replace(batch, is_closed=True)
     period = timing.get_admission_period(state.time)

@@ -215,4 +215,4 @@ def forecast_end_time(federation: Federation, batch: Batch, slowdown: float = 1.
     day_count = max((site.slot_count - 1) // site.claim_allowance for site in batch.sites.values())
     last_day = batch.drawn_at // SECONDS_PER_DAY + day_count * (batch.padding == "fillers")
     time = find_end_time(federation, batch.drawn_at, day_counts)
-    return max(time, last_day * SECONDS_PER_DAY + period)
+    return max(time, last_day * SECONDS_PER_DAY + period, batch.first_test_time)

@@ -19,8 +19,7 @@ from fedlabel.core.messages import Proposal
 from fedlabel.core.state import PublicState
 from fedlabel.errors import ConflictError, InvalidInputError
 from fedlabel.operations.backup.bulk_writes import delete_prefix, write_in_batches
-from fedlabel.operations.migration.old_log import decode_value
-from fedlabel.operations.migration.states import convert_public_state
+from fedlabel.operations.migration.states import convert_checkpoint
 from fedlabel.services.coordinator.driver import open_alliance_log
 from fedlabel.services.coordinator.exchange import MAX_MISSING_ENTRY_COUNT
 from fedlabel.services.coordinator.rounds import HISTORY_PREFIX, CurrentRound, RoundSummary
@@ -42,18 +41,13 @@ class Checkpoint(msgspec.Struct, frozen=True):
     state: PublicState
     last_entries: list[Proposal]
     lineages: list[Lineage]
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
     masking_keys: tuple[str, ...] = ()
     """Those of the installed federation file. The log has rotated keys only after a round."""
 
 
 def read_checkpoint_file(path: Path) -> Checkpoint:
-    """Also accept a file of release 0.2.0, which has no `format_version`."""
-    fields = read_checked_file(path, dict)
-    if "format_version" in fields or "batch" not in fields.get("state", ()):
-        return read_checked_file(path, Checkpoint)
-    old = decode_value(codec.encode(fields), Checkpoint)
-    return replace(old, state=convert_public_state(old.state), last_entries=[])
+    return codec.decode(convert_checkpoint(read_checked_file(path, dict)), Checkpoint)
 
 
 async def read_checkpoint(
@@ -81,11 +75,6 @@ async def rebuild_alliance_store(
     _check_roster(federation, state, checkpoints)
     entries = _find_last_entries(state, checkpoints)
     _check_single_chain(state, entries, checkpoints)
-    if _has_unverifiable_step(state, entries, checkpoints):
-        raise ConflictError(
-            f"a site lacks entry {state.next_index - 1}, which an earlier release stored without "
-            "the replies that verify it; rebuild with that release, and upgrade after the round"
-        )
     log = open_alliance_log(store)
     if (stored_count := await log.fetch_record_count()) > state.next_index:
         raise ConflictError(
@@ -134,16 +123,6 @@ def _find_last_entries(state: PublicState, checkpoints: Sequence[Checkpoint]) ->
         entries.insert(0, known[digest])
         digest = known[digest].entry.previous_digest
     return entries
-
-
-def _has_unverifiable_step(
-    state: PublicState, entries: Sequence[Proposal], checkpoints: Sequence[Checkpoint]
-) -> bool:
-    """Return whether a member lacks the last step, and would refuse it without its replies."""
-    members = state.get_federation().site_names
-    return bool(state.round and not entries[-1].replies) and any(
-        item.site in members and item.state.next_index < state.next_index for item in checkpoints
-    )
 
 
 def _check_single_chain(

@@ -93,7 +93,7 @@ async def restore_site(
     check_servers_stopped(config)
     async with open_store(config) as store, open_worker_links(config) as links:
         with contextlib.suppress(FormatError, UnavailableError):  # It may be unreadable.
-            await migrate_site_store(store)
+            await migrate_site_store(store, config.site)
         current_items = await store.read_snapshot()
         restore = StagedRestore(snapshot.items, current_items, skips_unreadable_labels)
         federation = watch_federation(config)()

@@ -24,7 +24,7 @@ _ENTRY_POINTS = {
     Role.SITE_STORE: "fedlabel.storage.store_server.supervisor:run_store_member",
     Role.COORDINATOR: "fedlabel.operations.migration.startup:run_migrating_server",
     Role.SITE_SERVER: "fedlabel.operations.migration.startup:run_migrating_server",
-    Role.WORKER: "fedlabel.services.worker.server.process:run_worker",
+    Role.WORKER: "fedlabel.operations.migration.replicas:run_migrating_worker",
 }
 START_ORDER = tuple(_ENTRY_POINTS)
 """Roles by increasing import cost, so that stores hold elections while the others are imported."""

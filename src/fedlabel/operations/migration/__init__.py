@@ -1,1 +1,1 @@
-"""The one migration of data that release 0.1.0 stored. See docs/upgrading.md."""
+"""The one migration of data that earlier releases stored. See docs/upgrading.md."""

@@ -1,17 +1,23 @@
-"""Replays a log of release 0.1.0 into the current types. docs/upgrading.md has the argument."""
+"""Replays a log of release 0.1.0 into the types of format 3. docs/upgrading.md has the argument."""
 
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.accounting import Purpose, compute_budgets
+from fedlabel.core.accounting import Purpose
 from fedlabel.core.accounts import LabelAccounts, UnitAccounts
-from fedlabel.core.batches import Batch, Budget
+from fedlabel.core.batches import Batch
 from fedlabel.core.cohorts import Cohorts
 from fedlabel.core.ledger import Ledger
 from fedlabel.core.mechanisms.sums import BOUND_SCALE
 from fedlabel.core.state import PublicState, Round
+from fedlabel.operations.migration import format_3
 from fedlabel.operations.migration.format_1_ledger import OldSiteState
 from fedlabel.operations.migration.format_1_public import OldPublicState
+from fedlabel.operations.migration.ledger import (
+    COUNT_DELTA_SHARE,
+    COUNT_PERCENTAGE,
+    compute_old_budgets,
+)
 from fedlabel.operations.migration.old_log import OldLog, decode_value
 from fedlabel.services.site import assignments
 from fedlabel.services.site.assignments import Assignment, format_assignment_id
@@ -24,26 +30,28 @@ _OLD_COUNT_DELTA_SHARE = 0.2
 """In release 0.1.0, that percentage of the cap also paid for this share of delta."""
 
 
-def replay_public_state(log: OldLog) -> PublicState:
+def replay_public_state(log: OldLog) -> format_3.OldPublicState:
     old = decode_value(log.snapshot, OldPublicState)
     for record in log.records:
         old.apply_entry(record)
     return _convert_public_state(old)
 
 
-async def replay_site_state(store: Store, log: OldLog) -> SiteState:
+async def replay_site_state(store: Store, log: OldLog) -> format_3.OldSiteState:
     old, state = decode_value(log.snapshot, OldSiteState), SiteState()
     for record in log.records:
         old.apply_record(record)
+    public = format_3.OldPublicState(state.public)
     if old.public.federation:
         public = _convert_public_state(old.public)
         await _copy_label_features(store, old)
         units = np.union1d(old.labels.units, old.unpublished_units).tolist()
         labeled = await assignments.read_assignments(store, list(map(format_assignment_id, units)))
-        state = SiteState(public, _convert_ledger(old, public, labeled))
-    if old.restored_sequence is None:
-        return state
-    return apply_record(state, await create_restore_record(store, state, old.restored_sequence))
+        state = SiteState(public.common, _convert_ledger(old, public.common, labeled))
+    if old.restored_sequence is not None:
+        restore = await create_restore_record(store, state, old.restored_sequence)
+        state = apply_record(state, restore)
+    return format_3.OldSiteState(public, state)
 
 
 async def _copy_label_features(store: Store, old: OldSiteState) -> None:
@@ -59,11 +67,12 @@ async def _copy_label_features(store: Store, old: OldSiteState) -> None:
     await assignments.update_assignments(store, list(features), add_features)
 
 
-def _convert_public_state(old: OldPublicState) -> PublicState:
+def _convert_public_state(old: OldPublicState) -> format_3.OldPublicState:
+    """The queued frames and the unpublished labels form the first batch."""
     federation, budget, cohorts = old.get_federation(), old.budget, old.cohorts
-    total_budget = sum(compute_budgets(federation.privacy).values())
+    total_budget = sum(compute_old_budgets(federation.privacy).values())
     current = Round(old.time, 0, False, False, None)
-    return PublicState(
+    common = PublicState(
         next_index=old.next_index,
         head_digest=old.head_digest,
         time=old.time,
@@ -73,8 +82,7 @@ def _convert_public_state(old: OldPublicState) -> PublicState:
         departed_sites=old.departed_sites,
         round_index=int(cohorts.round_indexes[-1]),
         round=replace(current, has_label_step=old.round.has_label_step) if old.round else None,
-        batch=_open_batch(old) if old.lineage.version else Batch(),
-        budget=Budget(0, budget.day, budget.upper_bound, budget.upper_bound),
+        batch=Batch(0, old.time, is_timed=not federation.timing.manual_rounds),
         assigned_estimate=old.earlier_days_estimate + budget.estimate,
         cohorts=Cohorts(
             cohorts.round_indexes, cohorts.times - old.start_time, cohorts.charges.sum(axis=1)
@@ -86,20 +94,15 @@ def _convert_public_state(old: OldPublicState) -> PublicState:
         lineage=old.lineage,
         published_lineage=old.published_lineage,
     )
-
-
-def _open_batch(old: OldPublicState) -> Batch:
-    """The queued frames and the unpublished labels form the first batch."""
-    federation = old.get_federation()
-    is_timed = not federation.timing.manual_rounds
-    deadline = plan_deadline(federation, old.time) if is_timed else old.time
-    release = Release(old.time, Forecast(0.0, 0.0, 0.0, 0.0))
-    return Batch(0, old.time, deadline, deadline, is_timed, is_closed=False, releases=(release,))
+    # That release has no bounds of earlier days, whose frames may still be queued.
+    bounds = ((budget.day - 1, federation.daily_label_budget),) if old.earlier_days_estimate else ()
+    day_budget = format_3.OldBudget(0, budget.day, budget.upper_bound, budget.upper_bound, bounds)
+    return format_3.OldPublicState(common, day_budget, is_closed=not old.lineage.version)
 
 
 def _convert_ledger(old: OldSiteState, public: PublicState, labeled: list[Assignment]) -> Ledger:
     """`labeled` holds the assignments of the labels that `old` names, sorted by unit."""
-    budgets = compute_budgets(public.get_federation().privacy)
+    budgets = compute_old_budgets(public.get_federation().privacy)
     # The open round's commit may have been applied in part, so its picks count as both outcomes.
     picks = old.reserved.units
     old.close_round(releases_picks=False)
@@ -129,7 +132,7 @@ def _convert_search_charges(
     """Scale each charge so that it pays for as much of delta as it did."""
     search, tail_budget = old.search, budgets[Purpose.TAILS]
     old_rate = _OLD_COUNT_DELTA_SHARE / old.public.compute_budget(_OLD_COUNT_PERCENTAGE)
-    new_rate = BUDGET_DELTA_SHARE / (budgets[Purpose.BUDGET] + tail_budget)
+    new_rate = COUNT_DELTA_SHARE / old.public.compute_budget(COUNT_PERCENTAGE)
     charges = np.ceil(search.charges * max(1.0, old_rate / new_rate)).astype(np.int64)
     excess = training.get_values(training.charges, search.units) - budgets[Purpose.TRAINING]
     assigned_charges = np.minimum(
@@ -151,10 +154,13 @@ def _convert_labels(
     ]
     units = np.array([item.frame.unit for item in rows], np.uint64)
     classes = np.array([item.label for item in rows], np.int64)
-    labels = ledger.create_labels(public, units, classes, is_unused=spent.find_rows(units)[1])
+    budgets = compute_old_budgets(public.get_federation().privacy)
+    bonuses = budgets[Purpose.TAILS] - ledger.units.get_values(ledger.units.charges, units)
+    bonuses = np.maximum(0, bonuses) * ledger.units.get_values(ledger.units.is_assigned, units)
+    limits = (budgets[Purpose.TRAINING] + bonuses) * spent.find_rows(units)[1]
     charges, next_version = spent.get_values(spent.charges, units), public.lineage.version + 1
     versions = np.array([item.get_earliest_version() or next_version for item in rows], np.int64)
-    return LabelAccounts(units, charges, np.maximum(labels.limits, charges), classes, versions)
+    return LabelAccounts(units, charges, np.maximum(limits, charges), classes, versions)
 
 
 def _convert_max_charges(old: OldSiteState, budgets: dict[Purpose, int]) -> dict[Purpose, int]:
@@ -162,11 +168,11 @@ def _convert_max_charges(old: OldSiteState, budgets: dict[Purpose, int]) -> dict
     spent = old.max_charges
     charges = {
         Purpose.STATISTICS: spent.get("statistics", 0) + spent.get("broad_search", 0),
-        Purpose.BUDGET: spent.get("budget", 0),
+        Purpose.SLOTS: spent.get("budget", 0),
         Purpose.TRAINING: min(spent.get("training", 0), budgets[Purpose.TRAINING]),
     }
     charges[Purpose.TAILS] = min(
         sum(spent.values()) - sum(charges.values()), budgets[Purpose.TAILS]
     )
     # Queued frames pay for the first batch's barrier. This also covers any excess over the tails.
-    return charges | {Purpose.BARRIER: budgets[Purpose.BARRIER] * bool(len(old.search.units))}
+    return charges | ({Purpose.SLOTS: budgets[Purpose.SLOTS]} if len(old.search.units) else {})

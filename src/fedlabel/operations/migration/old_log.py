@@ -1,4 +1,4 @@
-"""Reads the values of a log of format 1 (release 0.1.0) or format 2 (release 0.2.0)."""
+"""Reads the values of a log of format 1 (release 0.1.0), 2 (0.2.0) or 3 (0.3.0)."""
 
 import contextlib
 from typing import Any, Literal, NamedTuple, TypeVar
@@ -10,7 +10,7 @@ from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import HEAD_KEY
 
 _REMOVED_FIELDS = ("format_version", "shift_defence", "capacity_defence")
-_Head: Any = dict[str, int] | tuple[Literal[2], int, int]
+_Head: Any = dict[str, int] | tuple[Literal[2, 3], int, int]
 
 T = TypeVar("T")
 
@@ -25,15 +25,25 @@ class OldLog(NamedTuple):
 
 
 def decode_value(data: bytes, value_type: type[T]) -> T:
-    return codec.decode(codec.encode(_convert_fields(codec.decode(data, dict))), value_type)
+    return convert_fields(decode_fields(data), value_type)
 
 
-def _convert_fields(value: Any) -> Any:
+def decode_fields(data: bytes) -> dict[str, Any]:
+    fields: dict[str, Any] = _update_fields(codec.decode(data, dict))
+    return fields
+
+
+def convert_fields(fields: dict[str, Any], value_type: type[T]) -> T:
+    """Fields that `value_type` lacks are dropped."""
+    return codec.decode(codec.encode(fields), value_type)
+
+
+def _update_fields(value: Any) -> Any:
     if not isinstance(value, dict):
         return value
     if value.get("type") == "tail_histogram":  # A plugin's query. It was charged like a tail sum.
         return value | {"type": "tail", "length": 1}
-    return {name: _convert_fields(value[name]) for name in value if name not in _REMOVED_FIELDS}
+    return {name: _update_fields(value[name]) for name in value if name not in _REMOVED_FIELDS}
 
 
 def _get_record_count(head: Any) -> int:
@@ -56,4 +66,4 @@ async def find_old_log(store: Store) -> OldLog | None:
     end = _get_record_count(head)
     snapshot = await read_value(store, "states", start) if start else codec.encode({})
     records = [await read_value(store, "records", index) for index in range(start, end)]
-    return OldLog(1 if isinstance(head, dict) else 2, item.revision, end, snapshot, records)
+    return OldLog(1 if isinstance(head, dict) else head[0], item.revision, end, snapshot, records)

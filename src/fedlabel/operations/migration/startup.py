@@ -15,7 +15,10 @@ _RETRY_SECONDS = 0.25
 async def run_migrating_server(config: NodeConfig) -> None:
     async def migrate_store() -> None:
         async with open_store(config) as store:
-            await (migrate_site_store if config.site else migrate_alliance_store)(store)
+            if config.site:
+                await migrate_site_store(store, config.site)
+            else:
+                await migrate_alliance_store(store)
         migration.cancel()
 
     migration = asyncio.create_task(run_periodically("migration", migrate_store, _RETRY_SECONDS))

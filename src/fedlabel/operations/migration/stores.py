@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.errors import UnavailableError
-from fedlabel.operations.migration import format_1, format_2
+from fedlabel.operations.migration import format_1, format_3, labeling
 from fedlabel.operations.migration.old_log import find_old_log, read_value
 from fedlabel.operations.migration.states import convert_public_state, convert_site_state
 from fedlabel.services.coordinator.driver import open_alliance_log
@@ -22,28 +22,36 @@ async def migrate_alliance_store(store: Store) -> None:
     """The old entries are public, and stay until the next compaction."""
     log = open_alliance_log(store)
     while found := await find_old_log(store):
-        old = (format_1 if found.format_version == 1 else format_2).replay_public_state(found)
+        old = (format_1 if found.format_version == 1 else format_3).replay_public_state(found)
         lag, writes = 2, {}
         with contextlib.suppress(UnavailableError):  # A migrated or rebuilt log may have no record.
             last = codec.decode(await read_value(store, "records", found.record_count - 1), dict)
             last = codec.decode(last["data"], dict) if "data" in last else last
             # Unless the last entry is an abort, every member has answered the one before it.
             lag -= {"abort", "aborted"}.isdisjoint(map(last["action"].get, ("type", "state")))
-        if old.round and (stored := await RoundRegistry(store).get_current()):
-            summary = replace(stored.current.summary, state="aborted", finished_at=old.time)
+        if old.common.round and (stored := await RoundRegistry(store).get_current()):
+            summary = replace(stored.current.summary, state="aborted", finished_at=old.common.time)
             note = "The round was aborted by the upgrade to a new release."
             writes = stored.current.create_writes(replace(summary, note=note))
-        state = convert_public_state(old, lag)
+        state = convert_public_state(old, found.format_version, lag)
         await log.initialize(state, found.record_count, [], found.head_revision, writes)
 
 
-async def migrate_site_store(store: Store) -> None:
+async def migrate_site_store(store: Store, site_name: str | None = None) -> None:
+    """Omit `site_name` only for a copy from which nobody will claim: its queue gets no slots."""
     log = open_site_log(store)
     while found := await find_old_log(store):
         if found.format_version == 1:
-            state = convert_site_state(await format_1.replay_site_state(store, found))
+            old = await format_1.replay_site_state(store, found)
         else:
-            state = convert_site_state(format_2.replay_site_state(found))
+            old = format_3.replay_site_state(found)
+        picks = await labeling.read_untrained_picks(store)
+        weights = await labeling.compute_weights(store, old, picks)
+        if site_name:
+            await labeling.write_queue_slots(store, site_name, old, picks, found.head_revision)
+        state = convert_site_state(old, found.format_version, weights)
+        writes = {labeling.PLAN_KEY: None}
         # The next index, so that an old snapshot at the head is deleted with its frames.
-        await log.initialize(state, found.record_count + 1, [], found.head_revision)
+        await log.initialize(state, found.record_count + 1, [], found.head_revision, writes)
     await log.delete_compacted()
+    await labeling.delete_obsolete_keys(store)

@@ -80,6 +80,10 @@ async def recover_ledger(
     ledger = await _recover_labels(
         store, backup, saved, newest, current, is_attested, has_all_corrections, has_all_accounts
     )
+    # A replica from before an upgrade lacks the weights that the migration has set.
+    weights = backup.ledger.reduced_weights
+    weights = weights.select_rows(~newest.ledger.labels.find_rows(weights.units)[1])
+    ledger = replace(ledger, reduced_weights=weights.add_rows(ledger.reduced_weights))
     if tail_charge is None and restore.accepts_uploads:
         # The workers were rolled back, so they may lack uploads that the lost rounds have used.
         manifest = await ManifestStore(store, dict).update(

@@ -25,7 +25,7 @@ Record = TypeVar("Record")
 T = TypeVar("T")
 
 
-class _Head(msgspec.Struct, frozen=True, array_like=True, tag=3):
+class _Head(msgspec.Struct, frozen=True, array_like=True, tag=4):
     """The tag is the format version of all records, so that no other release appends to them."""
 
     record_count: int = 0
@@ -125,7 +125,7 @@ class ReplicatedLog(Generic[State, Record]):
         record_count: int,
         last_records: Sequence[Record],
         head_revision: int = ABSENT,
-        writes: Mapping[str, bytes] | None = None,
+        writes: Mapping[str, bytes | None] | None = None,
     ) -> None:
         """Start the log at `state`, as if all but `last_records` had been compacted.
 

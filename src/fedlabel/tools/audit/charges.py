@@ -68,8 +68,18 @@ class ChargeReplay:
     def _add_opening_balances(self, state: SiteState) -> None:
         public, ledger = state.public, state.ledger
         self._add_charges(Purpose.STATISTICS, public.cohorts.round_indexes, public.cohorts.charges)
-        self._add_charges(Purpose.TRAINING, ledger.labels.units, ledger.labels.charges)
-        self._add_charges(Purpose.TAILS, ledger.units.units, ledger.units.charges)
+        if not (budgets := self._get_budgets()):
+            return
+        # An upgrade leaves what exceeds these two budgets to the slot budget of the same unit.
+        labels, tail_budget = ledger.labels, budgets[Purpose.TAILS]
+        excess = np.maximum(0, labels.limits - budgets[Purpose.TRAINING])
+        self._add_charges(Purpose.TRAINING, labels.units, labels.charges - excess)
+        others = ledger.units.add_step(public.round_index, labels.units, excess)
+        self._add_charges(Purpose.TAILS, others.units, np.minimum(others.charges, tail_budget))
+        slot_charges = np.maximum(0, others.charges - tail_budget)
+        is_reduced = ledger.reduced_weights.find_rows(others.units)[1]  # The weight pays the rest.
+        slot_charges[is_reduced] = np.minimum(slot_charges[is_reduced], budgets[Purpose.SLOTS])
+        self._add_charges(Purpose.SLOTS, others.units, slot_charges)
 
     def _charge_step(self, public: PublicState, query: Query, paid: Contribution) -> None:
         if isinstance(query, CohortQuery):
