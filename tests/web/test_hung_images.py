@@ -7,9 +7,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import UnavailableError
 from fedlabel.services.site.api import claims, images
-from fedlabel.services.site.assignments import Assignment, create_assignments
+from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -28,7 +29,7 @@ async def services(tmp_path, monkeypatch):
         Frame(unit, str(unit), np.zeros(1, np.float32), image_uri="a.png")
         for unit in range(len(EXPERTS))
     ]
-    await create_assignments(
+    await queue_assignments(
         store, [Assignment(frame.frame_id, frame, "queued", 0) for frame in frames]
     )
     yield SimpleNamespace(

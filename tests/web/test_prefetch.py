@@ -8,9 +8,10 @@ import numpy as np
 import pytest
 from PIL import Image
 
+from benchmarks.support.queues import queue_assignments
 from fedlabel.errors import ForbiddenError
 from fedlabel.services.site.api import images
-from fedlabel.services.site.assignments import Assignment, create_assignments
+from fedlabel.services.site.assignments import Assignment
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -22,7 +23,7 @@ async def test_the_next_preview_is_decoded_early_but_sent_only_after_its_claim(t
     for unit, name in enumerate(names):
         Image.new("L", (8, 8), unit).save(tmp_path / name)
         frame = Frame(unit, name, np.zeros(1, np.float32), image_uri=name)
-        await create_assignments(store, [Assignment(name, frame, "queued", 0)])
+        await queue_assignments(store, [Assignment(name, frame, "queued", 0)])
     queue, config = LabelingQueue(store), SimpleNamespace(image_directory=tmp_path)
     api = images.ImageApi(SimpleNamespace(store=store, queue=queue, config=config))
     with mock.patch.object(images, "create_preview", wraps=images.create_preview) as decode:
@@ -41,3 +42,14 @@ async def test_the_next_preview_is_decoded_early_but_sent_only_after_its_claim(t
     await asyncio.sleep(0.02)  # A file's times have the resolution of a timer tick.
     Image.new("L", (8, 8), 99).save(tmp_path / next_id)
     assert bytes([99] * 64) in (await api.get_preview(expert, next_id)).content
+
+
+async def test_previews_are_decoded_in_the_order_of_the_slots():
+    store = MemoryStore()
+    first, second, third, fourth = (
+        Assignment(name, Frame(unit, name, np.zeros(1, np.float32)), "queued", 0)
+        for unit, name in enumerate("dcba")
+    )
+    await queue_assignments(store, [first, second, None, third, fourth])
+    await LabelingQueue(store).claim("expert")
+    assert await images.list_next_assignment_ids(store, 3) == ["c", "b"]

@@ -119,6 +119,13 @@ async def cancel_batch(store: Store, public: PublicState, site_name: str) -> int
     return count
 
 
+async def list_next_assignment_ids(store: Store, slot_count: int) -> list[str]:
+    """Return those of the next `slot_count` slots, in the order of their turns."""
+    after = decode_turns(await store.get(TURNS_KEY)).last_slot_key
+    items = await store.list_items(SLOT_PREFIX, after=after, limit=slot_count)
+    return list(filter(None, (codec.decode(item.value, Slot).assignment_id for item in items)))
+
+
 async def has_taken_all_slots(store: Store, test: BarrierQuery, prepared_revision: int) -> bool:
     """Return whether the last slot was finished at the test's public time, answered or not.
 

@@ -12,11 +12,11 @@ from urllib.parse import unquote
 import msgspec
 from urllib3 import encode_multipart_formdata
 
-from fedlabel.core import codec
 from fedlabel.errors import FedlabelError, ForbiddenError, NotFoundError, UnavailableError
 from fedlabel.services.site.api.services import SiteServices
-from fedlabel.services.site.assignments import QUEUE_PREFIX, read_assignments
+from fedlabel.services.site.assignments import read_assignments
 from fedlabel.services.site.previews import create_preview
+from fedlabel.services.site.slot_queue import list_next_assignment_ids
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.concurrency import CoalescedRead
 from fedlabel.services.web.endpoints import EXPERT, OPERATOR, AssignmentId, Download, endpoint
@@ -124,9 +124,9 @@ class ImageApi:
     async def _prefetch_previews(self) -> None:
         """Decode the next frames here. Before its claim, no frame may be sent to an expert."""
         await asyncio.sleep(_PREFETCH_DELAY_SECONDS)
-        entries = await self._store.list_items(QUEUE_PREFIX, limit=_PREFETCH_COUNT)
-        assignment_ids = [codec.decode(entry.value, str) for entry in entries]
-        for item in await read_assignments(self._store, assignment_ids):
+        assignment_ids = await list_next_assignment_ids(self._store, _PREFETCH_COUNT)
+        assignments = await read_assignments(self._store, assignment_ids)
+        for item in (item for item in assignments if item.state == "queued"):
             with contextlib.suppress(FedlabelError):
                 image_uri = item.frame.image_uri
                 await self._executor.run_call(self._read_preview, image_uri, _PREVIEW_SIDE)
