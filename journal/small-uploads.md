@@ -1,0 +1,80 @@
+# Small uploads
+
+## Problem and limit
+
+One pack (96 frames of 64 features) cost 63 syncs, with idle work: 37 on the workers (a file and its
+directory for each of 8 shards, twice), 23 in the store (two commits, each with 3 WAL syncs and 6 of
+etcd's database) and 2 for watermarks. Merges wrote 45 times a month's data. With 1,000 uploads a second
+offered, 21 were accepted, and a reply took 80 s.
+
+The least that keeps every protection is 7 syncs: two copies, three store members and two watermarks.
+The least CPU time for a pack is about 1.3 ms: 0.55 to decode its Parquet file, 0.4 for HTTPS, and the
+rest for hashes and two copies. That is 3,000 a second on 4 cores, or about 1,200 in one upload process.
+
+Unless marked *quiet*, figures are single runs of `benchmarks/storage/small_uploads.py` on 4 cores of a
+machine at a load average of 30 to 150, with the client on the same cores. Trust counts more than times.
+
+## Options for the write path
+
+| Option | Decision |
+|---|---|
+| A replicated log with a leader, and no store commit (2 syncs) | Rejected on paper. It needs its own fencing and recovery, and every reader, backup and erasure must see the log. |
+| One unsharded segment for each commit, split later | Rejected on paper. A scan needs all runs of a unit on one worker, so reads would have to write. |
+| **The same segments, appended to one log on each worker** | Chosen. Only a worker's storage knows the difference. It costs one sync for each worker, so a site with more than 2 workers exceeds 8. |
+
+A deleted record stays in the log until a purge. The listing that erasure and restore use purges first, so
+it still names everything on the disk. A deletion record keeps a restart from reviving a failed upload,
+which a restore would take for committed.
+
+## What each change gains
+
+| Change | Before | After |
+|---|---|---|
+| The log | 37 syncs on workers | 4.2, of which 2 are watermarks |
+| Upload totals in the manifest's transaction | 2 commits | 1 |
+| etcd commits its database every 30 s instead of 0.1 s | 6 syncs for each commit (counted, not run alone) | With the row above, 23 store syncs fell to 3.6 |
+| A server's own disk skips the watermark of an upload while all workers answer | 2.2 syncs | 0 |
+| Manifest deltas | The whole manifest in each commit | At most 4 KiB, and a checkpoint after about 12 commits |
+| Merges that grow a segment 16 times, without a floor | 45 bytes for each byte | 4.2, and 4.0 at 384 features (`month policy`) |
+| Decoding a small Parquet file without Arrow's threads (*quiet*, three pairs, 500 a second offered) | 254, 266, 271 a second | 264, 432, 436 |
+| Validating the files of a group together | 0.5 ms for each file | 0.07 ms |
+| Fewer store reads and rollback checks, no read buffers, `gc.freeze` (not timed apart) | 527 a second | 678 |
+| Refusing at the server when 128 files wait and the oldest is 0.3 s old (1,000 a second, both servers) | p99 of 12 s | p99 of 0.6 s, and refusals in 29 ms |
+
+Growth factors of 6, 8, 12 and 16 gave 5.8, 5.0, 5.0 and 4.1 bytes for each byte, with at most 61, 69, 74 and
+89 segments in a shard. These figures are from sizes alone. They leave out the cache of encoded frames,
+purges of the log, and the rewrite after expiry. `month site` measures the first two, and has not been run.
+
+The lock with which the servers alternate and the limit on TLS handshakes have tests, but were not timed alone.
+
+## What failed
+
+- I expected refusals after 512 open uploads to be enough. A client that gets no reply opens another
+  connection, which costs each side over 2 ms, so the client collapsed first. Refusals must start before its
+  connections are used up. With no open connection at 1,000 a second, this remains unmeasured.
+- The first handshake limit did nothing, because the context that reloads certificates did not pass the callback on.
+- The lock was released by a task that could not run until the next group was decoded, 35 ms later.
+- Decoding in a thread during the previous commit (`experiments/uploads/decoding_thread.patch`) gained nothing.
+  Of 3,000 uploads in 3 s on both servers, it refused 197, 654 and 870, against 326, 333 and 751 (*quiet*).
+- Two upload processes for each server (`two_processes.patch`) were written, and never timed. Four writers
+  would each pay the fixed part of a commit in turn.
+
+## Where the time goes
+
+One group, in ms, at 300 and 700 uploads a second:
+
+| Decode | Validate | Lock | Read the store | Hash | Probe | Build | Append | Commit |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 9 | 3 | 2 | 5 | 1 | 8 | 4 | 9 | 11 |
+| 45 | 7 | 5 | 6 | 5 | 11 | 5 | 32 | 12 |
+
+So a group costs 30 ms in about ten serial requests, and 1.05 ms for each pack, in one process. That
+stands in the way of 1,000 a second. The next steps are decoding in other processes with one committer, and
+several log files, because above about 250 packs a second the 32 MiB log overflows into files. CSV is bound by
+its reader, at 6 ms for one row and 22 ms for 96.
+
+## Erasing a large group
+
+Workers now return hashes instead of an object for each frame. `benchmarks/storage/erasure.py` erased a million
+frames in 75 s, where it used to fail. The request took 9 s, and the slowest status request 7 s. The 32 MB of
+hashes stay in the store and on each node.
