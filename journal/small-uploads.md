@@ -47,6 +47,14 @@ purges of the log, and the rewrite after expiry. `month site` measures the first
 
 The lock with which the servers alternate and the limit on TLS handshakes have tests, but were not timed alone.
 
+All changes together, in three alternating runs of 3 s on a machine that ran nothing else:
+
+| Case | Before | After |
+|---|---|---|
+| 400 a second offered | 145 and 97 accepted a second, with a p99 of 3.4 and 5.8 s. One run timed out. | All accepted, with a p99 of 187, 316 and 263 ms |
+| A stopped worker, p50 | 354, 548, 434 ms | 60, 83, 89 ms |
+| The same, slowest | 1.4, 1.6, 1.5 s | 0.96, 0.98, 0.99 s |
+
 ## What failed
 
 - I expected refusals after 512 open uploads to be enough. A client that gets no reply opens another
