@@ -59,7 +59,9 @@ All changes together, in three alternating runs of 3 s on a machine that ran not
 
 - I expected refusals after 512 open uploads to be enough. A client that gets no reply opens another
   connection, which costs each side over 2 ms, so the client collapsed first. Refusals must start before its
-  connections are used up. With no open connection at 1,000 a second, this remains unmeasured.
+  connections are used up. That is not solved. At 4,000 a second (`load:4000 --seconds 2`, load average 170), the
+  client opened thousands of connections, and p99 was 39 s for accepted uploads and 24 s for refusals. The client used
+  0.74 cores and the servers 0.78, so the run does not show which of them limits it.
 - The first handshake limit did nothing, because the context that reloads certificates did not pass the callback on.
 - The lock was released by a task that could not run until the next group was decoded, 35 ms later.
 - Decoding in a thread during the previous commit (`experiments/uploads/decoding_thread.patch`) gained nothing.
