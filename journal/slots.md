@@ -78,6 +78,9 @@ Two learner tests had passed only for their three seeds: over more seeds, they p
 after. They now assert a rate and a mean, which is weaker than three single seeds. The mean of six falls by 0.02 from its peak.
 The lead in `clusters` deserves more seeds once the index is in the learner.
 
+The learner can exceed its class limit twofold. With pools of 10:1, only the small site then cut picks, and one version added 16 to the location audit's ρ.
+Every site now has slots for twice the limit, which costs 1% of the picks in sittings. That trial's ρ is then 0.58, still above the goal of 0.02.
+
 ### Imports
 
 The review asks imports to skip every drawn unit without an answer. With immutable slots, an open or cancelled frame can be imported at its slot's weight without moving

@@ -33,6 +33,8 @@ _MIN_SLOT_COUNT = 22
 _MAX_DAILY_BATCH_COUNT = 4
 _CLASS_SHARE = 0.3
 """Of that team's full-weight slots."""
+_CLASS_EXCESS_FACTOR = 2
+"""A class can exceed its limit by this. If only a small site then cut picks, that would show it."""
 _DIRECTED_SHARE = 0.7
 """The picks that are not ordinary frames. The others rank last, and may lose their weight."""
 _BATCH_MARGIN_STDS = 3.0
@@ -94,6 +96,10 @@ def plan_filled_batch(federation: Federation) -> SlotPlan:
         limit = min(limit, pick_count)
         directed = _add_margin(limit + _DIRECTED_SHARE * shares * pick_count, _BATCH_MARGIN_STDS)
         counts = margin + np.maximum(limit + shares * pick_count, directed).astype(int)
+        excess_count = margin + _add_margin(
+            np.array(_CLASS_EXCESS_FACTOR * limit), _BATCH_MARGIN_STDS
+        )
+        counts = np.maximum(counts, int(min(size, excess_count)))
         return SlotPlan(pick_count, limit, counts, counts / counts.sum())
 
     def find_largest_plan(max_total: float) -> SlotPlan:
