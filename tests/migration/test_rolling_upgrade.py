@@ -183,7 +183,8 @@ def upgrade_organizations(old, testbed):
     sites = testbed.workload.sites
     for workload in sites.values():
         workload.are_claims_paused = True
-    wait_until(lambda: all(workload.fetch_queued_count() for workload in sites.values()), 200)
+    clients = list(map(old.cluster.create_site_client, sites))
+    wait_until(lambda: all(client.get_queue()["queued_count"] for client in clients), 200)
     client = old.cluster.create_site_client("site_0")
 
     def is_round_open():
