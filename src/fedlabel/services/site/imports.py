@@ -20,6 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlabel.core import codec
+from fedlabel.core.accounts import ReducedWeights
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.assignments import (
     ANSWERED_STATES,
@@ -114,6 +115,8 @@ class ImportSource(NamedTuple):
     """By assignment id, the rows that agreed with a stored answer when they were resolved."""
     list_blocked_units: Callable[[], Awaitable[np.ndarray]] | None = None
     """Returns the drawn units that must get no label by an import."""
+    reduced_weights: ReducedWeights = ReducedWeights()
+    """Those of the ledger, which outlasts the assignments that a restore has lost."""
 
 
 class ImportResult(NamedTuple):
@@ -195,6 +198,9 @@ class LabelImporter:
         is_created: dict[str, bool] = {}
         picks: dict[str, _PickLabel] = {}
         blocked_ids: set[str] = set()
+        reduced = source.reduced_weights if source else ReducedWeights()
+        row_units = np.array([frame.unit for frame, _ in rows.values()], np.uint64)
+        weights = dict(zip(rows, reduced.get_weights(row_units).tolist(), strict=True))
 
         def stage_record(
             assignment_id: str, old: Assignment | None
@@ -212,7 +218,7 @@ class LabelImporter:
                 picks[assignment_id] = _PickLabel(frame, label, picked_ids)
                 is_created[assignment_id] = True
                 return None
-            old = old or Assignment(assignment_id, frame, "queued")
+            old = old or Assignment(assignment_id, frame, "queued", weight=weights[assignment_id])
             if is_contradicted(old, label, frame_ids, frame) and not _is_expert_answer(old):
                 raise ConflictError(
                     f"nothing was imported, because frame_id {frame.frame_id!r} got another "

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fedlabel.core import codec
+from fedlabel.core.accounts import ReducedWeights
 from fedlabel.core.entries import Commit, Entry
 from fedlabel.core.ledger import Draw
 from fedlabel.core.mechanisms.draw import DrawQuery
@@ -57,10 +58,11 @@ class CommittedDraw(NamedTuple):
     frames: list[Frame]
     """Of the first units, which are those with a slot."""
 
-    def index_weights(self) -> dict[str, int]:
-        """Return the weights by assignment id. A discarded unit has 0."""
-        ids = map(format_assignment_id, self.draw.units.tolist())
-        return dict(zip(ids, self.draw.weights.tolist(), strict=True))
+
+def index_weights(table: Draw | ReducedWeights) -> dict[str, int]:
+    """Return the weights by assignment id. A discarded unit has 0."""
+    ids = map(format_assignment_id, table.units.tolist())
+    return dict(zip(ids, table.weights.tolist(), strict=True))
 
 
 @dataclass
@@ -98,6 +100,11 @@ class SiteEvidence:
 
     def list_entry_records(self) -> list[EntryRecord]:
         return [record for record in self.iterate_records() if isinstance(record, EntryRecord)]
+
+    def list_stored_draws(self) -> list[Draw]:
+        """Include those of aborted and of open rounds."""
+        parts = (record.contribution for record in self.list_entry_records())
+        return [part.draw for part in parts if part and part.draw]
 
     def index_answers(self) -> dict[bytes, EntryRecord]:
         """Return the records that have a message, by the digest of their entry."""
@@ -188,6 +195,18 @@ class Evidence:
             and record.contribution
             and record.contribution.draw
         ]
+
+    def index_weights(self, name: str) -> dict[str, int]:
+        """Return each drawn unit's weight. A restore may also apply a draw that was aborted."""
+        site, weights = self.sites[name], dict[str, int]()
+        drawn_ids = {key for draw in site.list_stored_draws() for key in index_weights(draw)}
+        for record in site.iterate_records():
+            if isinstance(record, SnapshotRecord):
+                reduced = index_weights(record.ledger.reduced_weights)
+                weights |= {key: reduced[key] for key in drawn_ids.intersection(reduced)}
+        for item in self.list_draws(name):
+            weights |= index_weights(item.draw)
+        return weights
 
     async def read_alliance_log(self, store: Store, was_rebuilt: bool = False) -> None:
         """Add the new entries. Long runs call this repeatedly, because logs are truncated."""

@@ -143,7 +143,8 @@ class ImportApi(SiteApi):
         if not confirm:
             await check_against_model(services.models, services.queue, classes, rows)
         await register_import(services, [frame for frame, _ in new_rows])
-        accounts = (await services.participant.log.refresh()).ledger.labels
+        ledger = (await services.participant.log.refresh()).ledger
+        accounts, source = ledger.labels, source._replace(reduced_weights=ledger.reduced_weights)
         now = services.clock()
         corrections = [
             Correction(item.assignment_id, label, account.name, now, frame)

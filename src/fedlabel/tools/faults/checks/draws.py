@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from fedlabel.core.accounting import FULL_WEIGHT
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.storage.pool.interface import Frame
-from fedlabel.tools.faults.evidence import CommittedDraw, Evidence
+from fedlabel.tools.faults.evidence import CommittedDraw, Evidence, index_weights
 from fedlabel.tools.faults.history import (
     Event,
     SkippedImport,
@@ -21,17 +21,13 @@ def check_draws(evidence: Evidence, history: Sequence[Event]) -> Iterator[str]:
         counts = Counter(
             frame.group_id for item in draws for frame in item.frames if frame.group_id
         )
-        counts.update(key for item in draws for key in item.index_weights())
+        counts.update(key for item in draws for key in index_weights(item.draw))
         yield from (f"{name} drew unit {key} {n} times" for key, n in counts.items() if n > 1)
         for item in draws:
             yield from _check_slots(name, item)
         yield from _check_assignments(evidence, name, list_erased_assignments(history))
-        padded_ids = {
-            format_assignment_id(unit)
-            for record in site.list_entry_records()
-            if record.contribution and (draw := record.contribution.draw) and draw.is_padded
-            for unit in draw.units.tolist()
-        }
+        padded = (draw for draw in site.list_stored_draws() if draw.is_padded)
+        padded_ids = {key for draw in padded for key in index_weights(draw)}
         for skip in select_events(history, SkippedImport):
             if skip.site == name and skip.assignment_id not in padded_ids:
                 yield f"an import at {name} skipped unit {skip.assignment_id}, which no draw holds"
@@ -58,10 +54,9 @@ def _check_assignments(
         return assignment_id if (name, assignment_id) in erased else frame.frame_id
 
     received = {item.entry.index for item in evidence.list_received(name)}
-    released, weights = {}, dict[str, int]()
+    released, weights = {}, evidence.index_weights(name)
     for item in evidence.list_draws(name):
         step, allowance = item.step, item.query.sites[name].claim_allowance
-        weights |= item.index_weights()
         for index, row in enumerate(row for row in item.draw.slot_rows.tolist() if row >= 0):
             day = item.query.day + index // allowance
             released[identify_frame(item.frames[row]), step.round_index, day] = step.entry.index

@@ -80,8 +80,7 @@ class TrainingReplay:
     def check_sums(self, evidence: Evidence) -> Iterator[str]:
         for name, site in evidence.sites.items():
             self._active, self._has_full_budget = {}, {}
-            draws, exempt_ids = evidence.list_draws(name), set[str]()
-            self._weights = {k: v for item in draws for k, v in item.index_weights().items()}
+            self._weights, exempt_ids = evidence.index_weights(name), set[str]()
             for generation in site.generations:
                 stored_ids = {
                     key for key in generation.assignments if (name, key) not in self._erased

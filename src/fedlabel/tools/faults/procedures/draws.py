@@ -7,11 +7,12 @@ from functools import partial
 
 from fedlabel.client import Client
 from fedlabel.core.ledger import Draw
-from fedlabel.errors import ConflictError
+from fedlabel.errors import ConflictError, NotFoundError
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.storage.node.config import STORE_ROLES, Role
-from fedlabel.storage.pool.hashing import hash_unit
+from fedlabel.storage.pool.hashing import Domain, hash_text
 from fedlabel.storage.pool.interface import Frame
+from fedlabel.storage.pool.text import TextColumn
 from fedlabel.tools.faults.frames import (
     CLASSES,
     FEATURE_COUNT,
@@ -72,19 +73,16 @@ def _index_uploaded_frames(testbed: Testbed, name: str) -> dict[int, Frame]:
     for batch_id in list(testbed.workload.sites[name].upload_end_times):
         batch = create_batch(parse_site_index(name), abs(batch_id))
         assert batch.group_ids is not None
-        rows = batch.frame_ids.to_pylist(), batch.group_ids.to_pylist(), batch.features
-        for frame_id, group_id, features in zip(*rows, strict=True):
-            unit = hash_unit(frame_id, group_id)
-            frames[unit] = Frame(unit, frame_id, features, group_id=group_id)
+        group_ids = batch.group_ids.to_pylist()
+        units = hash_text(TextColumn.from_strings(group_ids), Domain.GROUP_ID).tolist()
+        rows = zip(units, batch.frame_ids.to_pylist(), batch.features, group_ids, strict=True)
+        frames |= {row[0]: Frame(*row[:3], group_id=row[3]) for row in rows}
     return frames
 
 
 def _read_draws(testbed: Testbed, name: str) -> list[Draw]:
     testbed.collector.read_site_log(name)
-    parts = (
-        record.contribution for record in testbed.collector.get_site(name).list_entry_records()
-    )
-    return [part.draw for part in parts if part and part.draw]
+    return testbed.collector.get_site(name).list_stored_draws()
 
 
 def _sample_drawn_units(
@@ -99,13 +97,22 @@ def _sample_drawn_units(
     return [frames[unit] for unit in dict.fromkeys(sample)]
 
 
+def _is_unclaimed(assignment_id: str, client: Client) -> bool:
+    try:
+        return client.get_assignment(assignment_id)["state"] in ("queued", "cancelled")
+    except NotFoundError:
+        return True
+
+
 def _import_frames(testbed: Testbed, name: str, frames: Sequence[Frame]) -> None:
     """Import the true labels in one file, except for units that are claimed or answered."""
     site = testbed.workload.sites[name]
-    *_, items = site.clients.call(lambda client: client.list_assignments() + client.list_labels())
-    used_ids = {item["assignment_id"] for item in items if item.get("state") != "queued"}
-    rows = {format_assignment_id(frame.unit): frame for frame in frames}
-    rows = {key: rows[key] for key in rows.keys() - used_ids - site.label_changes.changed_ids}
+    rows = {
+        key: frame
+        for frame in frames
+        if (key := format_assignment_id(frame.unit)) not in site.label_changes.changed_ids
+        and site.clients.call(partial(_is_unclaimed, key))[2]
+    }
     if not rows:
         return
     site.label_changes.changed_ids.update(rows)
