@@ -14,7 +14,7 @@ from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
 from fedlabel.services.site import participant
-from fedlabel.services.site.assignments import cancel_unanswered_picks
+from fedlabel.services.site.assignments import cancel_unanswered_picks, create_writes
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
@@ -215,3 +215,11 @@ async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch)
     assert (await alliance.run_next_round()).releases_picks
     task.cancel()
     assert draw_slots.call_count == 1
+
+
+async def test_import_states_the_weight_of_a_filler_whose_assignment_was_lost():
+    _, site, _ = await open_batch()
+    filler = next(item for item in await label_queue(site) if item.weight < FULL_WEIGHT)
+    await site.store.commit({}, dict.fromkeys(create_writes(None, filler)))
+    assert await import_units(site, [filler.frame.unit]) == (1, [])
+    assert (await site.queue.get_assignment(filler.assignment_id)).weight == filler.weight

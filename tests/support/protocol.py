@@ -130,7 +130,8 @@ async def import_units(site, units):
         return True
 
     list_blocked = functools.partial(list_blocked_units, site.store, site.participant)
-    source = ImportSource((), build_index([]), is_current, {}, list_blocked)
+    weights = site.participant.log.state.ledger.reduced_weights
+    source = ImportSource((), build_index([]), is_current, {}, list_blocked, weights)
     rows = [(Frame(unit, str(unit), np.ones(4, np.float32)), 1) for unit in units]
     return await site.queue.importer.import_labels(rows, (), source)
 
