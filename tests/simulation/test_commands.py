@@ -149,7 +149,7 @@ def test_interrupted_demo_leaves_no_process_and_no_file(tmp_path):
     with start_command(
         "demo", "--sites", 3, log_file=log_file, cwd=scratch, env=environment
     ) as demo:
-        wait_until(lambda: "Round 4/576" in log_file.read_text(), timeout_seconds=300)
+        wait_until(lambda: "Round 4/240" in log_file.read_text(), timeout_seconds=300)
         descendants = psutil.Process(demo.pid).children(recursive=True)
     assert len(descendants) >= 26
     assert demo.returncode != 0

@@ -1,4 +1,4 @@
-"""`fedlabel demo`: two working weeks on a nine-site cluster, with rationed and absent experts."""
+"""`fedlabel demo`: one working week on a nine-site cluster, with rationed and absent experts."""
 
 import shutil
 import tempfile
@@ -17,7 +17,7 @@ from fedlabel.tools.simulation.synthetic import SyntheticSettings, generate_scen
 
 _ROUNDS_PER_DAY = 48
 _DEFAULT_SETTINGS = AllianceSettings(
-    round_count=12 * _ROUNDS_PER_DAY,
+    round_count=5 * _ROUNDS_PER_DAY,
     profile="rationed",
     has_absences=True,
     arrival_interval=_ROUNDS_PER_DAY,
