@@ -43,8 +43,9 @@ class LocationResult(msgspec.Struct, frozen=True):
     """Those that closed in the same round in both worlds."""
 
     def list_violations(self) -> list[str]:
-        is_exceeded = self.mean_rho - 2 * self.rho_error > MAX_RHO
-        violations = [f"rho exceeds {MAX_RHO}"] if is_exceeded else []
+        """An estimate passes only if it is below the limit by two standard errors."""
+        is_exceeded = self.mean_rho + 2 * self.rho_error > MAX_RHO
+        violations = [f"rho is not shown to be below {MAX_RHO}"] if is_exceeded else []
         if self.differing_trial_count > MAX_DIFFERING_SHARE * self.trial_count:
             violations.append(f"the barrier differs in over {MAX_DIFFERING_SHARE:.0%} of trials")
         return violations
