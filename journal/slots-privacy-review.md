@@ -25,12 +25,12 @@ and blanks with a noisy daily count. This is no external review, and no formal p
 | 5 | Low | Imports skip the units of a pending draw, and an abort leaves its noisy counts uncharged. | Documented. Refusing imports during a draw would stop them while the coordinator is down. |
 | 6 | Medium | Hiding a defect's site is exact only between sites of equal volume and alike ordinary frames. | Documented. |
 | 7 | Medium | With fillers, a site with fewer than about 22 candidates discards all of them. | Documented. |
-| 8 | High | With pools of 10:1, only the small site cuts the picks of a class that exceeds its limit. | Open. |
+| 8 | High | With pools of 10:1, only the small site cuts the picks of a class that exceeds its limit. | Fixed for blanks, and open for fillers. |
 
 In finding 8, the limit was 24, and one class got 28, 32, 32 and 47 picks in 24 batches. The small site had 43 full-weight slots on average.
 In the last case, 9 labels lost their weight, and ρ rose by 16. Without such a cut, ρ was 0.04 to 0.16 after 3.5 days, mostly from the
 histogram. On call, the small site had 9 such slots and the large one 21, and the three trials that were examined all had a cut.
-REPAIR
+With blanks, all sites now get the largest site's slots, which cost only turns. That took ρ from 1.7 ± 1.2 to 0 in the same four trials.
 With fillers, a floor of twice the class limit for each site's slots is untested. It would use up a small pool faster.
 
 ## The audits

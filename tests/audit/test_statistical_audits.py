@@ -3,6 +3,7 @@ import pytest
 from scipy import stats
 
 from fedlabel.core.mechanisms.slots import CountNoise
+from fedlabel.learning.slot_plans import count_round_slots
 from fedlabel.tools.audit.endurance import audit_endurance
 from fedlabel.tools.audit.location import MAX_RHO, audit_location
 from fedlabel.tools.audit.membership import (
@@ -11,8 +12,10 @@ from fedlabel.tools.audit.membership import (
     compute_gaussian_epsilon,
 )
 from fedlabel.tools.audit.removal import audit_removal
-from fedlabel.tools.audit.settings import WorldOptions
+from fedlabel.tools.audit.settings import SETTINGS, WorldOptions
 from fedlabel.tools.audit.statistics import cross_validate, estimate_accuracy
+from fedlabel.tools.simulation.engine import SimulationOptions
+from fedlabel.tools.simulation.in_process_engine import create_federation
 
 
 def test_interval_matches_scipy():
@@ -60,13 +63,18 @@ def test_moving_a_defect_changes_nothing_that_is_opened(setting, round_count):
     assert (result.mean_rho < 1e-4, result.differing_trial_count) == (True, 0)
 
 
+def test_small_site_has_as_many_slots_with_blanks_as_a_large_one():
+    federation = create_federation(SETTINGS["on-call-pools"].scenario, SimulationOptions())
+    assert len(set(count_round_slots(federation, pick_count=75, class_limit=3))) == 1
+
+
 def test_location_audit_fails_without_the_barrier():
     result = audit_location(create_options("slow", 12, has_barrier=False), range(1), 1)
     assert result.mean_rho > 1 and result.list_violations()
 
 
-def test_location_audit_fails_if_a_site_holds_far_more_than_its_declared_share():
-    result = audit_location(create_options("on-call-pools", 20, defect_count=3000), range(1), 1)
+def test_location_audit_of_unequal_pools_fails_if_the_small_one_runs_out():
+    result = audit_location(create_options("rationed-pools", 75, defect_count=800), range(1), 1)
     assert result.mean_rho > 1
 
 

@@ -177,7 +177,10 @@ def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
 
 
 def count_round_slots(federation: Federation, pick_count: float, class_limit: float) -> np.ndarray:
-    """Return each site's slots in one draw with blanks."""
+    """Return each site's slots in one draw with blanks.
+
+    They are equal, so that a class that exceeds `class_limit` is cut alike at any site.
+    """
     margin = get_slot_noise(federation.privacy, has_fillers=False).compute_cutoff_margin()
     loads = _add_margin(_compute_loads(federation, pick_count, class_limit), _ROUND_MARGIN_STDS)
-    return np.asarray(np.minimum(margin + np.ceil(loads), MAX_SLOT_COUNT), int)
+    return np.full(len(loads), min(margin + math.ceil(loads.max()), MAX_SLOT_COUNT))
