@@ -6,7 +6,7 @@ norm, and a later one nothing, even if one frame or none was cancelled.
 A cancellation now first runs the barrier's test without its check for open frames, against the release's own
 noisy wait. If that passes, only m abandoned frames are missing. Each label keeps 1/(3m + 1) of the norm, and a
 label that is imported later for one of those frames half of that. A finished site loses nothing.
-[The manual](../docs/privacy.md#which-labels-are-in-a-sum) has the argument and its conditions. The wait is now
+docs/privacy.md at commit d5d9c2a has the argument and its conditions. The wait is now
 stored when it is drawn, which costs the first test of each release one store write.
 
 Cost in privacy: a cancellation is now one more test that relies on the barrier's conditions. In 30 paired replays
