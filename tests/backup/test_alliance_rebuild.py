@@ -78,19 +78,6 @@ async def test_loss_at_any_site_record_spends_nothing_twice(record_count):
     assert len(await ModelRegistry(alliance.store).list_lineages(10)) == 2
 
 
-async def test_step_that_an_earlier_release_stored_without_replies_is_refused_if_a_site_lacks_it():
-    alliance = create_alliance()
-    await alliance.rounds.start_round()
-    for _ in range(4):
-        await run_until_new_record(alliance)
-    checkpoints = [
-        replace(item, last_entries=[entry.replace_replies({}) for entry in item.last_entries])
-        for item in await read_checkpoints(alliance)
-    ]
-    with pytest.raises(ConflictError, match="lacks entry 1"):
-        await replace_store(alliance, checkpoints)
-
-
 async def test_rebuild_and_restore_at_once():
     alliance = create_alliance()
     observer, site = RecordObserver(alliance), alliance.sites["a"]

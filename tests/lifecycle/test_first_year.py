@@ -160,8 +160,7 @@ def correct_labels(operators):
     assert "--replace" in operators.run_command(*arguments, expected_status=1)
     result = operators.run_next("labels import")
     assert result["replaced_count"] == 1
-    is_trainable = not result["untrainable_count"]
-    operators.record_label(first["assignment_id"], "dead_cell", is_trainable=is_trainable)
+    operators.record_label(first["assignment_id"], "dead_cell")
     history = operators.north.get_assignment(first["assignment_id"])["history"]
     assert [item["label"] for item in history] == [None, "swelling"]
     assert history[1]["first_model_version"]

@@ -76,7 +76,7 @@ async def test_imports_pause_for_an_upload_whose_commit_they_preempt(site, monke
     result = await site.pools[0].ingest([create_batch(0, 200)], import_before_commit)
     is_uploaded.set()
     assert result.accepted_count == 200
-    assert set(await asyncio.gather(*imports)) == {1}
+    assert {item.imported_count for item in await asyncio.gather(*imports)} == {1}
 
 
 async def test_batch_of_only_erased_rows_does_not_conflict_with_its_successor(site, monkeypatch):
