@@ -7,7 +7,7 @@ directory for each of 8 shards, twice), 23 in the store (two commits, each with 
 etcd's database) and 2 for watermarks. Merges wrote 45 times a month's data. With 1,000 uploads a second
 offered, 21 were accepted, and a reply took 80 s.
 
-The least that keeps every protection is 7 syncs: two copies, three store members and two watermarks.
+The least that keeps every protection is 9 syncs: two copies, three store members and four watermarks.
 The least CPU time for a pack is about 1.3 ms: 0.55 to decode its Parquet file, 0.4 for HTTPS, and the
 rest for hashes and two copies. That is 3,000 a second on 4 cores, or about 1,200 in one upload process.
 
@@ -20,10 +20,11 @@ machine at a load average of 30 to 150, with the client on the same cores. Trust
 |---|---|
 | A replicated log with a leader, and no store commit (2 syncs) | Rejected on paper. It needs its own fencing and recovery, and every reader, backup and erasure must see the log. |
 | One unsharded segment for each commit, split later | Rejected on paper. A scan needs all runs of a unit on one worker, so reads would have to write. |
-| **The same segments, appended to one log on each worker** | Chosen. Only a worker's storage knows the difference. It costs one sync for each worker, so a site with more than 2 workers exceeds 8. |
+| **The same segments, appended to one log on each worker** | Chosen. Only a worker's storage knows the difference. It costs one sync for each worker. |
 
 A deleted record stays in the log until a purge. The listing that erasure and restore use purges first, so
-it still names everything on the disk. A deletion record keeps a restart from reviving a failed upload,
+it still names everything on the disk. On a full disk, it overwrites deleted records with zeros instead.
+A deletion record keeps a restart from reviving a failed upload,
 which a restore would take for committed.
 
 ## What each change gains
@@ -33,7 +34,6 @@ which a restore would take for committed.
 | The log | 37 syncs on workers | 4.2, of which 2 are watermarks |
 | Upload totals in the manifest's transaction | 2 commits | 1 |
 | etcd commits its database every 30 s instead of 0.1 s | 6 syncs for each commit (counted, not run alone) | With the row above, 23 store syncs fell to 3.6 |
-| A server's own disk skips the watermark of an upload while all workers answer | 2.2 syncs | 0 |
 | Manifest deltas | The whole manifest in each commit | At most 4 KiB, and a checkpoint after about 12 commits |
 | Merges that grow a segment 16 times, without a floor | 45 bytes for each byte | 4.2, and 4.0 at 384 features (`month policy`) |
 | Decoding a small Parquet file without Arrow's threads (*quiet*, three pairs, 500 a second offered) | 254, 266, 271 a second | 264, 432, 436 |
@@ -57,6 +57,9 @@ All changes together, in three alternating runs of 3 s on a machine that ran not
 
 ## What failed
 
+- Servers did not store an upload's watermark while all workers answered, which saved 2.2 of 10 syncs. After a
+  rollback of the store and the workers, restarted servers then missed the loss of acknowledged uploads.
+  It is reverted, and `tests/faults/test_site_rollback.py` covers the case. The timings above predate that.
 - I expected refusals after 512 open uploads to be enough. A client that gets no reply opens another
   connection, which costs each side over 2 ms, so the client collapsed first. Refusals must start before its
   connections are used up. That is not solved. At 4,000 a second (`load:4000 --seconds 2`, load average 170), the

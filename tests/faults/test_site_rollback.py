@@ -133,6 +133,23 @@ def test_lost_upload_survives_on_the_workers_until_a_restore(cluster, tmp_path):
     assert cluster.create_site_client(SITE, 0).claim_assignment()["frame_id"] == "later"
 
 
+def test_server_disks_reveal_an_upload_that_the_store_and_the_workers_lost(cluster):
+    operator, servers = cluster.create_site_client(SITE), find_nodes(cluster, Role.SITE_SERVER)
+    names = find_nodes(cluster, Role.SITE_STORE, Role.WORKER)
+    copy_disks(cluster, names, "data", "copy")
+    wait_until(lambda: operator.get_status()["pool"]["unavailable_shard_count"] == 0)
+    cluster.kill(servers)
+    cluster.start(servers)  # These servers have seen no failure of a worker.
+    assert operator.upload_frames(create_upload(0, 0))["accepted_count"]
+    operator.upload_frames(create_upload(0, 0))  # Its check stores the first upload's watermark.
+    cluster.kill(servers)
+    copy_disks(cluster, names, "copy", "data")
+    cluster.start(servers)
+    wait_for_detection(cluster)
+    with pytest.raises(ConflictError, match="restore"):
+        operator.upload_frames(create_upload(0, 0))
+
+
 def test_labeling_continues_without_any_worker(cluster):
     killed, paused = find_nodes(cluster, Role.WORKER)
     cluster.kill([killed])

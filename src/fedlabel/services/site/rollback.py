@@ -65,9 +65,6 @@ class GuardedStore:
         self._links = links
         self.replicate_ledger = LedgerReplicator(store, links).replicate_ledger
         self._latest = Watermark()
-        self._latest_outside_pool = Watermark()
-        """The workers hold the uploads, so while all answer, this disk saves their syncs."""
-        self._failed_workers: set[str] = set()
         self._unverified: set[Watermark] = set()
         self._silent_workers: set[str] = set()
         """Their last exchange timed out. Waiting for a lost host would overrun every hold."""
@@ -86,7 +83,8 @@ class GuardedStore:
         marker_key = next(self._marker_keys)
         revision = await self._store.commit(expected, {**writes, marker_key: b""})
         if revision:
-            self._record_writes(Watermark(self._latest.generation, revision, marker_key))
+            watermark = Watermark(self._latest.generation, revision, marker_key)
+            self._latest = max(self._latest, watermark)
         return revision
 
     async def verify_watermarks(self) -> None:
@@ -100,7 +98,7 @@ class GuardedStore:
         """
         if not self._is_verified:
             await self.verify_watermarks()
-        self._record_writes(Watermark(self._latest.generation, revision, HEAD_KEY))
+        self._latest = max(self._latest, Watermark(self._latest.generation, revision, HEAD_KEY))
         await self.verify_watermarks()
 
     async def exchange_accounts(self, table: AccountTable) -> AccountTable:
@@ -120,11 +118,6 @@ class GuardedStore:
         for task in self._exchanges.values():
             task.cancel()
         await asyncio.gather(*self._exchanges.values(), return_exceptions=True)
-
-    def _record_writes(self, *watermarks: Watermark) -> None:
-        self._latest = max(self._latest, *watermarks)
-        others = (mark for mark in watermarks if mark.key != REVISION_KEY)
-        self._latest_outside_pool = max([self._latest_outside_pool, *others])
 
     async def _run_verification(self) -> None:
         await self._exchange_watermarks()
@@ -151,9 +144,7 @@ class GuardedStore:
     async def _exchange_watermark(self, worker: str | None) -> None:
         """A `worker` of `None` is this server's own disk."""
         if worker is None:
-            has_failure = self._failed_workers.intersection(self._links.list_worker_names())
-            latest = self._latest if has_failure else self._latest_outside_pool
-            self._unverified.add(await self._own_watermarks.exchange_watermark(latest))
+            self._unverified.add(await self._own_watermarks.exchange_watermark(self._latest))
             return
         start_time = time.monotonic()
         try:
@@ -162,9 +153,7 @@ class GuardedStore:
             )
             self._unverified.add(previous)
             self._silent_workers.discard(worker)
-            self._failed_workers.discard(worker)
         except UnavailableError:
-            self._failed_workers.add(worker)
             if time.monotonic() - start_time > _EXCHANGE_WAIT_SECONDS:
                 self._silent_workers.add(worker)
 
@@ -183,7 +172,7 @@ class GuardedStore:
                 raise RollbackError
         self._unverified -= watermarks
         observed = [Watermark(generation, revision, key) for key, revision in stored.items()]
-        self._record_writes(Watermark(generation), *observed)
+        self._latest = max(self._latest, Watermark(generation), *observed)
 
 
 @contextlib.asynccontextmanager
