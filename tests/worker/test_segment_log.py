@@ -61,6 +61,22 @@ def test_corrupt_byte_loses_only_its_record(tmp_path):
         assert all(bytes(item.segment.buffer) == contents[name] for name, item in records.items())
 
 
+@pytest.mark.parametrize(
+    "offset", [0, 4, 16, 20, -1], ids=["magic", "hash", "size", "name", "data"]
+)
+def test_scrubbing_detects_corruption_that_a_restart_would_detect(tmp_path, offset):
+    storage, path, (name,) = LoggedStorage(tmp_path), get_log_path(tmp_path), create_contents(0)
+    storage.append_segments(create_contents(0))
+    status, content = path.stat(), bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert storage.open(name)
+    with pytest.raises(NotFoundError):
+        storage.verify(name)
+    assert storage.corrupt_count == 1
+
+
 class SimulatedDisk:
     """Records what a power loss would leave of the log before and after each sync."""
 
@@ -144,6 +160,19 @@ def test_listing_purges_deleted_and_torn_records(tmp_path, is_torn):
     assert restarted.list_stored_names() == list(create_contents(0))
     assert [b"frame-1-0" in file.read_bytes() for file in path.parent.iterdir()] == [False]
     assert read_contents(LoggedStorage(tmp_path)) == create_contents(0)
+
+
+def test_listing_erases_deleted_records_on_a_full_disk(tmp_path):
+    storage, path = LoggedStorage(tmp_path), get_log_path(tmp_path)
+    storage.append_segments(create_contents(0, 1, 2, 3, 4))
+    storage.delete_logged(create_contents(0, 2, 4))
+    path.with_suffix(".tmp").symlink_to("/dev/full")
+    assert storage.list_stored_names() == list(create_contents(1, 3))
+    content = path.read_bytes()
+    assert [seed for seed in range(5) if b"frame-%d-0" % seed in content] == [1, 3]
+    storage.append_segments(create_contents(5))
+    assert read_contents(storage) == create_contents(1, 3, 5)
+    assert read_contents(LoggedStorage(tmp_path)) == create_contents(1, 3, 5)
 
 
 def test_old_deleted_records_are_purged_without_a_listing(tmp_path, monkeypatch):

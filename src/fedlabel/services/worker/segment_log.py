@@ -8,6 +8,7 @@ skips a torn or corrupt record by searching for the next magic. See journal/smal
 """
 
 import contextlib
+import errno
 import logging
 import os
 import struct
@@ -41,8 +42,9 @@ _logger = logging.getLogger(__name__)
 
 class Record(NamedTuple):
     segment: Segment
-    offset: int
-    """Of the segment's first byte in the file."""
+    start: int
+    """The offset of the record's header in the file."""
+    end: int
 
 
 def get_log_path(data_directory: Path) -> Path:
@@ -70,8 +72,8 @@ def _encode_records(
     for name, segment in segments.items():
         header = _encode_header(name.encode(), segment.byte_count)
         parts += header, segment.buffer
-        records[name] = Record(segment, offset + len(header))
-        offset += len(header) + segment.byte_count
+        records[name] = Record(segment, offset, offset + len(header) + segment.byte_count)
+        offset = records[name].end
     return b"".join(parts), records
 
 
@@ -88,7 +90,7 @@ def parse_log(content: bytes) -> tuple[dict[str, Record], int]:
                 raise FormatError(f"the record at offset {position} has a corrupt header")
             if data_size:
                 segment = load_segment(memoryview(content)[offset : offset + data_size])
-                records[name.decode()] = Record(segment, offset)
+                records[name.decode()] = Record(segment, position, offset + data_size)
             else:
                 records.pop(name.decode(), None)
             position = offset + data_size
@@ -150,9 +152,10 @@ class SegmentLog:
         """Return whether the disk still has the record `name`. If not, drop all damaged ones."""
         with self._lock_file():
             if record := self._records.get(name):
+                expected, _ = _encode_records({name: record.segment}, 0)
                 with self._path.open("rb", buffering=0) as file:
-                    data = os.pread(file.fileno(), record.segment.byte_count, record.offset)
-                if data != record.segment.buffer.tobytes():
+                    data = os.pread(file.fileno(), len(expected), record.start)
+                if data != expected:
                     self._load_file()
                     return False
             return True
@@ -193,7 +196,12 @@ class SegmentLog:
             max_dead_bytes = max(MIN_DEAD_BYTES, DEAD_BYTES_FACTOR * live_bytes)
             is_old = time.monotonic() - self._dead_since > MAX_DEAD_SECONDS
             if is_forced or is_old or self._version[2] - live_bytes > max_dead_bytes:
-                self._rewrite_file()
+                try:
+                    self._rewrite_file()
+                except OSError as error:
+                    if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not is_forced:
+                        raise
+                    self._zero_dead_bytes()
 
     @contextlib.contextmanager
     def _lock_file(self) -> Iterator[None]:
@@ -240,6 +248,19 @@ class SegmentLog:
         finally:
             with contextlib.suppress(FileNotFoundError):
                 self._version = get_file_version(self._path)
+
+    def _zero_dead_bytes(self) -> None:
+        """Overwrite all bytes outside live records, which needs no free space, unlike a rewrite."""
+        ranges = sorted((record.start, record.end) for record in self._records.values())
+        with self._path.open("r+b") as file:
+            position, size = 0, file.seek(0, os.SEEK_END)
+            for start, end in (*ranges, (size, size)):
+                file.seek(position)
+                file.write(bytes(start - position))
+                position = end
+            file.flush()
+            os.fsync(file.fileno())
+        self._version = get_file_version(self._path)
 
     def _rewrite_file(self) -> None:
         if not self._records:
