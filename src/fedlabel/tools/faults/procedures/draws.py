@@ -69,7 +69,7 @@ def restore_site(operator: Operator) -> str:
 
 
 def _index_uploaded_frames(testbed: Testbed, name: str) -> dict[int, Frame]:
-    frames = {}
+    frames: dict[int, Frame] = {}
     for batch_id in list(testbed.workload.sites[name].upload_end_times):
         batch = create_batch(parse_site_index(name), abs(batch_id))
         assert batch.group_ids is not None
