@@ -103,7 +103,8 @@ class _VersionCheck:
         site, reported = save.site, assignment.first_model_version
         if assignment.is_retired and self._may_be_retired(save):
             return
-        is_restored = any(r.site == site and r.end_time > save.end_time for r in self._restores)
+        first_time = (saves[0] if assignment.round_index is None else save).end_time
+        is_restored = any(r.site == site and r.end_time > first_time for r in self._restores)
         # A restore may have lost a replacement that had been trained on.
         labels = {item.label for item in saves} if is_restored else {assignment.label}
         versions = [self._trained_versions[site, save.assignment_id, label] for label in labels]

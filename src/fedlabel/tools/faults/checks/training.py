@@ -67,6 +67,11 @@ class TrainingReplay:
             for save in select_events(history, LabelSave)
             if save.features
         }
+        self._recorded_frames = {
+            (item.site, item.assignment_id, item.features)
+            for item in history
+            if isinstance(item, Claim | LabelSave) and item.features
+        }
         self._erased = list_erased_assignments(history)
         self._site_sums = defaultdict[int, list[np.ndarray]](list)
         self._active: dict[str, _ActiveLabel] = {}
@@ -85,6 +90,16 @@ class TrainingReplay:
                 stored_ids = {
                     key for key in generation.assignments if (name, key) not in self._erased
                 }
+                for key, stored in generation.assignments.items():
+                    # An import can bring a unit back that a restore has lost, with another frame.
+                    if key in self._weights and stored.round_index is None:
+                        stored_ids.discard(key)
+                    features = tuple(stored.frame.features.tolist())
+                    if (
+                        name in self._restored_sites
+                        and (name, key, features) in self._recorded_frames
+                    ):
+                        self._features[name, key] = features
                 for record in generation.records:
                     self._apply_record(name, record, stored_ids)
                 # A restore charges these units for the steps that it may have lost.

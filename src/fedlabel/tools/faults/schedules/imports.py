@@ -37,6 +37,9 @@ async def import_pool_frames(
         ]
         call = functools.partial(_import_frames, nodes, frames)
         times, result = await nodes.call_until_answered(site_name, call)
+        # An expert may have answered during the retries, which makes the row a duplicate.
+        stored = await read_assignments(site.store, ids)
+        answered_ids = {item.assignment_id for item in stored if item.expert and not item.import_id}
         nodes.history += [
             SkippedImport(*times, site_name, frame.frame_id)
             if frame.frame_id in result.skipped_frame_ids
@@ -44,6 +47,7 @@ async def import_pool_frames(
                 *times, site_name, frame.frame_id, 0, True, tuple(frame.features.tolist())
             )
             for frame in frames
+            if frame.frame_id not in answered_ids
         ]
         await asyncio.sleep(generator.uniform(0, _MAX_PAUSE_SECONDS))
 

@@ -102,9 +102,8 @@ class Operator:
             self._nodes.return_times[site_name] = midnight + SECONDS_PER_DAY
 
     def _toggle_clock_error(self) -> None:
-        """Set all clocks back by whole days, or else correct them. See the manual's limits."""
-        day_count = 0 if self._clock_offset_seconds else self._random.choice([2, 3])
-        self._clock_offset_seconds = -day_count * SECONDS_PER_DAY
+        """Set all clocks back by three days, or else correct them. docs/faults.md has the limits."""
+        self._clock_offset_seconds = 0 if self._clock_offset_seconds else -3 * SECONDS_PER_DAY
         for site in self._alliance.sites.values():
             site.clock_offset_seconds = self._clock_offset_seconds
 
