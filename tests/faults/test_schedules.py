@@ -9,8 +9,12 @@ import pytest
 
 from fedlabel.core.day_counter import DayCounter
 from fedlabel.core.ledger import Ledger
+from fedlabel.core.lineage import Lineage
 from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.state import PublicState
+from fedlabel.learning import settings
 from fedlabel.operations.backup import store as backup_store
+from fedlabel.operations.deployment.federation_edits import add_member
 from fedlabel.services.site.slot_queue import Turns
 from fedlabel.storage.store.memory import MemoryStore
 from fedlabel.tools.faults.schedules import imports
@@ -110,3 +114,15 @@ def test_schedules_detect_a_bug_of_slots(monkeypatch, plant_bug, workload, expec
     plant_bug(monkeypatch)
     results = (run_schedule(Schedule(seed, {}, workload)) for seed in range(10))
     assert any(expected_text in text for result in results for text in result.violations)
+
+
+def test_a_version_is_exported_with_the_noise_of_its_own_roster(monkeypatch):
+    """A restored or joining site exports the latest version after the roster may have changed."""
+    federation = VARIANTS["basic"].create_federation()
+    larger = add_member(federation, VARIANTS["basic"].create_member("joining"))
+    lineage = Lineage(members=federation.site_names)
+    monkeypatch.setattr(settings, "create_learner", create_learner := mock.Mock())
+    settings.export_classifier(PublicState(federation=larger, published_lineage=lineage))
+    expected = settings.compute_learner_settings(federation).noise_std
+    assert create_learner.call_args.args[1].noise_std == expected
+    assert expected != settings.compute_learner_settings(larger).noise_std

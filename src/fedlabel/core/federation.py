@@ -240,7 +240,10 @@ class Federation(_Settings, frozen=True):
     @property
     def honest_site_count(self) -> int:
         """The number of sites whose noise must suffice. At most `sites - 2` sites collude."""
-        return max(2, len(self.members) - self.privacy.max_colluder_count)
+        return self.count_honest_sites(len(self.members))
+
+    def count_honest_sites(self, site_count: int) -> int:
+        return max(2, site_count - self.privacy.max_colluder_count)
 
     def find_next_admission_period(self, period: int) -> int:
         """Return the first admission period after `period` that starts with new uploads.

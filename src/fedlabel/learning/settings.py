@@ -15,7 +15,9 @@ from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import Classifier
 
 
-def compute_learner_settings(federation: Federation) -> LearnerSettings:
+def compute_learner_settings(federation: Federation, site_count: int = 0) -> LearnerSettings:
+    """The default `site_count` is that of `federation`."""
+    site_count = site_count or len(federation.members)
     budgets = compute_budgets(federation.privacy)
     return LearnerSettings(
         feature_count=federation.feature_count,
@@ -23,7 +25,7 @@ def compute_learner_settings(federation: Federation) -> LearnerSettings:
         statistics_rho=charge_to_rho(budgets[Purpose.STATISTICS]),
         tail_rho=charge_to_rho(budgets[Purpose.TAILS]),
         training_rho=charge_to_rho(budgets[Purpose.TRAINING]),
-        noise_std=math.sqrt(len(federation.members) / federation.honest_site_count),
+        noise_std=math.sqrt(site_count / federation.count_honest_sites(site_count)),
         unit_lifetime_days=federation.privacy.unit_lifetime_days,
         strategy=federation.strategy,
         options=federation.learner_options,
@@ -50,6 +52,8 @@ def validate_settings(federation: Federation) -> None:
 
 
 def export_classifier(state: PublicState) -> Classifier:
-    """Return the classifier of the latest published version."""
-    learner = get_learner(state.get_federation())
+    """Return the classifier of the latest published version, whatever the present roster."""
+    federation = state.get_federation()
+    settings = compute_learner_settings(federation, len(state.published_lineage.members))
+    learner = create_learner(federation.learner, settings)
     return learner.export_classifier(state.revert_learner(state.published_arrays))
