@@ -79,7 +79,7 @@ after. They now assert a rate and a mean, which is weaker than three single seed
 The lead in `clusters` deserves more seeds once the index is in the learner.
 
 The learner can exceed its class limit twofold. With pools of 10:1, only the small site then cut picks, and one version added 16 to the location audit's ρ.
-Every site now has slots for twice the limit, which costs 1% of the picks in sittings. That trial's ρ is then 0.58, still above the goal of 0.02.
+Every site now has slots for twice the limit, which costs 1% of the picks in sittings. Over four trials, ρ fell from 4.4 ± 3.9 to 0.56 ± 0.14, which is still above the goal of 0.02.
 
 ### Imports
 

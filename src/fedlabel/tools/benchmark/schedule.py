@@ -21,6 +21,8 @@ _DAILY_LABEL_CAPACITY = 2000
 _LABELS_PER_EXPERT_HOUR = 120
 _ACTIVE_EXPERT_COUNT = 2
 _START_POLL_SECONDS = 0.02
+_DELAY_SECONDS = 0.001
+"""Without it, rounding would make some claims early."""
 
 
 def create_calendar(expert_count: int, frame_count: int | None = None) -> Member:
@@ -92,7 +94,9 @@ class RoundSchedule:
         start_time = create_clock(cluster.configs[servers[0]].clock_file)()
         for turn_index in itertools.count():
             if not turn_index % len(experts):
-                turn_time = start_time + turn_index // len(experts) * frame_seconds
+                turn_time = start_time + turn_index // len(experts) * (
+                    frame_seconds + _DELAY_SECONDS
+                )
                 cluster.set_clock(ClockSetting(turn_time), servers)
             expert = experts[turn_index % len(experts)]
             with contextlib.suppress(EarlyClaimError):
