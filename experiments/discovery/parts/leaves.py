@@ -1,0 +1,123 @@
+"""Level 2 of the index: axes along which the residuals of a novelty band are skewed.
+
+A unit adds its residual direction to the axis with the largest absolute cosine, without changing
+its sign. So a symmetric background cancels, whatever its covariance and tails, and the sum points
+at the excess on one side. An axis without an excess gets a random direction, and so restarts.
+
+A leaf is the end of an axis: leaf `2 * axis` is its positive end, and the next its negative end.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from experiments.discovery.parts.cells import BAND_SHARES, Cells, Residuals, assign_bands
+from experiments.discovery.parts.vectors import IndexedRows, create_directions
+from fedlabel.learning.model.embedding import normalize_rows
+
+BAND_COUNT = len(BAND_SHARES) + 1
+MAX_BAND_AXIS_COUNT = 128
+STEP_COUNT = 10
+HISTOGRAM_SHARE = 0.12
+"""Of a fit's budget. The steps share the rest equally."""
+SCORE_EDGES = np.array([2.5, 3, 3.5, 4, 4.5, 5, 6, 7, 9])
+_MIN_SCORE_RANGE = (2.0, 3.0)
+"""A unit's weight rises from 0 at this score to 1 a deviation later, in the first and last step."""
+_MOMENTUM = 0.3
+_SIGNIFICANCE = 2.0
+_MIN_BACKGROUND_SHARE = 0.02
+
+
+class Axes(msgspec.Struct, frozen=True):
+    sums: np.ndarray
+    """`[BAND_COUNT, axis_count, direction_count]` decayed sums, in noise standard deviations."""
+
+    @property
+    def count(self) -> int:
+        return self.sums.shape[0] * self.sums.shape[1]
+
+    def compute_directions(self) -> np.ndarray:
+        """Return one unit row for each axis, band by band."""
+        return normalize_rows(self.sums.reshape(self.count, -1)).astype(np.float32)
+
+
+class Assignments(NamedTuple):
+    leaves: np.ndarray
+    scores: np.ndarray
+    """The cosine with the leaf, as a standard normal deviate of a uniform direction."""
+
+
+class LeafSummary(NamedTuple):
+    """One element for each axis. Each describes the end at which the excess is clearest."""
+
+    leaves: np.ndarray
+    min_scores: np.ndarray
+    """The units of the leaf above this score are its core."""
+    counts: np.ndarray
+    """The noisy size of the core."""
+    contrasts: np.ndarray
+    """A lower bound on the log ratio of the core's size to that of its mirror image."""
+
+
+def create_axes(direction_count: int, axis_count: int = MAX_BAND_AXIS_COUNT) -> Axes:
+    directions = create_directions(BAND_COUNT * axis_count, direction_count, 1)
+    return Axes(directions.reshape(BAND_COUNT, axis_count, direction_count))
+
+
+def convert_cosines(cosines: np.ndarray, direction_count: int) -> np.ndarray:
+    """Return absolute scores that have about the same null distribution at every width."""
+    logs = np.log(np.maximum(1 - cosines * cosines, 1e-6))
+    return np.asarray(np.sqrt(-max(direction_count - 1.5, 1) * logs))
+
+
+def assign_leaves(cells: Cells, axes: Axes, residuals: Residuals) -> Assignments:
+    bands = assign_bands(cells, residuals.novelties)
+    leaves, cosines = np.zeros(len(bands), int), np.zeros(len(bands), np.float32)
+    for band, directions in enumerate(axes.compute_directions().reshape(axes.sums.shape)):
+        rows = np.flatnonzero(bands == band)
+        products = residuals.directions[rows] @ directions.T
+        columns = np.abs(products).argmax(axis=1)
+        cosines[rows] = products[np.arange(len(rows)), columns]
+        leaves[rows] = 2 * (band * len(directions) + columns)
+    return Assignments(leaves + (cosines < 0), convert_cosines(cosines, axes.sums.shape[2]))
+
+
+def compute_step_vectors(
+    cells: Cells, axes: Axes, step_index: int, rho: float, residuals: Residuals
+) -> list[IndexedRows]:
+    leaves, scores = assign_leaves(cells, axes, residuals)
+    min_score = np.interp(step_index, (0, STEP_COUNT - 1), _MIN_SCORE_RANGE).item()
+    amplitudes = math.sqrt(2 * rho) * np.clip(scores - min_score, 0, 1)
+    return [IndexedRows(leaves // 2, amplitudes[:, None] * residuals.directions, axes.count)]
+
+
+def apply_step_sum(axes: Axes, total: np.ndarray) -> Axes:
+    return replace(axes, sums=np.float32(_MOMENTUM * axes.sums + total.reshape(axes.sums.shape)))
+
+
+def compute_histogram_vectors(
+    cells: Cells, axes: Axes, rho: float, residuals: Residuals
+) -> list[IndexedRows]:
+    """Count the units by leaf and score."""
+    leaves, scores = assign_leaves(cells, axes, residuals)
+    bins = np.searchsorted(SCORE_EDGES, scores, "right") - 1
+    indices = leaves * len(SCORE_EDGES) + np.maximum(bins, 0)
+    rows = math.sqrt(2 * rho) * (bins >= 0)[:, None]
+    return [IndexedRows(indices, rows, 2 * axes.count * len(SCORE_EDGES))]
+
+
+def summarize_leaves(counts: np.ndarray, count_std: float) -> LeafSummary:
+    """`counts` is the opened histogram in units, with noise of `count_std` in each bin."""
+    upper_counts = np.cumsum(counts.reshape(-1, 2, len(SCORE_EDGES))[..., ::-1], axis=2)[..., ::-1]
+    margins = _SIGNIFICANCE * count_std * np.sqrt(np.arange(len(SCORE_EDGES), 0, -1))
+    cores = np.maximum(upper_counts, 0)
+    mirrors = cores[:, ::-1] + margins + _MIN_BACKGROUND_SHARE * cores
+    contrasts = np.log((np.maximum(cores - margins, 0) + 1) / mirrors).reshape(len(cores), -1)
+    axes, columns = np.arange(len(cores)), contrasts.argmax(axis=1)
+    ends, bins = np.divmod(columns, len(SCORE_EDGES))
+    return LeafSummary(
+        2 * axes + ends, SCORE_EDGES[bins], cores[axes, ends, bins], contrasts[axes, columns]
+    )
