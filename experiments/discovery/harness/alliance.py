@@ -82,13 +82,13 @@ class Alliance:
         self._scorer_key = b""
         self._candidates = np.flatnonzero(self.is_pickable).astype(np.int32)
 
-    def create_settings(self, training_rho: float) -> LearnerSettings:
+    def create_settings(self) -> LearnerSettings:
         return LearnerSettings(
             self.pool.features.shape[1],
             self.pool.class_count,
             TOTAL_RHO * self.split.statistics_share,
             TOTAL_RHO * self.split.tail_share,
-            training_rho,
+            self.split.label_rho,
             NOISE_STD,
         )
 
@@ -114,7 +114,7 @@ class Alliance:
             units, batch = self.fetch_tails(learner.create_scorer(state), query.tails)
             total, costs = self.aggregator.open_sum(
                 query.name,
-                lambda rows: learner.compute_pool_vectors(state, query, _slice_batch(batch, rows)),
+                lambda rows: learner.compute_pool_vectors(state, query, slice_batch(batch, rows)),
                 np.minimum(batch.remaining_rho, query.rho),
             )
             self.tail_rho[units] -= costs
@@ -174,20 +174,25 @@ class Alliance:
     def open_label_sum(
         self,
         name: str,
-        compute_vectors: Callable[[LabelBatch], Sequence[Block]],
+        compute_vectors: Callable[[np.ndarray], Sequence[Block]],
         rows: np.ndarray,
-        max_rho: np.ndarray,
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """Sum over the labels `rows`, and charge them. Return the total and the costs."""
-        batch = _slice_batch(self.labels, rows)
+        max_rho: np.ndarray | float,
+    ) -> np.ndarray:
+        """Sum over the labels `rows`, and charge them. `compute_vectors` gets some of `rows`."""
         total, costs = self.aggregator.open_sum(
             name,
-            lambda chunk: compute_vectors(_slice_batch(batch, chunk)),
-            np.minimum(max_rho, batch.remaining_rho),
+            lambda chunk: compute_vectors(rows[chunk]),
+            np.minimum(max_rho, self.labels.remaining_rho[rows]),
             self.label_weights[rows],
         )
         self.labels.remaining_rho[rows] -= costs
-        return total, costs
+        return total
+
+    def import_examples(self, label: int, count: int, version: int) -> None:
+        """Give `count` random units of the class `label` their true label."""
+        rows = self.get_unit_range(0)
+        units = np.flatnonzero((self.pool.labels[rows] == label) & self.is_pickable[rows])
+        self._append_labels(rows.start + self.rng.choice(units, count, False), [label] * count, 1, version)
 
     def compute_max_rho(self) -> float:
         """Return an upper bound on what any unit has spent, with the slots' noise and coupling."""
@@ -225,5 +230,5 @@ class Alliance:
         return self._scan
 
 
-def _slice_batch(batch: BatchT, rows: slice | np.ndarray) -> BatchT:
+def slice_batch(batch: BatchT, rows: slice | np.ndarray) -> BatchT:
     return type(batch)(*(column[rows] for column in batch))

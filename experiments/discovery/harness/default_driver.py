@@ -4,9 +4,9 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from experiments.discovery.harness.alliance import Alliance
+from experiments.discovery.harness.alliance import Alliance, slice_batch
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.learning.interface import LabelBatch, LearnerState, PickLimits, RoundContext
+from fedlabel.learning.interface import LearnerState, PickLimits, RoundContext
 from fedlabel.learning.learner import DefaultLearner
 from fedlabel.learning.model.classifier import Classifier
 
@@ -17,19 +17,12 @@ _BACKGROUND_ROUND_COUNT = 24
 
 
 class DefaultDriver:
-    """`reserved_rho` of each label's budget is hidden from the learner."""
-
-    def __init__(
-        self, alliance: Alliance, reserved_rho: float, options: Mapping[str, float]
-    ) -> None:
-        self._alliance, self._reserved_rho = alliance, reserved_rho
-        settings = alliance.create_settings(alliance.split.label_rho - reserved_rho)
-        self.learner = DefaultLearner(settings._replace(options=options))
+    def __init__(self, alliance: Alliance, options: Mapping[str, float]) -> None:
+        self._alliance = alliance
+        self.learner = DefaultLearner(alliance.create_settings()._replace(options=options))
         self.state: LearnerState = {}
         self.version, self._round_index, self._assigned_count = 0, -1, 0.0
         self._batch_count = 0.0
-        self.reserve_costs = np.zeros(0)
-        """What each label has spent of `reserved_rho`."""
 
     def fit_encoder(self) -> None:
         self._run_round(PickLimits(), False)
@@ -43,15 +36,16 @@ class DefaultDriver:
         plan = self.learner.plan_picks(self.state, context)
         units, batch = alliance.fetch_tails(self.learner.create_scorer(self.state), plan.tails)
         probabilities = self.learner.compute_pick_probabilities(self.state, batch)
-        self._batch_count = PICK_COUNT
         self._assigned_count += PICK_COUNT
         return units[alliance.rng.random(len(units)) < probabilities]
 
-    def train_model(self) -> None:
+    def train_model(self, has_batch: bool = True) -> None:
+        """Publish a version. Without a batch, it holds only imports."""
+        self._batch_count = has_batch * PICK_COUNT
         self._round_index = max(self._round_index, 48 * self._alliance.day - 1)
         self._run_round(PickLimits(), True)
         self.version += 1
-        for _ in range(_BACKGROUND_ROUND_COUNT):
+        for _ in range(_BACKGROUND_ROUND_COUNT * has_batch):
             self._run_round(PickLimits(), False)
 
     def export_classifier(self) -> Classifier:
@@ -93,12 +87,11 @@ class DefaultDriver:
     def _open_label_query(self, query: LabelQuery) -> np.ndarray:
         labels = self._alliance.labels
         rows = np.flatnonzero(labels.versions >= query.first_retained_version)
-        costs = np.pad(self.reserve_costs, (0, len(labels.labels) - len(self.reserve_costs)))
-        remaining_rho = np.maximum(labels.remaining_rho - self._reserved_rho + costs, 0)[rows]
-
-        def compute_vectors(batch: LabelBatch):
-            batch = batch._replace(remaining_rho=remaining_rho)
-            return self.learner.compute_label_vectors(self.state, query, batch)
-
-        limits = np.minimum(query.max_share * remaining_rho, query.rho)
-        return self._alliance.open_label_sum(query.name, compute_vectors, rows, limits)[0]
+        return self._alliance.open_label_sum(
+            query.name,
+            lambda rows: self.learner.compute_label_vectors(
+                self.state, query, slice_batch(labels, rows)
+            ),
+            rows,
+            np.minimum(query.max_share * labels.remaining_rho[rows], query.rho),
+        )

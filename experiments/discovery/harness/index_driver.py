@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.discovery.harness.alliance import Alliance
+from experiments.discovery.harness.alliance import Alliance, slice_batch
 from experiments.discovery.harness.default_driver import CLASS_LIMIT
 from experiments.discovery.harness.sums import NOISE_STD
 from experiments.discovery.parts import cells as cell_fit
@@ -17,11 +17,13 @@ from fedlabel.learning.model.classifier import Classifier, compute_logits
 from fedlabel.learning.model.embedding import Embedding, compress_features, normalize_rows
 from fedlabel.learning.selection.public_model import MIN_DEFECT_LOGIT
 
-COUNT_SHARE, CELL_SHARE, LEAF_SHARE = 0.0005, 0.18, 0.72
-"""Of the index budget. A unit pays for up to 30 counts. Searches get the rest."""
+COUNT_SHARE, SEARCH_SHARE, FIT_SHARE = 0.0005, 0.06, 0.92
+"""Of the index budget. A unit pays for up to 30 counts, one search and one fit."""
+CELL_SHARE, FEATURE_SHARE = 0.15, 0.08
+"""Of the first fit. Leaves get the rest. A pool that is too small for leaves divides their share.
+"""
 MAX_CELL_SAMPLE_COUNT = 1_000_000
 MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT = 100_000, 2_000_000
-MAX_TEST_PICK_COUNT = 200
 REGION_COUNT_RHO = 0.01
 REGION_SAMPLE_COUNT = 200
 PSEUDO_LABEL_COUNT = 60
@@ -35,22 +37,23 @@ class IndexDriver:
         self.cells: cell_fit.Cells | None = None
         self.axes = leaves.create_axes(embedding.direction_count)
         self.regions: regions.Regions | None = None
-        self.pool_count = self._fitted_count = 0.0
+        self.pool_count = self._fitted_count = self.cell_unit_count = self.feature_rho = 0.0
         self._first_unread_day = self._encoded_count = self._assigned_count = 0
         size = len(alliance.pool.labels)
         self._codes = np.zeros((size, embedding.direction_count), np.int8)
         self._cells, self._novelties = np.zeros(size, np.int16), np.zeros(size, np.float32)
         self._indices = np.full(size, -1, np.int16)
         self._pick_counts = np.zeros(0)
-        self.named_regions: list[tuple[int, int, float]] = []
-        """For the report alone: the day, the class and the pseudo-labels' true purity."""
+        self.named_regions: list[tuple[int, int, int, float]] = []
+        """For the report alone: the day, region, class and the pseudo-labels' true purity."""
 
     def whiten_features(self, features: np.ndarray) -> np.ndarray:
         compressed = compress_features(self.embedding, features)
         return compressed @ self.embedding.projection + self.embedding.offsets
 
     def get_residuals(self, units: np.ndarray | slice) -> Residuals:
-        directions = normalize_rows(self._codes[units].astype(np.float32))
+        codes = self._codes[units] if isinstance(units, slice) else self._codes.take(units, axis=0)
+        directions = normalize_rows(codes.astype(np.float32))
         return Residuals(self._cells[units], directions, self._novelties[units])
 
     def update_index(self, has_leaves: bool = True) -> None:
@@ -63,12 +66,19 @@ class IndexDriver:
         count = count.item() / amplitude
         self.pool_count = (self._fitted_count + count) / (alliance.split.reference_rate or 1)
         is_due = count > np.clip(self._fitted_count / 3, MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT)
+        budget *= FIT_SHARE
         if self.cells is None:
-            self._fit_cells(count)
-        self._encode_units()
+            rho = budget / (1 if is_due and has_leaves else CELL_SHARE + FEATURE_SHARE)
+            self.cell_unit_count, self.feature_rho = count, FEATURE_SHARE * rho
+            self._fit_cells(count, CELL_SHARE * rho)
+            budget -= (CELL_SHARE + FEATURE_SHARE) * rho
+            if not (is_due and has_leaves):
+                self._first_unread_day, self._fitted_count = alliance.day + 1, count
         if is_due and has_leaves:
-            self._fit_leaves(units, count)
+            self.encode_units()
+            self._fit_leaves(units, count, budget)
         if self.regions is not None:
+            self.encode_units()
             self._assign_regions()
 
     def charge_cohorts(self, first_day: int, rho: float) -> float:
@@ -90,14 +100,14 @@ class IndexDriver:
         total, _ = aggregator.open_sum(name, lambda rows: compute_vectors(units[rows]), limits)
         return total / NOISE_STD
 
-    def _fit_cells(self, count: float) -> None:
+    def _fit_cells(self, count: float, budget: float) -> None:
         alliance = self._alliance
         units = alliance.sample_units(alliance.is_indexed, 0, MAX_CELL_SAMPLE_COUNT / count)
         parts = np.array_split(units, len(units) // _CHUNK_ROW_COUNT + 1)
         points = np.concatenate([self.whiten_features(alliance.read_features(p)) for p in parts])
         cells = cell_fit.create_cells(points.shape[1], min(count, MAX_CELL_SAMPLE_COUNT * 1.1))
         for step, share in cell_fit.STEPS:
-            rho = share * CELL_SHARE * alliance.split.index_rho
+            rho = share * budget
 
             def compute_vectors(rows, cells=cells, step=step, rho=rho):
                 return cell_fit.compute_cell_vectors(cells, step, rho, points[rows])
@@ -106,7 +116,7 @@ class IndexDriver:
             cells = cell_fit.apply_cell_sum(cells, step, total)
         self.cells = cells
 
-    def _encode_units(self) -> None:
+    def encode_units(self) -> None:
         stop = self._alliance.get_unit_range(0).stop
         for start in range(self._encoded_count, stop, _CHUNK_ROW_COUNT):
             rows = slice(start, min(start + _CHUNK_ROW_COUNT, stop))
@@ -116,9 +126,8 @@ class IndexDriver:
             self._codes[rows] = np.rint(_CODE_SCALE * residuals.directions)
         self._encoded_count = stop
 
-    def _fit_leaves(self, units: np.ndarray, count: float) -> None:
+    def _fit_leaves(self, units: np.ndarray, count: float, budget: float) -> None:
         alliance, cells, axes, first_day = self._alliance, self.cells, self.axes, self._first_unread_day
-        budget = (LEAF_SHARE + CELL_SHARE * (first_day > 0)) * alliance.split.index_rho
         rho = budget * (1 - leaves.HISTOGRAM_SHARE) / leaves.STEP_COUNT
         for index in range(leaves.STEP_COUNT):
 
@@ -199,14 +208,15 @@ class IndexDriver:
         alliance, class_count = self._alliance, self._alliance.pool.class_count
         rows, rho = np.flatnonzero(alliance.labels.versions == version), self._get_label_rho()
 
-        def compute_vectors(batch):
+        def compute_vectors(rows):
+            batch = slice_batch(alliance.labels, rows)
             residuals = cell_fit.compute_residuals(self.cells, self.whiten_features(batch.features))
             assignments = leaves.assign_leaves(self.cells, self.axes, residuals)
             indices = regions.assign_regions(self.regions, residuals, assignments)
             counts = self._pick_counts
             return regions.compute_label_vectors(counts, class_count, rho, indices, batch.labels)
 
-        total, _ = alliance.open_label_sum("region_labels", compute_vectors, rows, rho)
+        total = alliance.open_label_sum("region_labels", compute_vectors, rows, rho)
         amplitude = math.sqrt(2 * rho)
         self.regions = regions.apply_label_counts(
             self.regions, self._pick_counts, total / amplitude, NOISE_STD / amplitude
@@ -219,7 +229,7 @@ class IndexDriver:
             units = units[(alliance.rng.random(len(units)) < rate) & alliance.is_pickable[units]]
             alliance.add_pseudo_labels(units, classes[region], version)
             purity = np.mean(alliance.pool.labels[units] == classes[region]) if len(units) else 0
-            self.named_regions.append((alliance.day, int(classes[region]), round(float(purity), 2)))
+            self.named_regions.append((alliance.day, int(region), int(classes[region]), round(float(purity), 2)))
 
     def _get_label_rho(self) -> float:
         return regions.LABEL_SHARE * self._alliance.split.label_rho

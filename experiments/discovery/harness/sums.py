@@ -11,7 +11,7 @@ from experiments.discovery.parts.vectors import Block, IndexedRows
 
 NOISE_STD = math.sqrt(9 / 7)
 """Of nine sites, of which two may collude."""
-_CHUNK_ROW_COUNT = 16_384
+_CHUNK_ROW_COUNT = 8192
 
 
 def _compute_rho(block: Block) -> np.ndarray:

@@ -3,15 +3,18 @@
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
 from benchmarks.quality.dataset import compute_average_precision
 from experiments.discovery.harness.alliance import FILLER_WEIGHT, TOTAL_RHO, Alliance, Split
 from experiments.discovery.harness.default_driver import PICK_COUNT, DefaultDriver
-from experiments.discovery.harness.index_driver import MAX_TEST_PICK_COUNT, IndexDriver
+from experiments.discovery.harness.index_driver import IndexDriver
 from experiments.discovery.harness.pools import Pool
+from experiments.discovery.harness.refit_driver import RefitDriver, fit_feature_map
+from experiments.discovery.harness.search_driver import SearchDriver
+from experiments.discovery.parts import refit
 from fedlabel.learning.model.classifier import Classifier, compute_logits, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.sections import read_section
@@ -24,7 +27,14 @@ FALSE_ALARM_RATE = 0.001
 @dataclass(frozen=True)
 class Variant:
     split: Split = field(default_factory=Split)
-    has_index: bool = False
+    max_test_count: float = 0
+    """The most picks of a batch that test regions. With 0, no leaves are fitted."""
+    refit_columns: Literal["plain", "whitened", "kernel"] | None = None
+    example_label: int = 0
+    """If positive, `example_count` units of this class are imported before `example_day`'s draw."""
+    example_count: int = 5
+    example_day: int = 0
+    has_search: bool = True
     has_pseudo_labels: bool = True
     options: Mapping[str, float] = field(default_factory=dict)
     """Hyperparameters of the default learner."""
@@ -53,27 +63,53 @@ def evaluate_probabilities(pool: Pool, probabilities: np.ndarray) -> dict[str, l
 def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[str, Any]:
     """`day_count` is in working days, which start on a Monday."""
     start_time, alliance = time.process_time(), Alliance(pool, variant.split, seed)
-    driver = DefaultDriver(alliance, 0.0, variant.options)
+    driver = DefaultDriver(alliance, variant.options)
     driver.fit_encoder()
-    index, days = None, []
-    if variant.has_index:
-        index = IndexDriver(alliance, read_section(driver.state, Embedding))
+    embedding = read_section(driver.state, Embedding)
+    index = IndexDriver(alliance, embedding) if variant.split.index_rho else None
+    refitter, searcher, days = None, None, []
     for working_day in range(day_count):
-        alliance.day, version = working_day + 2 * (working_day // 5), driver.version + 1
+        alliance.day = working_day + 2 * (working_day // 5)
         picks, count = np.zeros(0, int), float(PICK_COUNT)
-        if index:
-            index.update_index()
-            picks = index.draw_tests(driver.export_classifier(), MAX_TEST_PICK_COUNT)
+        if index and (variant.max_test_count or not working_day):
+            index.update_index(variant.max_test_count > 0)
+        if variant.refit_columns and not refitter:
+            has_map, has_kernel = variant.refit_columns != "plain", variant.refit_columns == "kernel"
+            features = fit_feature_map(alliance, index, has_kernel) if has_map else None
+            refitter = RefitDriver(alliance, embedding, features)
+        if variant.example_label and working_day == variant.example_day:
+            label, version = variant.example_label, driver.version + 1
+            alliance.import_examples(label, variant.example_count, version)
+            if variant.has_search:
+                searcher = SearchDriver(alliance, index, label, variant.example_count, version)
+            driver.train_model(has_batch=False)
+        version, is_searching = driver.version + 1, searcher and searcher.is_running
+        if is_searching:
+            index.encode_units()
+            picks = searcher.draw_picks()
+            count -= searcher.expected_pick_count
+        if variant.max_test_count:
+            max_count = min(variant.max_test_count, count / 2)
+            picks = np.union1d(picks, index.draw_tests(driver.export_classifier(), max_count))
             count -= index.expected_pick_count
         picks = np.union1d(picks, driver.draw_picks(round(count)))
         alliance.add_labels(picks, 1, version)
         pool_count = read_section(driver.state, PoolSummary).unit_count
         fillers = _draw_fillers(alliance, driver.export_classifier(), pool_count)
         alliance.add_labels(fillers, FILLER_WEIGHT, version)
-        if index:
+        if is_searching:
+            searcher.apply_labels(version)
+        if variant.max_test_count:
             index.name_regions(version, variant.has_pseudo_labels)
         driver.train_model()
-        probabilities = predict_probabilities(driver.export_classifier(), pool.test_features)
+        classifier = driver.export_classifier()
+        if refitter and (working_day + 1) % refit.BATCH_INTERVAL == 0:
+            refitter.refit_model(classifier)
+        probabilities = (
+            refitter.predict_test_probabilities(classifier)
+            if refitter
+            else predict_probabilities(classifier, pool.test_features)
+        )
         days.append(
             {
                 "day": alliance.day,
@@ -88,6 +124,7 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
         "days": days,
         "max_rho": rho,
         "named_regions": index.named_regions if index else [],
+        "search_purity": searcher and searcher.pseudo_label_purity,
         "sum_counts": alliance.aggregator.sum_counts,
         "value_counts": alliance.aggregator.value_counts,
         "max_length": alliance.aggregator.max_length,

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.discovery.parts.vectors import Block, IndexedRows, clip_rows, create_directions
+from experiments.discovery.parts.vectors import Block, IndexedRows, clip_rows, create_directions, find_best_rows
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import compute_squared_norms, normalize_rows
 
@@ -72,9 +72,7 @@ def create_cells(direction_count: int, unit_count: float) -> Cells:
 
 
 def _assign_cells(cells: Cells, whitened: np.ndarray) -> np.ndarray:
-    products = whitened @ cells.centroids.T
-    products -= compute_squared_norms(cells.centroids).T / 2
-    return np.asarray(products.argmax(axis=1))
+    return find_best_rows(whitened, cells.centroids, compute_squared_norms(cells.centroids).T / -2)
 
 
 def compute_residuals(cells: Cells, whitened: np.ndarray) -> Residuals:

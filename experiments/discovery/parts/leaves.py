@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from experiments.discovery.parts.cells import BAND_SHARES, Cells, Residuals, assign_bands
-from experiments.discovery.parts.vectors import IndexedRows, create_directions
+from experiments.discovery.parts.vectors import IndexedRows, create_directions, find_best_rows
 from fedlabel.learning.model.embedding import normalize_rows
 
 BAND_COUNT = len(BAND_SHARES) + 1
@@ -78,9 +78,9 @@ def assign_leaves(cells: Cells, axes: Axes, residuals: Residuals) -> Assignments
     leaves, cosines = np.zeros(len(bands), int), np.zeros(len(bands), np.float32)
     for band, directions in enumerate(axes.compute_directions().reshape(axes.sums.shape)):
         rows = np.flatnonzero(bands == band)
-        products = residuals.directions[rows] @ directions.T
-        columns = np.abs(products).argmax(axis=1)
-        cosines[rows] = products[np.arange(len(rows)), columns]
+        points = residuals.directions.take(rows, axis=0)
+        columns = find_best_rows(points, directions, None)
+        cosines[rows] = np.einsum("ij,ij->i", points, directions.take(columns, axis=0))
         leaves[rows] = 2 * (band * len(directions) + columns)
     return Assignments(leaves + (cosines < 0), convert_cosines(cosines, axes.sums.shape[2]))
 

@@ -6,6 +6,8 @@ import numpy as np
 
 from fedlabel.core.contribution import OuterProduct
 
+_TILE_ROW_COUNT = 256
+
 
 class IndexedRows(NamedTuple):
     """Unit i stands for a matrix of `row_count` rows. Row `indices[i]` is `rows[i]`, the rest 0."""
@@ -31,3 +33,19 @@ def create_directions(count: int, width: int, seed: int) -> np.ndarray:
     """Return random unit rows. Unlike `default_rng`, `RandomState` is equal in all versions."""
     rows = np.random.RandomState(seed).randn(count, width)
     return np.asarray(rows / np.linalg.norm(rows, axis=1, keepdims=True), np.float32)
+
+
+def find_best_rows(points: np.ndarray, rows: np.ndarray, offsets: np.ndarray | None) -> np.ndarray:
+    """Return the row with the highest product plus offset, or absolute product without `offsets`.
+
+    The products of one tile of `points` stay in the CPU's cache.
+    """
+    columns, indices = np.ascontiguousarray(rows.T), np.zeros(len(points), int)
+    for start in range(0, len(points), _TILE_ROW_COUNT):
+        products = points[start : start + _TILE_ROW_COUNT] @ columns
+        if offsets is None:
+            np.abs(products, out=products)
+        else:
+            products += offsets
+        indices[start : start + _TILE_ROW_COUNT] = products.argmax(axis=1)
+    return indices
