@@ -24,6 +24,9 @@ CELL_SHARE, FEATURE_SHARE = 0.15, 0.08
 """
 MAX_CELL_SAMPLE_COUNT = 1_000_000
 MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT = 100_000, 2_000_000
+FIT_GROWTH = 0.7
+MAX_INNER_SAMPLE_COUNT = 2_000_000
+"""The leaves of band 0 read a sample of this many units."""
 REGION_COUNT_RHO = 0.01
 REGION_SAMPLE_COUNT = 200
 PSEUDO_LABEL_COUNT = 60
@@ -42,7 +45,7 @@ class IndexDriver:
         size = len(alliance.pool.labels)
         self._codes = np.zeros((size, embedding.direction_count), np.int8)
         self._cells, self._novelties = np.zeros(size, np.int16), np.zeros(size, np.float32)
-        self._indices = np.full(size, -1, np.int16)
+        self._indices, self._scores = np.full(size, -1, np.int16), np.zeros(size, np.float32)
         self._pick_counts = np.zeros(0)
         self.named_regions: list[tuple[int, int, int, float]] = []
         """For the report alone: the day, region, class and the pseudo-labels' true purity."""
@@ -65,7 +68,7 @@ class IndexDriver:
         count = alliance.aggregator.add_noise("index_count", np.array([len(units) * amplitude]))
         count = count.item() / amplitude
         self.pool_count = (self._fitted_count + count) / (alliance.split.reference_rate or 1)
-        is_due = count > np.clip(self._fitted_count / 3, MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT)
+        is_due = count > np.clip(FIT_GROWTH * self._fitted_count, MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT)
         budget *= FIT_SHARE
         if self.cells is None:
             rho = budget / (1 if is_due and has_leaves else CELL_SHARE + FEATURE_SHARE)
@@ -79,7 +82,8 @@ class IndexDriver:
             self._fit_leaves(units, count, budget)
         if self.regions is not None:
             self.encode_units()
-            self._assign_regions()
+            self._assign_regions(self._assigned_count, self._encoded_count, 0)
+            self._assigned_count = self._encoded_count
 
     def charge_cohorts(self, first_day: int, rho: float) -> float:
         if self._alliance.index.charge_cohorts(first_day, self._alliance.day, rho) != first_day:
@@ -128,6 +132,9 @@ class IndexDriver:
 
     def _fit_leaves(self, units: np.ndarray, count: float, budget: float) -> None:
         alliance, cells, axes, first_day = self._alliance, self.cells, self.axes, self._first_unread_day
+        rates = np.array([min(MAX_INNER_SAMPLE_COUNT / count, 1), 1, 1], np.float32)
+        bands = cell_fit.assign_bands(cells, self._novelties[units])
+        units = units[alliance.rng.random(len(units), np.float32) < rates[bands]]
         rho = budget * (1 - leaves.HISTOGRAM_SHARE) / leaves.STEP_COUNT
         for index in range(leaves.STEP_COUNT):
 
@@ -148,19 +155,20 @@ class IndexDriver:
         )
         std = NOISE_STD / math.sqrt(2 * rho)
         summary = leaves.summarize_leaves(total * std, std)
-        new = regions.create_regions(cells, axes, summary, count, alliance.pool.class_count)
-        if self.regions is not None:
-            new = regions.transfer_evidence(self.regions, self.axes, new, axes)
-        self.axes, self.regions, self._assigned_count = axes, new, 0
+        self.regions = self.regions or regions.create_regions(cells, alliance.pool.class_count)
+        leaf_count = len(self.regions.bands)
+        self.axes, self.regions = axes, regions.add_leaves(self.regions, axes, summary, count * rates)
+        self._assign_regions(0, self._assigned_count, leaf_count)
         self._first_unread_day, self._fitted_count = alliance.day + 1, self._fitted_count + count
 
-    def _assign_regions(self) -> None:
-        for start in range(self._assigned_count, self._encoded_count, 4 * _CHUNK_ROW_COUNT):
-            rows = slice(start, min(start + 4 * _CHUNK_ROW_COUNT, self._encoded_count))
+    def _assign_regions(self, start: int, stop: int, first_leaf: int) -> None:
+        for row in range(start, stop, _CHUNK_ROW_COUNT):
+            rows = slice(row, min(row + _CHUNK_ROW_COUNT, stop))
             residuals = self.get_residuals(rows)
-            assignments = leaves.assign_leaves(self.cells, self.axes, residuals)
-            self._indices[rows] = regions.assign_regions(self.regions, residuals, assignments)
-        self._assigned_count = self._encoded_count
+            indices, scores = regions.assign_regions(self.regions, self.cells, residuals, first_leaf)
+            is_better = scores >= self._scores[rows]
+            self._indices[rows][is_better] = indices[is_better]
+            self._scores[rows][is_better] = scores[is_better]
 
     def draw_tests(self, classifier: Classifier, max_count: float) -> np.ndarray:
         """Count the unexplained units of the best regions, and pick from those that have some."""
@@ -182,7 +190,7 @@ class IndexDriver:
         counts = total / math.sqrt(2 * REGION_COUNT_RHO)
         is_empty = is_counted & (counts < regions.MIN_UNIT_COUNT)
         self.regions = regions.demote_regions(table, is_empty)
-        available = replace(self.regions, is_named=table.is_named | is_empty | ~is_counted)
+        available = replace(self.regions, is_closed=table.is_closed | is_empty | ~is_counted)
         self._pick_counts = regions.plan_tests(available, max_count, CLASS_LIMIT * 0.8)
         self._sample, self._counts = units, np.maximum(counts, regions.MIN_UNIT_COUNT)
         return units[alliance.rng.random(len(units)) < (self._pick_counts / self._counts)[indices]]
@@ -211,8 +219,7 @@ class IndexDriver:
         def compute_vectors(rows):
             batch = slice_batch(alliance.labels, rows)
             residuals = cell_fit.compute_residuals(self.cells, self.whiten_features(batch.features))
-            assignments = leaves.assign_leaves(self.cells, self.axes, residuals)
-            indices = regions.assign_regions(self.regions, residuals, assignments)
+            indices, _ = regions.assign_regions(self.regions, self.cells, residuals)
             counts = self._pick_counts
             return regions.compute_label_vectors(counts, class_count, rho, indices, batch.labels)
 
@@ -222,7 +229,7 @@ class IndexDriver:
             self.regions, self._pick_counts, total / amplitude, NOISE_STD / amplitude
         )
         classes = regions.find_region_classes(self.regions)
-        self.regions = replace(self.regions, is_named=self.regions.is_named | (classes > 0))
+        self.regions = replace(self.regions, is_closed=self.regions.is_closed | (classes > 0))
         for region in np.flatnonzero(classes * has_pseudo_labels):
             units = self._sample[self._indices[self._sample] == region]
             rate = min(PSEUDO_LABEL_COUNT / self._counts[region], 0.6)

@@ -13,7 +13,6 @@ from benchmarks.quality.scenarios.catalog import SCENARIOS
 from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
 
 EXTRA_SCENARIOS = {
-    "clusters_22m": replace(SCENARIOS["clusters"], unit_count=22_000_000, seed=1108),
     "shuttle_split": replace(SCENARIOS["shuttle"], seed=5001, is_unseen=False),
 }
 """`shuttle_split` has the table and the classes of `shuttle`, but another split."""

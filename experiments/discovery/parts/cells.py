@@ -17,8 +17,8 @@ from fedlabel.learning.model.embedding import compute_squared_norms, normalize_r
 
 MAX_CELL_COUNT = 512
 MIN_CELL_UNIT_COUNT = 2000
-BAND_SHARES = (0.25, 0.06, 0.015)
-"""The shares of the pool whose novelty exceeds the lower edges of bands 1, 2 and 3."""
+BAND_SHARES = (0.2, 0.015)
+"""The shares of the pool whose novelty exceeds the lower edges of bands 1 and 2."""
 NOVELTY_EDGES = np.linspace(-0.5, 1.5, 101)
 _MASS_GAIN = 0.3
 _MIN_VARIANCE = 0.02

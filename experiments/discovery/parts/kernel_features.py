@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.discovery.parts.cells import Cells, assign_bands, compute_residuals
+from experiments.discovery.parts.cells import Cells, compute_residuals
 from experiments.discovery.parts.vectors import Block, IndexedRows, clip_rows, create_directions
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import (
@@ -26,8 +26,8 @@ from fedlabel.learning.model.embedding import (
 MAX_LANDMARK_COUNT = 64
 UNITS_PER_LANDMARK = 2000
 BIAS_GAIN = 0.3
-_MIN_BAND = 2
-"""Landmarks and the scale describe the units of this novelty band and above."""
+_NOVELTY_SHARE = 0.6
+"""Landmarks and the scale describe the units beyond this share of band 1's width."""
 _SHARPNESS = 4.0
 _KERNEL_GAIN = 2.0
 _RIDGE = 0.2
@@ -78,7 +78,8 @@ def _compute_columns(
         np.tanh(2 * novelties)[:, None] / 2,
         _KERNEL_GAIN * np.exp(_SHARPNESS * (directions @ features.landmarks.T - 1)),
     ]
-    return np.hstack(columns), directions, assign_bands(features.cells, novelties) >= _MIN_BAND
+    min_novelty = np.interp(_NOVELTY_SHARE, (0, 1), features.cells.band_edges)
+    return np.hstack(columns), directions, novelties > min_novelty
 
 
 def map_features(features: FeatureMap, raw: np.ndarray) -> np.ndarray:

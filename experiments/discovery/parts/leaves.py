@@ -14,34 +14,29 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.discovery.parts.cells import BAND_SHARES, Cells, Residuals, assign_bands
+from experiments.discovery.parts.cells import Cells, Residuals, assign_bands
 from experiments.discovery.parts.vectors import IndexedRows, create_directions, find_best_rows
 from fedlabel.learning.model.embedding import normalize_rows
 
-BAND_COUNT = len(BAND_SHARES) + 1
-MAX_BAND_AXIS_COUNT = 128
+AXIS_BANDS = np.repeat([0, 1, 2], [64, 352, 96])
+"""The novelty band of each axis."""
 STEP_COUNT = 10
 HISTOGRAM_SHARE = 0.12
 """Of a fit's budget. The steps share the rest equally."""
 SCORE_EDGES = np.array([2.5, 3, 3.5, 4, 4.5, 5, 6, 7, 9])
 _MIN_SCORE_RANGE = (2.0, 3.0)
 """A unit's weight rises from 0 at this score to 1 a deviation later, in the first and last step."""
-_MOMENTUM = 0.3
+_MOMENTUM = 0.6
 _SIGNIFICANCE = 2.0
 _MIN_BACKGROUND_SHARE = 0.02
 
 
 class Axes(msgspec.Struct, frozen=True):
     sums: np.ndarray
-    """`[BAND_COUNT, axis_count, direction_count]` decayed sums, in noise standard deviations."""
-
-    @property
-    def count(self) -> int:
-        return self.sums.shape[0] * self.sums.shape[1]
+    """One row of decayed sums for each axis, in noise standard deviations."""
 
     def compute_directions(self) -> np.ndarray:
-        """Return one unit row for each axis, band by band."""
-        return normalize_rows(self.sums.reshape(self.count, -1)).astype(np.float32)
+        return normalize_rows(self.sums).astype(np.float32)
 
 
 class Assignments(NamedTuple):
@@ -62,9 +57,8 @@ class LeafSummary(NamedTuple):
     """A lower bound on the log ratio of the core's size to that of its mirror image."""
 
 
-def create_axes(direction_count: int, axis_count: int = MAX_BAND_AXIS_COUNT) -> Axes:
-    directions = create_directions(BAND_COUNT * axis_count, direction_count, 1)
-    return Axes(directions.reshape(BAND_COUNT, axis_count, direction_count))
+def create_axes(direction_count: int) -> Axes:
+    return Axes(create_directions(len(AXIS_BANDS), direction_count, 1))
 
 
 def convert_cosines(cosines: np.ndarray, direction_count: int) -> np.ndarray:
@@ -73,16 +67,22 @@ def convert_cosines(cosines: np.ndarray, direction_count: int) -> np.ndarray:
     return np.asarray(np.sqrt(-max(direction_count - 1.5, 1) * logs))
 
 
+def convert_scores(scores: np.ndarray | float, direction_count: int) -> np.ndarray:
+    """The inverse of `convert_cosines`."""
+    return np.float32(np.sqrt(-np.expm1(-np.square(scores) / max(direction_count - 1.5, 1))))
+
+
 def assign_leaves(cells: Cells, axes: Axes, residuals: Residuals) -> Assignments:
     bands = assign_bands(cells, residuals.novelties)
     leaves, cosines = np.zeros(len(bands), int), np.zeros(len(bands), np.float32)
-    for band, directions in enumerate(axes.compute_directions().reshape(axes.sums.shape)):
-        rows = np.flatnonzero(bands == band)
+    directions = axes.compute_directions()
+    for band in np.unique(AXIS_BANDS):
+        rows, band_axes = np.flatnonzero(bands == band), np.flatnonzero(band == AXIS_BANDS)
         points = residuals.directions.take(rows, axis=0)
-        columns = find_best_rows(points, directions, None)
+        columns = band_axes[find_best_rows(points, directions[band_axes], None)]
         cosines[rows] = np.einsum("ij,ij->i", points, directions.take(columns, axis=0))
-        leaves[rows] = 2 * (band * len(directions) + columns)
-    return Assignments(leaves + (cosines < 0), convert_cosines(cosines, axes.sums.shape[2]))
+        leaves[rows] = 2 * columns
+    return Assignments(leaves + (cosines < 0), convert_cosines(cosines, axes.sums.shape[1]))
 
 
 def compute_step_vectors(
@@ -91,7 +91,7 @@ def compute_step_vectors(
     leaves, scores = assign_leaves(cells, axes, residuals)
     min_score = np.interp(step_index, (0, STEP_COUNT - 1), _MIN_SCORE_RANGE).item()
     amplitudes = math.sqrt(2 * rho) * np.clip(scores - min_score, 0, 1)
-    return [IndexedRows(leaves // 2, amplitudes[:, None] * residuals.directions, axes.count)]
+    return [IndexedRows(leaves // 2, amplitudes[:, None] * residuals.directions, len(axes.sums))]
 
 
 def apply_step_sum(axes: Axes, total: np.ndarray) -> Axes:
@@ -106,7 +106,7 @@ def compute_histogram_vectors(
     bins = np.searchsorted(SCORE_EDGES, scores, "right") - 1
     indices = leaves * len(SCORE_EDGES) + np.maximum(bins, 0)
     rows = math.sqrt(2 * rho) * (bins >= 0)[:, None]
-    return [IndexedRows(indices, rows, 2 * axes.count * len(SCORE_EDGES))]
+    return [IndexedRows(indices, rows, 2 * len(axes.sums) * len(SCORE_EDGES))]
 
 
 def summarize_leaves(counts: np.ndarray, count_std: float) -> LeafSummary:

@@ -1,34 +1,35 @@
 """Tests the regions of the index with a few labels each, and names those of one defect class.
 
-A region is the core of a leaf, or the inner half of a cell. Region i is axis i, and the cells
-follow. One label is hidden by the noise, so a test picks several units that likely share a class.
+A region is the core of a leaf, or the inner half of a cell. The cells come first, and each fit
+appends leaves. The noise hides one label, so a test picks several units that likely share a class.
 """
 
 import math
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from experiments.discovery.parts.cells import Cells, Residuals, compute_isolations
-from experiments.discovery.parts.leaves import Assignments, Axes, LeafSummary
+from experiments.discovery.parts.cells import Cells, Residuals, assign_bands, compute_isolations
+from experiments.discovery.parts.leaves import AXIS_BANDS, Axes, LeafSummary, convert_cosines, convert_scores
 from experiments.discovery.parts.vectors import IndexedRows
 
 PURITIES = np.array([0.2, 0.55, 0.9])
 """The hypotheses about a region: this share of its units has one class, and the rest is normal."""
 FIRST_PICK_COUNT = 3.0
 MAX_PICK_COUNT = 9.0
-MIN_PROBABILITY = 0.012
+MIN_PROBABILITY = 0.006
 """A region that is less likely to hold a defect is not tested."""
 NAMING_PROBABILITY = 0.9
 MIN_UNIT_COUNT = 15
+MAX_LEAF_COUNT = 2048
 LABEL_SHARE = 0.8
 """Of a tested unit's label budget. It is spent at once."""
 _PURITY_PRIORS = np.array([0.3, 0.3, 0.4])
-_LEAF_PRIOR, _CELL_PRIOR, _PRIOR_RANK = 0.1, 0.06, 40
-_MIN_CONTRAST = -0.5
+_TOP_PRIOR, _PRIOR_RANK = 0.06, 60
+_MIN_CONTRAST, _CLEAR_CONTRAST = -0.7, 0.7
+_PRIOR_HIT_COUNT = 2.0
 _SAME_COSINE = 0.8
-_DUPLICATE_FACTOR = 0.1
 _EMPTY_FACTOR = 0.2
 _FOLLOW_UP_PROBABILITY = 0.2
 _ERROR_RATE = 0.02
@@ -36,68 +37,96 @@ _MAX_LABEL_COUNT = 30
 
 
 class Regions(msgspec.Struct, frozen=True):
-    leaves: np.ndarray
+    directions: np.ndarray
+    bands: np.ndarray
     min_scores: np.ndarray
-    """Both have one element for each axis, as in `LeafSummary`."""
+    """These three have one row for each leaf."""
     shares: np.ndarray
     """Each region's estimated share of the pool."""
     prior_odds: np.ndarray
     log_likelihoods: np.ndarray
     """`[region_count, defect_class_count, len(PURITIES)]`, relative to a normal region."""
-    is_named: np.ndarray
+    is_closed: np.ndarray
+    """Whether the region is named, or has no units left to test."""
+
+    @property
+    def cell_count(self) -> int:
+        return len(self.shares) - len(self.bands)
 
 
-def _compute_rank_priors(values: np.ndarray, top_prior: float) -> np.ndarray:
-    return np.asarray(top_prior / (1 + np.argsort(np.argsort(-values)) / _PRIOR_RANK))
+def _compute_rank_priors(values: np.ndarray) -> np.ndarray:
+    return np.asarray(_TOP_PRIOR / (1 + np.argsort(np.argsort(-values)) / _PRIOR_RANK))
 
 
-def create_regions(
-    cells: Cells, axes: Axes, summary: LeafSummary, unit_count: float, class_count: int
-) -> Regions:
-    """`unit_count` is the noisy number of units that `summary` describes."""
-    directions = axes.compute_directions() * (1 - 2 * (summary.leaves % 2))[:, None]
+def create_regions(cells: Cells, class_count: int) -> Regions:
+    """Return the regions of the cells. A separate cluster is tested before a slice of one."""
+    odds, empty = _compute_rank_priors(compute_isolations(cells)), np.zeros(0, int)
+    likelihoods = np.zeros((len(odds), class_count - 1, len(PURITIES)))
+    return Regions(cells.centroids[:0], empty, empty, cells.shares / 2, odds, likelihoods, odds < 0)
+
+
+def add_leaves(regions: Regions, axes: Axes, summary: LeafSummary, unit_counts: np.ndarray) -> Regions:
+    """Append the new leaves that have an excess. `unit_counts` is the pool's size times the rate
+    at which `summary` has sampled each band.
+    """
+    directions = axes.compute_directions() * np.float32(1 - 2 * (summary.leaves % 2))[:, None]
     is_better = summary.contrasts > summary.contrasts[:, None]
     is_duplicate = ((directions @ directions.T > _SAME_COSINE) & is_better).any(axis=1)
-    leaf_priors = _compute_rank_priors(summary.contrasts - 100 * is_duplicate, _LEAF_PRIOR)
-    leaf_priors *= np.where(is_duplicate | (summary.contrasts < _MIN_CONTRAST), _DUPLICATE_FACTOR, 1)
-    odds = np.append(leaf_priors, _compute_rank_priors(compute_isolations(cells), _CELL_PRIOR))
-    return Regions(
-        summary.leaves,
-        summary.min_scores,
-        np.append(summary.counts / unit_count, cells.shares / 2),
+    is_duplicate |= (directions @ regions.directions.T > _SAME_COSINE).any(axis=1)
+    rows = np.flatnonzero(~is_duplicate & (summary.contrasts > _MIN_CONTRAST))
+    rows = rows[np.argsort(-summary.contrasts[rows])][: MAX_LEAF_COUNT - len(regions.bands)]
+    contrasts = summary.contrasts[rows]
+    odds = _compute_rank_priors(contrasts) * np.minimum(np.exp(contrasts - _CLEAR_CONTRAST), 1)
+    added = (
+        directions[rows],
+        AXIS_BANDS[rows],
+        summary.min_scores[rows],
+        summary.counts[rows] / unit_counts[AXIS_BANDS[rows]],
         odds,
-        np.zeros((len(odds), class_count - 1, len(PURITIES))),
+        np.zeros((len(rows), *regions.log_likelihoods.shape[1:])),
         odds < 0,
     )
+    return Regions(*map(np.concatenate, zip(astuple(regions), added, strict=True)))
 
 
-def transfer_evidence(old: Regions, old_axes: Axes, new: Regions, new_axes: Axes) -> Regions:
-    """Keep the tests of the cells, and of the leaves that a new fit has hardly moved."""
-    cosines = np.sum(old_axes.compute_directions() * new_axes.compute_directions(), axis=1)
-    cosines *= np.where(old.leaves == new.leaves, 1, -1)
-    is_kept = np.pad(cosines > _SAME_COSINE, (0, len(old.shares) - len(cosines)), constant_values=1)
-    is_cell = np.arange(len(is_kept)) >= len(cosines)
-    return replace(
-        new,
-        prior_odds=np.where(is_cell, old.prior_odds, new.prior_odds),
-        log_likelihoods=old.log_likelihoods * is_kept[:, None, None],
-        is_named=old.is_named & is_kept,
-    )
+def assign_regions(
+    regions: Regions, cells: Cells, residuals: Residuals, first_leaf: int = 0
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return each unit's region or -1, and its score in a leaf or 0.
+
+    With `first_leaf`, only the leaves from that index on count. A unit whose score there exceeds
+    its earlier one changes its region.
+    """
+    indices = np.where(residuals.novelties < 0, residuals.cells, -1)
+    scores, bands = np.zeros(len(indices), np.float32), assign_bands(cells, residuals.novelties)
+    width = regions.directions.shape[1]
+    for band in np.unique(regions.bands[first_leaf:]):
+        rows = np.flatnonzero(bands == band)
+        leaves = first_leaf + np.flatnonzero(regions.bands[first_leaf:] == band)
+        cosines = residuals.directions.take(rows, axis=0) @ regions.directions[leaves].T
+        is_core = cosines >= convert_scores(regions.min_scores[leaves], width)
+        is_member = is_core.any(axis=1)
+        rows, cosines = rows[is_member], cosines[is_member] * is_core[is_member]
+        indices[rows] = regions.cell_count + leaves[cosines.argmax(axis=1)]
+        scores[rows] = convert_cosines(cosines.max(axis=1), width)
+    return indices, scores
 
 
-def assign_regions(regions: Regions, residuals: Residuals, assignments: Assignments) -> np.ndarray:
-    """Return each unit's region, or -1."""
-    axes = assignments.leaves // 2
-    is_core = assignments.leaves == regions.leaves[axes]
-    is_core &= assignments.scores >= regions.min_scores[axes]
-    cells = np.where(residuals.novelties < 0, len(regions.leaves) + residuals.cells, -1)
-    return np.where(is_core, axes, cells)
+def _estimate_prior_scale(regions: Regions, odds: np.ndarray) -> float:
+    """Compare the defect regions found with those expected, so that tests end where they fail."""
+    is_tested, scale = regions.log_likelihoods.any(axis=(1, 2)), 1.0
+    expected_count = regions.prior_odds[is_tested].sum() + _PRIOR_HIT_COUNT
+    for _ in range(10):
+        probabilities = scale * odds[is_tested] / (1 + scale * odds[is_tested])
+        scale = min((probabilities.sum() + _PRIOR_HIT_COUNT) / expected_count, 1)
+    return float(scale)
 
 
 def compute_posteriors(regions: Regions) -> np.ndarray:
     """Return the probability of each hypothesis. The rest is that of a normal region."""
     priors = regions.prior_odds[:, None, None] * _PURITY_PRIORS / regions.log_likelihoods.shape[1]
     odds = priors * np.exp(np.minimum(regions.log_likelihoods, 200))
+    odds *= _estimate_prior_scale(regions, odds.sum(axis=(1, 2)))
     return np.asarray(odds / (1 + odds.sum(axis=(1, 2), keepdims=True)))
 
 
@@ -106,7 +135,7 @@ def plan_tests(regions: Regions, max_count: float, class_limit: float) -> np.nda
     posteriors = compute_posteriors(regions)
     probabilities = posteriors[..., 1:].sum(axis=(1, 2)) / _PURITY_PRIORS[1:].sum()
     counts = np.where(probabilities > _FOLLOW_UP_PROBABILITY, MAX_PICK_COUNT, FIRST_PICK_COUNT)
-    counts *= (probabilities > MIN_PROBABILITY) & ~regions.is_named
+    counts *= (probabilities > MIN_PROBABILITY) & ~regions.is_closed
     class_counts, planned = np.zeros(posteriors.shape[1]), np.zeros(len(counts))
     for region in np.argsort(-probabilities):
         added = class_counts + counts[region] * posteriors[region] @ PURITIES
@@ -122,11 +151,11 @@ def compute_count_vectors(regions: Regions, rho: float, indices: np.ndarray) -> 
 
 
 def demote_regions(regions: Regions, is_empty: np.ndarray) -> Regions:
-    """Lower the odds of the regions that have few units which the model does not explain."""
+    """Lower the odds of regions with few unexplained units. A test that has begun there ends."""
     return replace(
         regions,
         prior_odds=regions.prior_odds * np.where(is_empty, _EMPTY_FACTOR, 1),
-        log_likelihoods=np.where(is_empty[:, None, None], 0, regions.log_likelihoods),
+        is_closed=regions.is_closed | is_empty & regions.log_likelihoods.any(axis=(1, 2)),
     )
 
 
@@ -166,5 +195,5 @@ def apply_label_counts(
 def find_region_classes(regions: Regions) -> np.ndarray:
     """Return the class that holds most of each region that is not yet named, or else 0."""
     probabilities = compute_posteriors(regions)[..., 1:].sum(axis=2)
-    is_clear = (probabilities.max(axis=1) > NAMING_PROBABILITY) & ~regions.is_named
+    is_clear = (probabilities.max(axis=1) > NAMING_PROBABILITY) & ~regions.is_closed
     return np.asarray(is_clear * (1 + probabilities.argmax(axis=1)))

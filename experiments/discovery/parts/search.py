@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from experiments.discovery.parts.cells import Cells, Residuals, assign_bands
-from experiments.discovery.parts.leaves import convert_cosines
+from experiments.discovery.parts.leaves import convert_cosines, convert_scores
 from experiments.discovery.parts.vectors import IndexedRows
 from fedlabel.core.contribution import OuterProduct
 
@@ -20,7 +20,7 @@ MAX_PICK_COUNT = 300
 MAX_BATCH_COUNT = 4
 PSEUDO_LABEL_COUNT = 50
 SCORE_EDGES = np.append(np.arange(2, 6, 0.2), [6, 6.5, 7, 8, 10])
-_BAND_BONUSES = np.array([0, 0.4, 0.5, 0.5])
+_BAND_BONUSES = np.array([0, 0.5, 0.5])
 _DEFECT_SCORE = 5.0
 """The assumed score of a defect along the true direction."""
 _SELECTED_SCORE = 4.0
@@ -42,14 +42,9 @@ class Search(msgspec.Struct, frozen=True):
         return np.asarray(self.sums / (np.linalg.norm(self.sums) + 1e-9), np.float32)
 
 
-def _convert_score(score: float, width: int) -> float:
-    """The inverse of `convert_cosines`."""
-    return math.sqrt(-math.expm1(-(score**2) / max(width - 1.5, 1)))
-
-
 def estimate_alignment(search: Search) -> float:
     """Return the expected cosine between the search's direction and that of its class."""
-    signal = search.power * _convert_score(_DEFECT_SCORE, len(search.sums)) ** 2
+    signal = search.power * convert_scores(_DEFECT_SCORE, len(search.sums)) ** 2
     return math.sqrt(signal / (signal + len(search.sums)))
 
 
@@ -74,8 +69,8 @@ def start_search(label: int, total: np.ndarray, example_count: float, label_sign
 def apply_label_sum(search: Search, total: np.ndarray, label_signal: float) -> Search:
     """The picks lie along the direction that chose them. So that part of `total` counts them."""
     direction, width = search.compute_direction(), len(total)
-    signal = max(total @ direction, 0) / _convert_score(_SELECTED_SCORE, width)
-    unbiased = signal * estimate_alignment(search) * _convert_score(_DEFECT_SCORE, width)
+    signal = max(total @ direction, 0) / convert_scores(_SELECTED_SCORE, width)
+    unbiased = signal * estimate_alignment(search) * convert_scores(_DEFECT_SCORE, width)
     total = total + (unbiased - total @ direction) * direction
     return Search(
         search.label,
