@@ -77,6 +77,8 @@ class Alliance:
             np.zeros((0, pool.features.shape[1]), np.float32), *np.zeros((2, 0), int), np.zeros(0)
         )
         self.label_weights, self.label_units = np.zeros(0), np.zeros(0, int)
+        self.example_rho = TOTAL_RHO
+        """A unit that was never uploaded has paid nothing, and takes no slot."""
         self.first_scan_day = self.scan_count = 0
         self._encoder: Encoder | None = None
         self._scorer_key = b""
@@ -153,19 +155,23 @@ class Alliance:
         labels, class_count = self.pool.labels[units].astype(int), self.pool.class_count
         is_wrong = self.rng.random(len(units)) < LABEL_ERROR_RATE
         labels = (labels + is_wrong * self.rng.integers(1, class_count, len(units))) % class_count
-        self._append_labels(units, labels, weight, version)
+        self._label_pool_units(units, labels, weight, version)
 
     def add_pseudo_labels(self, units: np.ndarray, label: int, version: int) -> None:
         """Give `units` a public label, without an expert. They spend their own label budget."""
-        self._append_labels(units, np.full(len(units), label), 1, version)
+        self._label_pool_units(units, np.full(len(units), label), 1, version)
 
-    def _append_labels(
+    def _label_pool_units(
         self, units: np.ndarray, labels: np.ndarray, weight: float, version: int
     ) -> None:
         if not self.is_pickable[units].all():
             raise ValueError("units must be pickable, since a unit has one label budget")
-        rho = np.full(len(units), self.split.label_rho)
-        added = self.read_features(units), labels, np.full(len(units), version), rho
+        self._append_labels(units, labels, weight, version, self.split.label_rho)
+
+    def _append_labels(
+        self, units: np.ndarray, labels: np.ndarray, weight: float, version: int, rho: float
+    ) -> None:
+        added = self.read_features(units), labels, np.full(len(units), version), 0 * units + rho
         self.labels = LabelBatch(*map(np.concatenate, zip(self.labels, added, strict=True)))
         self.label_weights = np.append(self.label_weights, np.full(len(units), weight))
         self.label_units = np.append(self.label_units, units)
@@ -188,11 +194,16 @@ class Alliance:
         self.labels.remaining_rho[rows] -= costs
         return total
 
-    def import_examples(self, label: int, count: int, version: int) -> None:
-        """Give `count` random units of the class `label` their true label."""
-        rows = self.get_unit_range(0)
-        units = np.flatnonzero((self.pool.labels[rows] == label) & self.is_pickable[rows])
-        self._append_labels(rows.start + self.rng.choice(units, count, False), [label] * count, 1, version)
+    def withhold_examples(self, label: int, count: int) -> np.ndarray:
+        """Remove `count` units of the first day from the pool, before any sum has read them."""
+        units = np.flatnonzero((self.pool.labels == label) & (self.pool.arrival_days == 0))
+        units = self.rng.choice(units, count, replace=False)
+        self.is_pickable[units] = self.is_indexed[units] = False
+        return units
+
+    def import_examples(self, units: np.ndarray, version: int) -> None:
+        """Give the withheld `units` their true labels. Each may spend `example_rho`."""
+        self._append_labels(units, self.pool.labels[units], 1, version, self.example_rho)
 
     def compute_max_rho(self) -> float:
         """Return an upper bound on what any unit has spent, with the slots' noise and coupling."""

@@ -11,6 +11,7 @@ from experiments.discovery.harness.sums import NOISE_STD
 from experiments.discovery.parts import search
 from experiments.discovery.parts.cells import compute_residuals
 
+TAIL_RHO = 0.015
 _CHUNK_ROW_COUNT = 16_384
 
 
@@ -21,25 +22,26 @@ class SearchDriver:
         self, alliance: Alliance, index: IndexDriver, label: int, count: int, version: int
     ) -> None:
         self._alliance, self._index = alliance, index
-        self._rho = search.LABEL_SHARE * alliance.split.label_rho
-        self._signal = math.sqrt(2 * self._rho) / NOISE_STD
         self.search = search.Search(label, np.zeros(index.embedding.direction_count))
-        self.search = search.start_search(label, self._sum_labels(version), count, self._signal)
+        total, signal = self._sum_labels(version, alliance.example_rho)
+        self.search = search.start_search(label, total, count, signal)
         self.is_running, self.expected_pick_count = True, float(search.MAX_PICK_COUNT)
         self.pseudo_label_purity: float | None = None
 
-    def _sum_labels(self, version: int) -> np.ndarray:
+    def _sum_labels(self, version: int, budget: float) -> tuple[np.ndarray, float]:
+        """Return the total and one label's amplitude, in noise standard deviations."""
+        rho = search.LABEL_SHARE * budget
         index, labels = self._index, self._alliance.labels
 
         def compute_vectors(rows):
             residuals = compute_residuals(index.cells, index.whiten_features(labels.features[rows]))
-            return search.compute_label_vectors(self.search, self._rho, residuals, labels.labels[rows])
+            return search.compute_label_vectors(self.search, rho, residuals, labels.labels[rows])
 
         rows = np.flatnonzero(labels.versions == version)
-        total = self._alliance.open_label_sum("search_labels", compute_vectors, rows, self._rho)
-        return total / NOISE_STD
+        total = self._alliance.open_label_sum("search_labels", compute_vectors, rows, rho)
+        return total / NOISE_STD, math.sqrt(2 * rho) / NOISE_STD
 
-    def _draw_top_units(self, count: float) -> np.ndarray:
+    def _draw_top_units(self, count: float, class_limit: float) -> tuple[np.ndarray, float]:
         alliance, index = self._alliance, self._index
         rows, scores = alliance.get_unit_range(0), []
         for start in range(rows.start, rows.stop, _CHUNK_ROW_COUNT):
@@ -47,7 +49,7 @@ class SearchDriver:
             scores.append(np.float32(search.score_units(self.search, index.cells, residuals)))
         scores = np.concatenate(scores)
         # The other units add zero vectors.
-        kept = np.flatnonzero((scores >= search.SCORE_EDGES[0]) & alliance.is_pickable[rows])
+        kept = np.flatnonzero((abs(scores) >= search.SCORE_EDGES[0]) & alliance.is_pickable[rows])
         rho = SEARCH_SHARE * alliance.split.index_rho / (search.MAX_BATCH_COUNT + 1.01)
         total = index.open_cohort_sum(
             "search_histogram",
@@ -57,20 +59,32 @@ class SearchDriver:
             0,
         )
         std = NOISE_STD / math.sqrt(2 * rho)
-        min_score, rate = search.choose_threshold(total * std, std, count)
-        units = rows.start + kept[scores[kept] >= min_score]
-        return units[alliance.rng.random(len(units)) < rate]
+        min_score, _, _ = search.choose_tail(total * std, std, search.TAIL_UNIT_COUNT, math.inf)
+        kept = kept[(abs(scores[kept]) >= min_score) & (alliance.tail_rho[rows][kept] >= TAIL_RHO)]
+        units, scores = rows.start + kept, scores[kept]
+        total, costs = alliance.aggregator.open_sum(
+            "search_tail",
+            lambda chunk: search.compute_histogram_vectors(TAIL_RHO, scores[chunk]),
+            alliance.tail_rho[units],
+        )
+        alliance.tail_rho[units] -= costs
+        amplitude = math.sqrt(2 * TAIL_RHO)
+        min_score, rate, count = search.choose_tail(
+            total / amplitude, NOISE_STD / amplitude, count, class_limit
+        )
+        return units[(scores >= min_score) & (alliance.rng.random(len(units)) < rate)], count
 
     def draw_picks(self) -> np.ndarray:
-        # A better direction about doubles the share of the class.
-        scale = min(CLASS_LIMIT / max(2 * self.search.last_count, 1), 1)
-        self.expected_pick_count *= scale
-        return self._draw_top_units(self.expected_pick_count)
+        count = search.limit_pick_count(self.search, self.expected_pick_count, CLASS_LIMIT)
+        units, self.expected_pick_count = self._draw_top_units(count, CLASS_LIMIT)
+        return units
 
     def apply_labels(self, version: int) -> None:
-        self.search = search.apply_label_sum(self.search, self._sum_labels(version), self._signal)
+        total, signal = self._sum_labels(version, self._alliance.split.label_rho)
+        self.search = search.apply_label_sum(self.search, total, signal)
         if search.is_complete(self.search):
-            units, label = self._draw_top_units(search.PSEUDO_LABEL_COUNT), self.search.label
+            units, _ = self._draw_top_units(search.PSEUDO_LABEL_COUNT, math.inf)
+            label = self.search.label
             self._alliance.add_pseudo_labels(units, label, version)
             self.pseudo_label_purity = float(np.mean(self._alliance.pool.labels[units] == label))
         is_exhausted = self.search.batch_count == search.MAX_BATCH_COUNT

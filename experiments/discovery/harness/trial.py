@@ -63,6 +63,8 @@ def evaluate_probabilities(pool: Pool, probabilities: np.ndarray) -> dict[str, l
 def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[str, Any]:
     """`day_count` is in working days, which start on a Monday."""
     start_time, alliance = time.process_time(), Alliance(pool, variant.split, seed)
+    label = variant.example_label
+    examples = alliance.withhold_examples(label, variant.example_count * (label > 0))
     driver = DefaultDriver(alliance, variant.options)
     driver.fit_encoder()
     embedding = read_section(driver.state, Embedding)
@@ -78,8 +80,8 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
             features = fit_feature_map(alliance, index, has_kernel) if has_map else None
             refitter = RefitDriver(alliance, embedding, features)
         if variant.example_label and working_day == variant.example_day:
-            label, version = variant.example_label, driver.version + 1
-            alliance.import_examples(label, variant.example_count, version)
+            version = driver.version + 1
+            alliance.import_examples(examples, version)
             if variant.has_search:
                 searcher = SearchDriver(alliance, index, label, variant.example_count, version)
             driver.train_model(has_batch=False)

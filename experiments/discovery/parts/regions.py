@@ -26,8 +26,10 @@ MAX_LEAF_COUNT = 2048
 LABEL_SHARE = 0.8
 """Of a tested unit's label budget. It is spent at once."""
 _PURITY_PRIORS = np.array([0.3, 0.3, 0.4])
-_TOP_PRIOR, _PRIOR_RANK = 0.06, 60
-_MIN_CONTRAST, _CLEAR_CONTRAST = -0.7, 0.7
+_TOP_PRIOR, _PRIOR_RANK = 0.06, 100
+_CONTRAST_RANGE, _ISOLATION_RANGE = (0.4, 1.0), (0.6, 0.85)
+"""A region's prior rises from 0 to its full value within these."""
+_RARITY_WEIGHT, _MAX_RANKED_SCORE = 0.4, 5.0
 _PRIOR_HIT_COUNT = 2.0
 _SAME_COSINE = 0.8
 _EMPTY_FACTOR = 0.2
@@ -60,7 +62,8 @@ def _compute_rank_priors(values: np.ndarray) -> np.ndarray:
 
 def create_regions(cells: Cells, class_count: int) -> Regions:
     """Return the regions of the cells. A separate cluster is tested before a slice of one."""
-    odds, empty = _compute_rank_priors(compute_isolations(cells)), np.zeros(0, int)
+    isolations, empty = compute_isolations(cells), np.zeros(0, int)
+    odds = _compute_rank_priors(isolations) * np.interp(isolations, _ISOLATION_RANGE, (0, 1))
     likelihoods = np.zeros((len(odds), class_count - 1, len(PURITIES)))
     return Regions(cells.centroids[:0], empty, empty, cells.shares / 2, odds, likelihoods, odds < 0)
 
@@ -73,10 +76,12 @@ def add_leaves(regions: Regions, axes: Axes, summary: LeafSummary, unit_counts: 
     is_better = summary.contrasts > summary.contrasts[:, None]
     is_duplicate = ((directions @ directions.T > _SAME_COSINE) & is_better).any(axis=1)
     is_duplicate |= (directions @ regions.directions.T > _SAME_COSINE).any(axis=1)
-    rows = np.flatnonzero(~is_duplicate & (summary.contrasts > _MIN_CONTRAST))
+    rows = np.flatnonzero(~is_duplicate & (summary.contrasts > _CONTRAST_RANGE[0]))
     rows = rows[np.argsort(-summary.contrasts[rows])][: MAX_LEAF_COUNT - len(regions.bands)]
-    contrasts = summary.contrasts[rows]
-    odds = _compute_rank_priors(contrasts) * np.minimum(np.exp(contrasts - _CLEAR_CONTRAST), 1)
+    # Among clear leaves, a small and distant one is the likelier defect.
+    clarities = np.interp(summary.contrasts[rows], _CONTRAST_RANGE, (0, 1))
+    rarities = np.minimum(summary.min_scores, _MAX_RANKED_SCORE) - np.log(summary.counts + 1)
+    odds = clarities * _compute_rank_priors(clarities + _RARITY_WEIGHT * rarities[rows])
     added = (
         directions[rows],
         AXIS_BANDS[rows],

@@ -18,13 +18,18 @@ LABEL_SHARE = 0.95
 """Of a label's budget."""
 MAX_PICK_COUNT = 300
 MAX_BATCH_COUNT = 4
+TAIL_UNIT_COUNT = 2000
+"""A histogram of the pool finds this many units, which then pay for a more precise one."""
 PSEUDO_LABEL_COUNT = 50
-SCORE_EDGES = np.append(np.arange(2, 6, 0.2), [6, 6.5, 7, 8, 10])
+SCORE_EDGES = np.append(np.arange(2.4, 6, 0.15), [6, 6.5, 7, 8, 10])
 _BAND_BONUSES = np.array([0, 0.5, 0.5])
 _DEFECT_SCORE = 5.0
 """The assumed score of a defect along the true direction."""
 _SELECTED_SCORE = 4.0
 """The assumed score of a pick along the direction that chose it."""
+_COUNT_MARGIN = 0.7
+"""In noise deviations. A batch without labels of the class should not turn the direction."""
+_SHARE_GROWTH = 4.0
 _COMPLETE_ALIGNMENT = 0.75
 
 
@@ -53,6 +58,12 @@ def is_complete(search: Search) -> bool:
     return estimate_alignment(search) > _COMPLETE_ALIGNMENT
 
 
+def limit_pick_count(search: Search, last_pick_count: float, class_limit: float) -> float:
+    """Return the next batch's picks. A better direction multiplies the share of the class."""
+    share = min(_SHARE_GROWTH * search.last_count / max(last_pick_count, 1), 1)
+    return min(MAX_PICK_COUNT, class_limit / max(share, 1e-9))
+
+
 def compute_label_vectors(
     search: Search, rho: float, residuals: Residuals, labels: np.ndarray
 ) -> list[OuterProduct]:
@@ -69,7 +80,7 @@ def start_search(label: int, total: np.ndarray, example_count: float, label_sign
 def apply_label_sum(search: Search, total: np.ndarray, label_signal: float) -> Search:
     """The picks lie along the direction that chose them. So that part of `total` counts them."""
     direction, width = search.compute_direction(), len(total)
-    signal = max(total @ direction, 0) / convert_scores(_SELECTED_SCORE, width)
+    signal = max(total @ direction - _COUNT_MARGIN, 0) / convert_scores(_SELECTED_SCORE, width)
     unbiased = signal * estimate_alignment(search) * convert_scores(_DEFECT_SCORE, width)
     total = total + (unbiased - total @ direction) * direction
     return Search(
@@ -82,26 +93,31 @@ def apply_label_sum(search: Search, total: np.ndarray, label_signal: float) -> S
 
 
 def score_units(search: Search, cells: Cells, residuals: Residuals) -> np.ndarray:
-    cosines = np.maximum(residuals.directions @ search.compute_direction(), 0)
+    """A score is negative on the far side of the pool, where the class is not."""
+    cosines = residuals.directions @ search.compute_direction()
     bonuses = _BAND_BONUSES[assign_bands(cells, residuals.novelties)]
-    return np.asarray(convert_cosines(cosines, len(search.sums)) + bonuses)
+    return np.asarray(np.copysign(convert_cosines(cosines, len(search.sums)) + bonuses, cosines))
 
 
 def compute_histogram_vectors(rho: float, scores: np.ndarray) -> list[IndexedRows]:
-    bins = np.searchsorted(SCORE_EDGES, scores, "right") - 1
-    rows = math.sqrt(2 * rho) * (bins >= 0)[:, None]
-    return [IndexedRows(np.maximum(bins, 0), rows, len(SCORE_EDGES))]
+    bins = np.searchsorted(SCORE_EDGES, abs(scores), "right") - 1
+    indices = np.maximum(bins, 0) + len(SCORE_EDGES) * (scores < 0)
+    return [IndexedRows(indices, math.sqrt(2 * rho) * (bins >= 0)[:, None], 2 * len(SCORE_EDGES))]
 
 
-def choose_threshold(counts: np.ndarray, count_std: float, target_count: float) -> tuple[float, float]:
-    """Return a minimum score, and the rate that samples `target_count` of the units above it."""
+def choose_tail(
+    counts: np.ndarray, count_std: float, target_count: float, class_limit: float
+) -> tuple[float, float, float]:
+    """Return a minimum score, a sampling rate above it, and the expected size of the sample.
+
+    `counts` is the opened histogram in units. The tail's excess over its mirror image may all be
+    of the class, so the rate keeps it within `class_limit`.
+    """
+    counts, edges = counts.reshape(2, -1)[:, ::-1], SCORE_EDGES[::-1]
     # Empty bins at the top would only add noise.
-    is_kept = np.maximum.accumulate(counts[::-1] > 2 * count_std)
-    upper_counts = np.maximum.accumulate(np.cumsum(counts[::-1] * is_kept))
-    index = min(np.searchsorted(upper_counts, target_count), len(counts) - 1)
-    previous = upper_counts[index - 1] if index else 0
-    if previous < count_std:
-        return SCORE_EDGES[::-1][index], min(target_count / max(upper_counts[index], 1), 1)
-    logs = np.log([previous, max(upper_counts[index], previous + 1)])
-    edges = SCORE_EDGES[::-1][index - 1 : index + 1]
-    return float(np.interp(np.log(target_count), logs, edges)), 1.0
+    is_kept = np.maximum.accumulate(counts > 2.5 * count_std, axis=1)
+    sizes, mirror_sizes = np.maximum.accumulate(np.cumsum(counts * is_kept, axis=1), axis=1)
+    index = np.abs(np.log((sizes + 1) / target_count)).argmin()
+    size = max(sizes[index], 1)
+    rate = min(1, target_count / size, class_limit / max(size - mirror_sizes[index], 1))
+    return float(edges[index]), float(rate), float(rate * size)
