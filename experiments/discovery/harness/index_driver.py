@@ -13,9 +13,8 @@ from experiments.discovery.parts import cells as cell_fit
 from experiments.discovery.parts import leaves, regions
 from experiments.discovery.parts.cells import Residuals
 from experiments.discovery.parts.vectors import Block
-from fedlabel.learning.model.classifier import Classifier, compute_logits
+from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.embedding import Embedding, compress_features, normalize_rows
-from fedlabel.learning.selection.public_model import MIN_DEFECT_LOGIT
 
 COUNT_SHARE, SEARCH_SHARE, FIT_SHARE = 0.0005, 0.06, 0.92
 """Of the index budget. A unit pays for up to 30 counts, one search and one fit."""
@@ -68,7 +67,9 @@ class IndexDriver:
         count = alliance.aggregator.add_noise("index_count", np.array([len(units) * amplitude]))
         count = count.item() / amplitude
         self.pool_count = (self._fitted_count + count) / (alliance.split.reference_rate or 1)
-        is_due = count > np.clip(FIT_GROWTH * self._fitted_count, MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT)
+        is_due = count > np.clip(
+            FIT_GROWTH * self._fitted_count, MIN_FIT_COUNT, SUFFICIENT_FIT_COUNT
+        )
         budget *= FIT_SHARE
         if self.cells is None:
             rho = budget / (1 if is_due and has_leaves else CELL_SHARE + FEATURE_SHARE)
@@ -116,7 +117,9 @@ class IndexDriver:
             def compute_vectors(rows, cells=cells, step=step, rho=rho):
                 return cell_fit.compute_cell_vectors(cells, step, rho, points[rows])
 
-            total = self.open_cohort_sum("index_cells", rho, np.arange(len(units)), compute_vectors, 0)
+            total = self.open_cohort_sum(
+                "index_cells", rho, np.arange(len(units)), compute_vectors, 0
+            )
             cells = cell_fit.apply_cell_sum(cells, step, total)
         self.cells = cells
 
@@ -131,15 +134,28 @@ class IndexDriver:
         self._encoded_count = stop
 
     def _fit_leaves(self, units: np.ndarray, count: float, budget: float) -> None:
-        alliance, cells, axes, first_day = self._alliance, self.cells, self.axes, self._first_unread_day
+        alliance, cells, axes, first_day = (
+            self._alliance,
+            self.cells,
+            self.axes,
+            self._first_unread_day,
+        )
         rates = np.array([min(MAX_INNER_SAMPLE_COUNT / count, 1), 1, 1], np.float32)
         bands = cell_fit.assign_bands(cells, self._novelties[units])
         units = units[alliance.rng.random(len(units), np.float32) < rates[bands]]
+        if self.regions is not None:
+            parts = map(
+                self.get_residuals, np.array_split(units, len(units) // _CHUNK_ROW_COUNT + 1)
+            )
+            is_known = [regions.mark_known_units(self.regions, cells, part) for part in parts]
+            units, axes = units[~np.concatenate(is_known)], leaves.restart_axes(axes)
         rho = budget * (1 - leaves.HISTOGRAM_SHARE) / leaves.STEP_COUNT
         for index in range(leaves.STEP_COUNT):
 
             def compute_vectors(units, axes=axes, index=index):
-                return leaves.compute_step_vectors(cells, axes, index, rho, self.get_residuals(units))
+                return leaves.compute_step_vectors(
+                    cells, axes, index, rho, self.get_residuals(units)
+                )
 
             total = self.open_cohort_sum("leaf_step", rho, units, compute_vectors, first_day)
             axes = leaves.apply_step_sum(axes, total)
@@ -157,7 +173,10 @@ class IndexDriver:
         summary = leaves.summarize_leaves(total * std, std)
         self.regions = self.regions or regions.create_regions(cells, alliance.pool.class_count)
         leaf_count = len(self.regions.bands)
-        self.axes, self.regions = axes, regions.add_leaves(self.regions, axes, summary, count * rates)
+        self.axes, self.regions = (
+            axes,
+            regions.add_leaves(self.regions, axes, summary, count * rates),
+        )
         self._assign_regions(0, self._assigned_count, leaf_count)
         self._first_unread_day, self._fitted_count = alliance.day + 1, self._fitted_count + count
 
@@ -165,7 +184,9 @@ class IndexDriver:
         for row in range(start, stop, _CHUNK_ROW_COUNT):
             rows = slice(row, min(row + _CHUNK_ROW_COUNT, stop))
             residuals = self.get_residuals(rows)
-            indices, scores = regions.assign_regions(self.regions, self.cells, residuals, first_leaf)
+            indices, scores = regions.assign_regions(
+                self.regions, self.cells, residuals, first_leaf
+            )
             is_better = scores >= self._scores[rows]
             self._indices[rows][is_better] = indices[is_better]
             self._scores[rows][is_better] = scores[is_better]
@@ -175,10 +196,12 @@ class IndexDriver:
         self._pick_counts = np.zeros(0)
         if self.regions is None:
             return np.zeros(0, int)
-        alliance, table = self._alliance, self.regions
+        alliance, table, self._classifier = self._alliance, self.regions, classifier
         is_counted = regions.plan_tests(table, 1.5 * max_count, 2 * CLASS_LIMIT) > 0
-        rates = REGION_SAMPLE_COUNT / np.maximum(table.shares * self.pool_count, REGION_SAMPLE_COUNT)
-        units = self._fetch_units(rates * is_counted, classifier)
+        rates = REGION_SAMPLE_COUNT / np.maximum(
+            table.shares * self.pool_count, REGION_SAMPLE_COUNT
+        )
+        units = self._fetch_units(rates * is_counted)
         units = units[alliance.tail_rho[units] >= REGION_COUNT_RHO]
         indices = self._indices[units].astype(int)
         total, costs = alliance.aggregator.open_sum(
@@ -199,15 +222,14 @@ class IndexDriver:
     def expected_pick_count(self) -> float:
         return float(self._pick_counts.sum())
 
-    def _fetch_units(self, rates: np.ndarray, classifier: Classifier) -> np.ndarray:
+    def _fetch_units(self, rates: np.ndarray) -> np.ndarray:
         """Sample each region's pickable units at its rate, and keep the unexplained ones."""
         alliance, rows = self._alliance, self._alliance.get_unit_range(0)
         rates = np.append(rates, 0).astype(np.float32)
         units = rows.start + np.flatnonzero((rates > 0)[self._indices[rows]])
         units = units[alliance.rng.random(len(units), np.float32) < rates[self._indices[units]]]
         units = units[alliance.is_pickable[units]]
-        logits = compute_logits(classifier, alliance.read_features(units))
-        return units[logits.max(axis=1) < MIN_DEFECT_LOGIT]
+        return units[~regions.mark_explained_units(self._classifier, alliance.read_features(units))]
 
     def name_regions(self, version: int, has_pseudo_labels: bool = True) -> None:
         """Count the new labels by region, and pseudo-label a sample of each named region."""
@@ -220,6 +242,7 @@ class IndexDriver:
             batch = slice_batch(alliance.labels, rows)
             residuals = cell_fit.compute_residuals(self.cells, self.whiten_features(batch.features))
             indices, _ = regions.assign_regions(self.regions, self.cells, residuals)
+            indices[regions.mark_explained_units(self._classifier, batch.features)] = -1
             counts = self._pick_counts
             return regions.compute_label_vectors(counts, class_count, rho, indices, batch.labels)
 
@@ -236,7 +259,9 @@ class IndexDriver:
             units = units[(alliance.rng.random(len(units)) < rate) & alliance.is_pickable[units]]
             alliance.add_pseudo_labels(units, classes[region], version)
             purity = np.mean(alliance.pool.labels[units] == classes[region]) if len(units) else 0
-            self.named_regions.append((alliance.day, int(region), int(classes[region]), round(float(purity), 2)))
+            self.named_regions.append(
+                (alliance.day, int(region), int(classes[region]), round(float(purity), 2))
+            )
 
     def _get_label_rho(self) -> float:
         return regions.LABEL_SHARE * self._alliance.split.label_rho

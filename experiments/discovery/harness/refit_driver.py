@@ -36,7 +36,9 @@ def fit_feature_map(alliance: Alliance, index: IndexDriver, has_kernel: bool) ->
 class RefitDriver:
     """Without `features`, it refits the columns of `embedding` as they are."""
 
-    def __init__(self, alliance: Alliance, embedding: Embedding, features: FeatureMap | None) -> None:
+    def __init__(
+        self, alliance: Alliance, embedding: Embedding, features: FeatureMap | None
+    ) -> None:
         self._alliance, self._embedding, self._features = alliance, embedding, features
         self._test_columns = self._map_features(alliance.pool.test_features)
         self._correction: refit.Correction | None = None
@@ -50,7 +52,7 @@ class RefitDriver:
             rows = [np.pad(part, ((0, 0), (0, 1)), constant_values=0.3) / 1.044 for part in rows]
         return np.concatenate(rows, dtype=np.float32)
 
-    def refit_model(self, classifier: Classifier) -> None:
+    def refit_model(self, classifier: Classifier, spent_share: float) -> None:
         alliance, labels = self._alliance, self._alliance.labels
         columns = self._map_features(labels.features)
         base_logits = refit.compute_class_logits(classifier, labels.features)
@@ -59,13 +61,14 @@ class RefitDriver:
         )
         for _ in range(refit.STEP_COUNT):
             logits = refit.correct_logits(correction, base_logits, columns)
+            max_rho = refit.compute_step_share(spent_share) * labels.remaining_rho
             total = alliance.open_label_sum(
                 "refit",
-                lambda rows, logits=logits: refit.compute_gradient_vectors(
-                    logits[rows], columns[rows], labels.labels[rows], labels.remaining_rho[rows]
+                lambda rows, logits=logits, max_rho=max_rho: refit.compute_gradient_vectors(
+                    logits[rows], columns[rows], labels.labels[rows], max_rho[rows]
                 ),
                 np.arange(len(columns)),
-                refit.get_step_share() * labels.remaining_rho,
+                max_rho,
             )
             correction = refit.apply_gradient_sum(correction, total / NOISE_STD)
         self._correction = correction

@@ -14,7 +14,6 @@ from experiments.discovery.harness.index_driver import IndexDriver
 from experiments.discovery.harness.pools import Pool
 from experiments.discovery.harness.refit_driver import RefitDriver, fit_feature_map
 from experiments.discovery.harness.search_driver import SearchDriver
-from experiments.discovery.parts import refit
 from fedlabel.learning.model.classifier import Classifier, compute_logits, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.sections import read_section
@@ -30,10 +29,13 @@ class Variant:
     max_test_count: float = 0
     """The most picks of a batch that test regions. With 0, no leaves are fitted."""
     refit_columns: Literal["plain", "whitened", "kernel"] | None = None
+    refit_interval: int = 3
+    refit_share: float = 0.5
+    """Every `refit_interval` batches, a label spends up to this share of what it has left."""
     example_label: int = 0
     """If positive, `example_count` units of this class are imported before `example_day`'s draw."""
     example_count: int = 5
-    example_day: int = 0
+    example_day: int = 1
     has_search: bool = True
     has_pseudo_labels: bool = True
     options: Mapping[str, float] = field(default_factory=dict)
@@ -76,7 +78,10 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
         if index and (variant.max_test_count or not working_day):
             index.update_index(variant.max_test_count > 0)
         if variant.refit_columns and not refitter:
-            has_map, has_kernel = variant.refit_columns != "plain", variant.refit_columns == "kernel"
+            has_map, has_kernel = (
+                variant.refit_columns != "plain",
+                variant.refit_columns == "kernel",
+            )
             features = fit_feature_map(alliance, index, has_kernel) if has_map else None
             refitter = RefitDriver(alliance, embedding, features)
         if variant.example_label and working_day == variant.example_day:
@@ -105,8 +110,8 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
             index.name_regions(version, variant.has_pseudo_labels)
         driver.train_model()
         classifier = driver.export_classifier()
-        if refitter and (working_day + 1) % refit.BATCH_INTERVAL == 0:
-            refitter.refit_model(classifier)
+        if refitter and (working_day + 1) % variant.refit_interval == 0:
+            refitter.refit_model(classifier, variant.refit_share)
         probabilities = (
             refitter.predict_test_probabilities(classifier)
             if refitter

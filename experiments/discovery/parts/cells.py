@@ -11,7 +11,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.discovery.parts.vectors import Block, IndexedRows, clip_rows, create_directions, find_best_rows
+from experiments.discovery.parts.vectors import (
+    Block,
+    IndexedRows,
+    clip_rows,
+    create_directions,
+    find_best_rows,
+)
 from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.embedding import compute_squared_norms, normalize_rows
 
@@ -135,7 +141,9 @@ def compute_isolations(cells: Cells) -> np.ndarray:
     It is high for a separate cluster, and low for the slices of a large one.
     """
     points = cells.centroids.astype(np.float64) @ cells.whitening
-    squares = compute_squared_norms(points) + compute_squared_norms(points).T - 2 * points @ points.T
+    squares = (
+        compute_squared_norms(points) + compute_squared_norms(points).T - 2 * points @ points.T
+    )
     squares = np.where(cells.shares > cells.shares[:, None], np.maximum(squares, 0), np.inf)
     distances = np.sqrt(np.nan_to_num(squares.min(axis=1), posinf=0))
     return np.asarray(distances / np.exp(cells.log_scales))

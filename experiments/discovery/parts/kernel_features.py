@@ -88,7 +88,9 @@ def map_features(features: FeatureMap, raw: np.ndarray) -> np.ndarray:
     return np.pad(rows, ((0, 0), (0, 1)), constant_values=BIAS_GAIN) / math.hypot(1, BIAS_GAIN)
 
 
-def compute_fit_vectors(features: FeatureMap, step: Step, rho: float, raw: np.ndarray) -> list[Block]:
+def compute_fit_vectors(
+    features: FeatureMap, step: Step, rho: float, raw: np.ndarray
+) -> list[Block]:
     """Return vectors that cost at most `rho`."""
     columns, directions, is_novel = _compute_columns(features, raw)
     amplitudes = np.float32(math.sqrt(2 * rho)) * (is_novel | (step == Step.COVARIANCE))[:, None]

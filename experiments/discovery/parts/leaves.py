@@ -61,6 +61,11 @@ def create_axes(direction_count: int) -> Axes:
     return Axes(create_directions(len(AXIS_BANDS), direction_count, 1))
 
 
+def restart_axes(axes: Axes) -> Axes:
+    """Keep the directions for a new fit, with no more weight than the noise of one sum."""
+    return Axes(axes.compute_directions() * math.sqrt(axes.sums.shape[1]))
+
+
 def convert_cosines(cosines: np.ndarray, direction_count: int) -> np.ndarray:
     """Return absolute scores that have about the same null distribution at every width."""
     logs = np.log(np.maximum(1 - cosines * cosines, 1e-6))

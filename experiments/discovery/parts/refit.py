@@ -13,9 +13,6 @@ from fedlabel.core.contribution import OuterProduct
 from fedlabel.learning.model.classifier import Classifier, compute_logits, compute_softmax
 
 STEP_COUNT = 12
-BATCH_INTERVAL = 3
-SPENT_SHARE = 0.5
-"""A misclassified label spends this share of what it has left in one refit."""
 BASE_GAIN = 0.7
 """Of the default learner's logits, which are too confident far from its components."""
 STEP_SIZE = 7.0
@@ -37,9 +34,9 @@ def create_correction(column_count: int, class_count: int) -> Correction:
     return Correction(np.zeros((column_count, class_count - 1)), np.zeros(class_count - 1))
 
 
-def get_step_share() -> float:
-    """Return `LabelQuery.max_share` of one step."""
-    return float(1 - (1 - SPENT_SHARE) ** (1 / STEP_COUNT))
+def compute_step_share(spent_share: float) -> float:
+    """Return `LabelQuery.max_share` of a refit that spends up to `spent_share`."""
+    return float(1 - (1 - spent_share) ** (1 / STEP_COUNT))
 
 
 def compute_class_logits(classifier: Classifier, raw: np.ndarray) -> np.ndarray:
@@ -54,14 +51,14 @@ def correct_logits(correction: Correction, logits: np.ndarray, columns: np.ndarr
 
 
 def compute_gradient_vectors(
-    logits: np.ndarray, columns: np.ndarray, labels: np.ndarray, remaining_rho: np.ndarray
+    logits: np.ndarray, columns: np.ndarray, labels: np.ndarray, max_rho: np.ndarray
 ) -> list[OuterProduct]:
     """`logits` are corrected. A label that the model finds likelier wrong has a small residual."""
     probabilities = compute_softmax(logits)
     is_own = labels[:, None] == np.arange(probabilities.shape[1])
     truths = probabilities * np.where(is_own, 1 - _ERROR_RATE, _ERROR_RATE / logits.shape[1])
     residuals = (truths / truths.sum(axis=1, keepdims=True) - probabilities)[:, 1:]
-    amplitudes = np.sqrt(2 * get_step_share() * remaining_rho) / math.hypot(1, _MASS_GAIN)
+    amplitudes = np.sqrt(2 * max_rho) / math.hypot(1, _MASS_GAIN)
     residuals = amplitudes[:, None] * clip_rows(residuals, _SATURATED_RESIDUAL)
     masses = np.full((len(labels), 1), _MASS_GAIN)
     return [OuterProduct(columns, residuals), OuterProduct(masses, abs(residuals))]

@@ -11,8 +11,16 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from experiments.discovery.parts.cells import Cells, Residuals, assign_bands, compute_isolations
-from experiments.discovery.parts.leaves import AXIS_BANDS, Axes, LeafSummary, convert_cosines, convert_scores
+from experiments.discovery.parts.leaves import (
+    AXIS_BANDS,
+    Axes,
+    LeafSummary,
+    convert_cosines,
+    convert_scores,
+)
 from experiments.discovery.parts.vectors import IndexedRows
+from fedlabel.learning.model.classifier import Classifier, compute_logits
+from fedlabel.learning.selection.public_model import MIN_DEFECT_LOGIT
 
 PURITIES = np.array([0.2, 0.55, 0.9])
 """The hypotheses about a region: this share of its units has one class, and the rest is normal."""
@@ -32,6 +40,7 @@ _CONTRAST_RANGE, _ISOLATION_RANGE = (0.4, 1.0), (0.6, 0.85)
 _RARITY_WEIGHT, _MAX_RANKED_SCORE = 0.4, 5.0
 _PRIOR_HIT_COUNT = 2.0
 _SAME_COSINE = 0.8
+_KNOWN_SCORE = 3.5
 _EMPTY_FACTOR = 0.2
 _FOLLOW_UP_PROBABILITY = 0.2
 _ERROR_RATE = 0.02
@@ -42,7 +51,8 @@ class Regions(msgspec.Struct, frozen=True):
     directions: np.ndarray
     bands: np.ndarray
     min_scores: np.ndarray
-    """These three have one row for each leaf."""
+    contrasts: np.ndarray
+    """These four have one row for each leaf."""
     shares: np.ndarray
     """Each region's estimated share of the pool."""
     prior_odds: np.ndarray
@@ -65,10 +75,12 @@ def create_regions(cells: Cells, class_count: int) -> Regions:
     isolations, empty = compute_isolations(cells), np.zeros(0, int)
     odds = _compute_rank_priors(isolations) * np.interp(isolations, _ISOLATION_RANGE, (0, 1))
     likelihoods = np.zeros((len(odds), class_count - 1, len(PURITIES)))
-    return Regions(cells.centroids[:0], empty, empty, cells.shares / 2, odds, likelihoods, odds < 0)
+    return Regions(cells.centroids[:0], *[empty] * 3, cells.shares / 2, odds, likelihoods, odds < 0)
 
 
-def add_leaves(regions: Regions, axes: Axes, summary: LeafSummary, unit_counts: np.ndarray) -> Regions:
+def add_leaves(
+    regions: Regions, axes: Axes, summary: LeafSummary, unit_counts: np.ndarray
+) -> Regions:
     """Append the new leaves that have an excess. `unit_counts` is the pool's size times the rate
     at which `summary` has sampled each band.
     """
@@ -86,12 +98,24 @@ def add_leaves(regions: Regions, axes: Axes, summary: LeafSummary, unit_counts: 
         directions[rows],
         AXIS_BANDS[rows],
         summary.min_scores[rows],
+        summary.contrasts[rows],
         summary.counts[rows] / unit_counts[AXIS_BANDS[rows]],
         odds,
         np.zeros((len(rows), *regions.log_likelihoods.shape[1:])),
         odds < 0,
     )
     return Regions(*map(np.concatenate, zip(astuple(regions), added, strict=True)))
+
+
+def mark_known_units(regions: Regions, cells: Cells, residuals: Residuals) -> np.ndarray:
+    """Mark the units at either end of a clear leaf. A later fit omits them, to find other leaves."""
+    bands, is_known = assign_bands(cells, residuals.novelties), residuals.cells < 0
+    is_clear = regions.contrasts > _CONTRAST_RANGE[1]
+    for band in np.unique(regions.bands[is_clear]):
+        rows, directions = bands == band, regions.directions[is_clear & (regions.bands == band)]
+        cosines = np.abs(residuals.directions[rows] @ directions.T).max(axis=1)
+        is_known[rows] = cosines > convert_scores(_KNOWN_SCORE, directions.shape[1])
+    return is_known
 
 
 def assign_regions(
@@ -115,6 +139,11 @@ def assign_regions(
         indices[rows] = regions.cell_count + leaves[cosines.argmax(axis=1)]
         scores[rows] = convert_cosines(cosines.max(axis=1), width)
     return indices, scores
+
+
+def mark_explained_units(classifier: Classifier, raw: np.ndarray) -> np.ndarray:
+    """Mark the units that may have a known defect. Tests neither pick nor count them."""
+    return np.asarray(compute_logits(classifier, raw).max(axis=1) >= MIN_DEFECT_LOGIT)
 
 
 def _estimate_prior_scale(regions: Regions, odds: np.ndarray) -> float:
@@ -189,7 +218,10 @@ def apply_label_counts(
     """`counts` is the opened sum of `compute_label_vectors`, in labels."""
     tested, defect_count = np.flatnonzero(pick_counts), regions.log_likelihoods.shape[1]
     counts = counts.reshape(-1, defect_count + 1, 1)[: len(tested)]
-    means, purities = pick_counts[tested, None, None], np.append(_ERROR_RATE / defect_count, PURITIES)
+    means, purities = (
+        pick_counts[tested, None, None],
+        np.append(_ERROR_RATE / defect_count, PURITIES),
+    )
     logs = _compute_log_likelihoods(counts[:, 1:], means * purities, count_std)
     logs += _compute_log_likelihoods(counts[:, :1], means * (1 - purities), count_std)
     log_likelihoods = regions.log_likelihoods.copy()

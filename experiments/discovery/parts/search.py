@@ -22,7 +22,8 @@ TAIL_UNIT_COUNT = 2000
 """A histogram of the pool finds this many units, which then pay for a more precise one."""
 PSEUDO_LABEL_COUNT = 50
 SCORE_EDGES = np.append(np.arange(2.4, 6, 0.15), [6, 6.5, 7, 8, 10])
-_BAND_BONUSES = np.array([0, 0.5, 0.5])
+_BAND_BONUSES = np.array([0, 0.6, 1.3])
+"""They are what an equal prior probability for each novelty band is worth, in scores."""
 _DEFECT_SCORE = 5.0
 """The assumed score of a defect along the true direction."""
 _SELECTED_SCORE = 4.0
@@ -71,7 +72,9 @@ def compute_label_vectors(
     return [OuterProduct(amplitudes, residuals.directions)]
 
 
-def start_search(label: int, total: np.ndarray, example_count: float, label_signal: float) -> Search:
+def start_search(
+    label: int, total: np.ndarray, example_count: float, label_signal: float
+) -> Search:
     """`total` and `label_signal`, the amplitude of one label, are in noise standard deviations."""
     signal = example_count * label_signal
     return Search(label, signal * total, signal**2)
