@@ -39,7 +39,7 @@ def format_table(results: list[dict[str, Any]]) -> str:
     for result in results:
         groups[result["scenario"], result["variant"], result["day_count"]].append(result["days"])
     lines = [
-        "| Scenario | Variant | Seeds | Day 3 | Day 7 | Day 14 | Last day | Classes | Fall | Peak |",
+        "| Scenario | Variant | Seeds | Day 3 | Day 7 | Day 14 | End | Classes | Fall | Peak |",
         "|---|---|--:|--:|--:|--:|--:|---|--:|--:|",
     ]
     for (scenario, variant, day_count), runs in sorted(groups.items()):

@@ -46,6 +46,7 @@ class IndexDriver:
         self._cells, self._novelties = np.zeros(size, np.int16), np.zeros(size, np.float32)
         self._indices, self._scores = np.full(size, -1, np.int16), np.zeros(size, np.float32)
         self._pick_counts = np.zeros(0)
+        self.named_classes = np.zeros(0, int)
         self.named_regions: list[tuple[int, int, int, float]] = []
         """For the report alone: the day, region, class and the pseudo-labels' true purity."""
 
@@ -216,7 +217,9 @@ class IndexDriver:
         available = replace(self.regions, is_closed=table.is_closed | is_empty | ~is_counted)
         self._pick_counts = regions.plan_tests(available, max_count, CLASS_LIMIT * 0.8)
         self._sample, self._counts = units, np.maximum(counts, regions.MIN_UNIT_COUNT)
-        return units[alliance.rng.random(len(units)) < (self._pick_counts / self._counts)[indices]]
+        is_picked = alliance.rng.random(len(units)) < (self._pick_counts / self._counts)[indices]
+        self._picks = units[is_picked]
+        return self._picks
 
     @property
     def expected_pick_count(self) -> float:
@@ -236,13 +239,13 @@ class IndexDriver:
         if not self._pick_counts.any():
             return
         alliance, class_count = self._alliance, self._alliance.pool.class_count
-        rows, rho = np.flatnonzero(alliance.labels.versions == version), self._get_label_rho()
+        rows = np.flatnonzero(np.isin(alliance.label_units, self._picks))
+        rho = regions.LABEL_SHARE * alliance.split.label_rho
 
         def compute_vectors(rows):
             batch = slice_batch(alliance.labels, rows)
             residuals = cell_fit.compute_residuals(self.cells, self.whiten_features(batch.features))
             indices, _ = regions.assign_regions(self.regions, self.cells, residuals)
-            indices[regions.mark_explained_units(self._classifier, batch.features)] = -1
             counts = self._pick_counts
             return regions.compute_label_vectors(counts, class_count, rho, indices, batch.labels)
 
@@ -253,6 +256,7 @@ class IndexDriver:
         )
         classes = regions.find_region_classes(self.regions)
         self.regions = replace(self.regions, is_closed=self.regions.is_closed | (classes > 0))
+        self.named_classes = np.union1d(self.named_classes, classes[classes > 0])
         for region in np.flatnonzero(classes * has_pseudo_labels):
             units = self._sample[self._indices[self._sample] == region]
             rate = min(PSEUDO_LABEL_COUNT / self._counts[region], 0.6)
@@ -262,6 +266,3 @@ class IndexDriver:
             self.named_regions.append(
                 (alliance.day, int(region), int(classes[region]), round(float(purity), 2))
             )
-
-    def _get_label_rho(self) -> float:
-        return regions.LABEL_SHARE * self._alliance.split.label_rho

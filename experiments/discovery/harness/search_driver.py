@@ -4,12 +4,13 @@ import math
 
 import numpy as np
 
+from benchmarks.quality.dataset import compute_average_precision
 from experiments.discovery.harness.alliance import Alliance
 from experiments.discovery.harness.default_driver import CLASS_LIMIT
 from experiments.discovery.harness.index_driver import SEARCH_SHARE, IndexDriver
 from experiments.discovery.harness.sums import NOISE_STD
 from experiments.discovery.parts import search
-from experiments.discovery.parts.cells import compute_residuals
+from experiments.discovery.parts.cells import Residuals, compute_residuals
 
 TAIL_RHO = 0.015
 _CHUNK_ROW_COUNT = 16_384
@@ -26,6 +27,7 @@ class SearchDriver:
         total, signal = self._sum_labels(version, alliance.example_rho)
         self.search = search.start_search(label, total, count, signal)
         self.is_running, self.expected_pick_count = True, float(search.MAX_PICK_COUNT)
+        self._test_residuals: Residuals | None = None
         self.pseudo_label_purity: float | None = None
 
     def _sum_labels(self, version: int, budget: float) -> tuple[np.ndarray, float]:
@@ -89,3 +91,12 @@ class SearchDriver:
             self.pseudo_label_purity = float(np.mean(self._alliance.pool.labels[units] == label))
         is_exhausted = self.search.batch_count == search.MAX_BATCH_COUNT
         self.is_running = not (is_exhausted or search.is_complete(self.search))
+
+    def compute_test_precision(self) -> float:
+        """Return the AP of the search's own score, for the report alone."""
+        pool, index = self._alliance.pool, self._index
+        if self._test_residuals is None:
+            points = index.whiten_features(pool.test_features)
+            self._test_residuals = compute_residuals(index.cells, points)
+        scores = search.score_units(self.search, index.cells, self._test_residuals)
+        return round(compute_average_precision(pool.test_labels == self.search.label, scores), 3)

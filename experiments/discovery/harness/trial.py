@@ -14,7 +14,9 @@ from experiments.discovery.harness.index_driver import IndexDriver
 from experiments.discovery.harness.pools import Pool
 from experiments.discovery.harness.refit_driver import RefitDriver, fit_feature_map
 from experiments.discovery.harness.search_driver import SearchDriver
+from experiments.discovery.parts.regions import limit_test_count
 from fedlabel.learning.model.classifier import Classifier, compute_logits, predict_probabilities
+from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.sections import read_section
 from fedlabel.learning.selection.default_strategy import FILLER_LOGIT
@@ -71,7 +73,7 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
     driver.fit_encoder()
     embedding = read_section(driver.state, Embedding)
     index = IndexDriver(alliance, embedding) if variant.split.index_rho else None
-    refitter, searcher, days = None, None, []
+    refitter, searcher, days, unnamed_classes = None, None, [], np.zeros(0, int)
     for working_day in range(day_count):
         alliance.day = working_day + 2 * (working_day // 5)
         picks, count = np.zeros(0, int), float(PICK_COUNT)
@@ -96,7 +98,13 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
             picks = searcher.draw_picks()
             count -= searcher.expected_pick_count
         if variant.max_test_count:
-            max_count = min(variant.max_test_count, count / 2)
+            components = read_section(driver.state, Components)
+            named_classes = np.append(index.named_classes, label)
+            classes = components.classes[components.is_confirmed]
+            is_named = np.isin(classes, named_classes)
+            unnamed_classes = np.union1d(unnamed_classes, classes[~is_named])
+            max_count = limit_test_count(variant.max_test_count, len(unnamed_classes))
+            max_count = min(max_count, count / 2)
             picks = np.union1d(picks, index.draw_tests(driver.export_classifier(), max_count))
             count -= index.expected_pick_count
         picks = np.union1d(picks, driver.draw_picks(round(count)))
@@ -122,6 +130,7 @@ def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[s
                 "day": alliance.day,
                 "pick_counts": np.bincount(pool.labels[picks], minlength=pool.class_count).tolist(),
                 "test_count": round(PICK_COUNT - count),
+                "search_precision": searcher and searcher.compute_test_precision(),
                 **evaluate_probabilities(pool, probabilities),
             }
         )

@@ -41,6 +41,7 @@ _RARITY_WEIGHT, _MAX_RANKED_SCORE = 0.4, 5.0
 _PRIOR_HIT_COUNT = 2.0
 _SAME_COSINE = 0.8
 _KNOWN_SCORE = 3.5
+_REDUCED_TEST_SHARE = 0.3
 _EMPTY_FACTOR = 0.2
 _FOLLOW_UP_PROBABILITY = 0.2
 _ERROR_RATE = 0.02
@@ -108,7 +109,7 @@ def add_leaves(
 
 
 def mark_known_units(regions: Regions, cells: Cells, residuals: Residuals) -> np.ndarray:
-    """Mark the units at either end of a clear leaf. A later fit omits them, to find other leaves."""
+    """Mark the units at either end of a clear leaf. A later fit omits them."""
     bands, is_known = assign_bands(cells, residuals.novelties), residuals.cells < 0
     is_clear = regions.contrasts > _CONTRAST_RANGE[1]
     for band in np.unique(regions.bands[is_clear]):
@@ -142,7 +143,7 @@ def assign_regions(
 
 
 def mark_explained_units(classifier: Classifier, raw: np.ndarray) -> np.ndarray:
-    """Mark the units that may have a known defect. Tests neither pick nor count them."""
+    """Mark the units that may have a known defect. Tests do not pick them."""
     return np.asarray(compute_logits(classifier, raw).max(axis=1) >= MIN_DEFECT_LOGIT)
 
 
@@ -162,6 +163,11 @@ def compute_posteriors(regions: Regions) -> np.ndarray:
     odds = priors * np.exp(np.minimum(regions.log_likelihoods, 200))
     odds *= _estimate_prior_scale(regions, odds.sum(axis=(1, 2)))
     return np.asarray(odds / (1 + odds.sum(axis=(1, 2), keepdims=True)))
+
+
+def limit_test_count(max_count: float, found_class_count: int) -> float:
+    """Leave most picks to the default search once it has found a class before the index did."""
+    return max_count * (_REDUCED_TEST_SHARE if found_class_count else 1)
 
 
 def plan_tests(regions: Regions, max_count: float, class_limit: float) -> np.ndarray:
@@ -196,7 +202,10 @@ def demote_regions(regions: Regions, is_empty: np.ndarray) -> Regions:
 def compute_label_vectors(
     pick_counts: np.ndarray, class_count: int, rho: float, indices: np.ndarray, labels: np.ndarray
 ) -> list[IndexedRows]:
-    """Count the labels by tested region and class. Other labels pay nothing."""
+    """Count the labels by tested region and class. Other labels pay nothing.
+
+    Only a test's own picks may have an index. The default picks of a region are no random sample.
+    """
     positions = np.cumsum(pick_counts > 0) - 1
     is_tested = (indices >= 0) & (pick_counts[indices] > 0)
     bins = is_tested * (positions[indices] * class_count + labels)
