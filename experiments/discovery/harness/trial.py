@@ -64,85 +64,105 @@ def evaluate_probabilities(pool: Pool, probabilities: np.ndarray) -> dict[str, l
     return {"precisions": precisions, "recalls": recalls}
 
 
-def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[str, Any]:
-    """`day_count` is in working days, which start on a Monday."""
-    start_time, alliance = time.process_time(), Alliance(pool, variant.split, seed)
-    label = variant.example_label
-    examples = alliance.withhold_examples(label, variant.example_count * (label > 0))
-    driver = DefaultDriver(alliance, variant.options)
-    driver.fit_encoder()
-    embedding = read_section(driver.state, Embedding)
-    index = IndexDriver(alliance, embedding) if variant.split.index_rho else None
-    refitter, searcher, days, unnamed_classes = None, None, [], np.zeros(0, int)
-    for working_day in range(day_count):
+class _Trial:
+    def __init__(self, pool: Pool, variant: Variant, seed: int) -> None:
+        self.alliance, self._variant = Alliance(pool, variant.split, seed), variant
+        count = variant.example_count * (variant.example_label > 0)
+        self._examples = self.alliance.withhold_examples(variant.example_label, count)
+        self._driver = DefaultDriver(self.alliance, variant.options)
+        self._driver.fit_encoder()
+        self._embedding = read_section(self._driver.state, Embedding)
+        has_index = variant.split.index_rho > 0
+        self.index = IndexDriver(self.alliance, self._embedding) if has_index else None
+        self.searcher: SearchDriver | None = None
+        self._refitter: RefitDriver | None = None
+        self._found_classes = np.zeros(0, int)
+        """Those that the default learner confirmed before a region or an example named them."""
+
+    def run_day(self, working_day: int) -> dict[str, Any]:
+        alliance, variant, pool = self.alliance, self._variant, self.alliance.pool
         alliance.day = working_day + 2 * (working_day // 5)
-        picks, count = np.zeros(0, int), float(PICK_COUNT)
-        if index and (variant.max_test_count or not working_day):
-            index.update_index(variant.max_test_count > 0)
-        if variant.refit_columns and not refitter:
-            has_map, has_kernel = (
-                variant.refit_columns != "plain",
-                variant.refit_columns == "kernel",
-            )
-            features = fit_feature_map(alliance, index, has_kernel) if has_map else None
-            refitter = RefitDriver(alliance, embedding, features)
+        if self.index and (variant.max_test_count or not working_day):
+            self.index.update_index(variant.max_test_count > 0)
+        if variant.refit_columns and not working_day:
+            columns = variant.refit_columns
+            features = None
+            if columns != "plain":
+                features = fit_feature_map(alliance, self.index, columns == "kernel")
+            self._refitter = RefitDriver(alliance, self._embedding, features)
         if variant.example_label and working_day == variant.example_day:
-            version = driver.version + 1
-            alliance.import_examples(examples, version)
-            if variant.has_search:
-                searcher = SearchDriver(alliance, index, label, variant.example_count, version)
-            driver.train_model(has_batch=False)
-        version, is_searching = driver.version + 1, searcher and searcher.is_running
+            self._import_examples()
+        picks, default_count = self._label_batch()
+        self._driver.train_model()
+        classifier = self._driver.export_classifier()
+        if not self._refitter:
+            probabilities = predict_probabilities(classifier, pool.test_features)
+        else:
+            if (working_day + 1) % variant.refit_interval == 0:
+                self._refitter.refit_model(classifier, variant.refit_share)
+            probabilities = self._refitter.predict_test_probabilities(classifier)
+        return {
+            "day": alliance.day,
+            "pick_counts": np.bincount(pool.labels[picks], minlength=pool.class_count).tolist(),
+            "test_count": PICK_COUNT - default_count,
+            "search_precision": self.searcher and self.searcher.compute_test_precision(),
+            **evaluate_probabilities(pool, probabilities),
+        }
+
+    def _import_examples(self) -> None:
+        variant, version = self._variant, self._driver.version + 1
+        self.alliance.import_examples(self._examples, version)
+        if variant.has_search:
+            label, count = variant.example_label, variant.example_count
+            self.searcher = SearchDriver(self.alliance, self.index, label, count, version)
+        self._driver.train_model(has_batch=False)
+
+    def _label_batch(self) -> tuple[np.ndarray, int]:
+        """Return the full-weight picks, and how many of them the default learner was to draw."""
+        alliance, driver, variant = self.alliance, self._driver, self._variant
+        picks, count, version = np.zeros(0, int), float(PICK_COUNT), driver.version + 1
+        is_searching = self.searcher and self.searcher.is_running
         if is_searching:
-            index.encode_units()
-            picks = searcher.draw_picks()
-            count -= searcher.expected_pick_count
+            self.index.encode_units()
+            picks = self.searcher.draw_picks()
+            count -= self.searcher.expected_pick_count
         if variant.max_test_count:
-            components = read_section(driver.state, Components)
-            named_classes = np.append(index.named_classes, label)
-            classes = components.classes[components.is_confirmed]
-            is_named = np.isin(classes, named_classes)
-            unnamed_classes = np.union1d(unnamed_classes, classes[~is_named])
-            max_count = limit_test_count(variant.max_test_count, len(unnamed_classes))
-            max_count = min(max_count, count / 2)
-            picks = np.union1d(picks, index.draw_tests(driver.export_classifier(), max_count))
-            count -= index.expected_pick_count
+            max_count = min(self._limit_test_count(), count / 2)
+            picks = np.union1d(picks, self.index.draw_tests(driver.export_classifier(), max_count))
+            count -= self.index.expected_pick_count
         picks = np.union1d(picks, driver.draw_picks(round(count)))
         alliance.add_labels(picks, 1, version)
         pool_count = read_section(driver.state, PoolSummary).unit_count
         fillers = _draw_fillers(alliance, driver.export_classifier(), pool_count)
         alliance.add_labels(fillers, FILLER_WEIGHT, version)
         if is_searching:
-            searcher.apply_labels(version)
+            self.searcher.apply_labels(version)
         if variant.max_test_count:
-            index.name_regions(version, variant.has_pseudo_labels)
-        driver.train_model()
-        classifier = driver.export_classifier()
-        if refitter and (working_day + 1) % variant.refit_interval == 0:
-            refitter.refit_model(classifier, variant.refit_share)
-        probabilities = (
-            refitter.predict_test_probabilities(classifier)
-            if refitter
-            else predict_probabilities(classifier, pool.test_features)
-        )
-        days.append(
-            {
-                "day": alliance.day,
-                "pick_counts": np.bincount(pool.labels[picks], minlength=pool.class_count).tolist(),
-                "test_count": round(PICK_COUNT - count),
-                "search_precision": searcher and searcher.compute_test_precision(),
-                **evaluate_probabilities(pool, probabilities),
-            }
-        )
-    if (rho := alliance.compute_max_rho()) > TOTAL_RHO + 1e-6:
+            self.index.name_regions(version, variant.has_pseudo_labels)
+        return picks, round(count)
+
+    def _limit_test_count(self) -> float:
+        components = read_section(self._driver.state, Components)
+        named_classes = np.append(self.index.named_classes, self._variant.example_label)
+        classes = np.setdiff1d(components.classes[components.is_confirmed], named_classes)
+        self._found_classes = np.union1d(self._found_classes, classes)
+        return limit_test_count(self._variant.max_test_count, len(self._found_classes))
+
+
+def run_trial(pool: Pool, variant: Variant, seed: int, day_count: int) -> dict[str, Any]:
+    """`day_count` is in working days, which start on a Monday."""
+    start_time, trial = time.process_time(), _Trial(pool, variant, seed)
+    days = list(map(trial.run_day, range(day_count)))
+    if (rho := trial.alliance.compute_max_rho()) > TOTAL_RHO + 1e-6:
         raise RuntimeError(f"a unit may have spent rho={rho}, more than TOTAL_RHO={TOTAL_RHO}")
+    aggregator = trial.alliance.aggregator
     return {
         "days": days,
         "max_rho": rho,
-        "named_regions": index.named_regions if index else [],
-        "search_purity": searcher and searcher.pseudo_label_purity,
-        "sum_counts": alliance.aggregator.sum_counts,
-        "value_counts": alliance.aggregator.value_counts,
-        "max_length": alliance.aggregator.max_length,
+        "named_regions": trial.index.named_regions if trial.index else [],
+        "search_purity": trial.searcher and trial.searcher.pseudo_label_purity,
+        "sum_counts": aggregator.sum_counts,
+        "value_counts": aggregator.value_counts,
+        "max_length": aggregator.max_length,
         "cpu_seconds": round(time.process_time() - start_time),
     }

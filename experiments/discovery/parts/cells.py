@@ -117,7 +117,9 @@ def apply_cell_sum(cells: Cells, step: Step, total: np.ndarray) -> Cells:
     if step == Step.CENTROIDS:
         rows = total.reshape(count, -1)
         masses = np.maximum(rows[:, -1:], 0) / _MASS_GAIN + 2 * math.sqrt(width)
-        return replace(cells, centroids=np.float32(cells.centroids + rows[:, :-1] / masses))
+        return replace(
+            cells, centroids=(cells.centroids + rows[:, :-1] / masses).astype(np.float32)
+        )
     if step == Step.COVARIANCE:
         moments = total.reshape(width, width)
         values, vectors = np.linalg.eigh((moments + moments.T) / 2)

@@ -85,7 +85,8 @@ def _compute_columns(
 def map_features(features: FeatureMap, raw: np.ndarray) -> np.ndarray:
     """Return rows with a norm of at most 1. The last column is constant."""
     rows = clip_rows((_compute_columns(features, raw)[0] - features.means) @ features.whitening)
-    return np.pad(rows, ((0, 0), (0, 1)), constant_values=BIAS_GAIN) / math.hypot(1, BIAS_GAIN)
+    rows = np.pad(rows, ((0, 0), (0, 1)), constant_values=BIAS_GAIN)
+    return np.asarray(rows / math.hypot(1, BIAS_GAIN))
 
 
 def compute_fit_vectors(

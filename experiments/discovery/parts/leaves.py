@@ -74,7 +74,8 @@ def convert_cosines(cosines: np.ndarray, direction_count: int) -> np.ndarray:
 
 def convert_scores(scores: np.ndarray | float, direction_count: int) -> np.ndarray:
     """The inverse of `convert_cosines`."""
-    return np.float32(np.sqrt(-np.expm1(-np.square(scores) / max(direction_count - 1.5, 1))))
+    squares = -np.expm1(-np.square(scores) / max(direction_count - 1.5, 1))
+    return np.asarray(np.sqrt(squares), np.float32)
 
 
 def assign_leaves(cells: Cells, axes: Axes, residuals: Residuals) -> Assignments:

@@ -76,7 +76,9 @@ def create_regions(cells: Cells, class_count: int) -> Regions:
     isolations, empty = compute_isolations(cells), np.zeros(0, int)
     odds = _compute_rank_priors(isolations) * np.interp(isolations, _ISOLATION_RANGE, (0, 1))
     likelihoods = np.zeros((len(odds), class_count - 1, len(PURITIES)))
-    return Regions(cells.centroids[:0], *[empty] * 3, cells.shares / 2, odds, likelihoods, odds < 0)
+    return Regions(
+        cells.centroids[:0], empty, empty, empty, cells.shares / 2, odds, likelihoods, odds < 0
+    )
 
 
 def add_leaves(
@@ -85,7 +87,9 @@ def add_leaves(
     """Append the new leaves that have an excess. `unit_counts` is the pool's size times the rate
     at which `summary` has sampled each band.
     """
-    directions = axes.compute_directions() * np.float32(1 - 2 * (summary.leaves % 2))[:, None]
+    directions = axes.compute_directions() * (1 - 2 * (summary.leaves[:, None] % 2)).astype(
+        np.float32
+    )
     is_better = summary.contrasts > summary.contrasts[:, None]
     is_duplicate = ((directions @ directions.T > _SAME_COSINE) & is_better).any(axis=1)
     is_duplicate |= (directions @ regions.directions.T > _SAME_COSINE).any(axis=1)

@@ -1,0 +1,33 @@
+import numpy as np
+import pytest
+
+from experiments.discovery.parts import cells as cell_fit
+from experiments.discovery.parts import search
+
+
+def test_one_batch_improves_a_noisy_direction(cells, points, is_defect, open_sum):
+    residuals = cell_fit.compute_residuals(cells, points)
+    true_direction = search.Search(1, residuals.directions[is_defect].sum(0)).compute_direction()
+    noise = np.eye(len(true_direction))[5]
+    started = search.start_search(1, 3 * true_direction + 4 * noise, 4, 1.0)
+    picks = np.argsort(-search.score_units(started, cells, residuals))[:100]
+    picked = cell_fit.Residuals(*(column[picks] for column in residuals))
+    vectors = search.compute_label_vectors(started, 0.45, picked, 1 * is_defect[picks])
+    updated = search.apply_label_sum(started, open_sum(lambda _: vectors, 100, 0.45), 0.84)
+    assert started.compute_direction() @ true_direction < 0.7
+    assert updated.compute_direction() @ true_direction > 0.85
+    assert updated.last_count == pytest.approx(is_defect[picks].sum(), rel=0.4)
+    assert search.is_complete(updated)
+
+
+def test_batch_without_labels_of_the_class_keeps_the_direction():
+    started = search.start_search(1, 5 * np.eye(16)[0], 5, 1.0)
+    updated = search.apply_label_sum(started, np.append(0.5, np.ones(15)), 1.0)
+    np.testing.assert_allclose(updated.compute_direction(), started.compute_direction())
+
+
+@pytest.mark.parametrize(("mirror_share", "expected_count"), [(1, 300), (0, 25)])
+def test_excess_over_the_mirror_image_is_limited(mirror_share, expected_count):
+    counts = 1e5 * np.exp(-2 * search.SCORE_EDGES)
+    *_, count = search.choose_tail(np.append(counts, mirror_share * counts), 0.1, 300, 25)
+    assert count == pytest.approx(expected_count, rel=0.2)
