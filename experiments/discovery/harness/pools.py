@@ -13,6 +13,7 @@ from benchmarks.quality.scenarios.catalog import SCENARIOS
 from benchmarks.quality.scenarios.staffing import ROUNDS_PER_DAY
 
 EXTRA_SCENARIOS = {
+    "attributes_6m": replace(SCENARIOS["attributes"], unit_count=6_000_000, mean_clip_length=1),
     "shuttle_split": replace(SCENARIOS["shuttle"], seed=5001, is_unseen=False),
 }
 """`shuttle_split` has the table and the classes of `shuttle`, but another split."""

@@ -31,8 +31,8 @@ class Variant:
     max_test_count: float = 0
     """The most picks of a batch that test regions. With 0, no leaves are fitted."""
     refit_columns: Literal["plain", "whitened", "kernel"] | None = None
-    refit_interval: int = 3
-    refit_share: float = 0.5
+    refit_interval: int = 6
+    refit_share: float = 0.8
     """Every `refit_interval` batches, a label spends up to this share of what it has left."""
     example_label: int = 0
     """If positive, `example_count` units of this class are imported before `example_day`'s draw."""

@@ -8,8 +8,7 @@ from experiments.discovery.harness.trial import Variant
 _CELLS_ONLY = Split(index_share=0.04)
 _INDEX = Variant(Split(statistics_share=0.08, tail_share=0.09, index_share=0.2), max_test_count=200)
 _KERNEL = Variant(_CELLS_ONLY, refit_columns="kernel")
-_LATE_KERNEL = replace(_KERNEL, refit_interval=6, refit_share=0.8)
-_ALL = replace(_LATE_KERNEL, split=_INDEX.split, max_test_count=_INDEX.max_test_count)
+_ALL = replace(_KERNEL, split=_INDEX.split, max_test_count=_INDEX.max_test_count)
 
 VARIANTS = {
     "default": Variant(),
@@ -17,16 +16,15 @@ VARIANTS = {
     "fast": Variant(options={"learning_rate": 2}),
     "at_once": Variant(options={"candidate_rate": 3}),
     "directed": Variant(options={"exploration_share": 0.1, "min_purity": 0.03}),
-    "plain_refit": replace(_LATE_KERNEL, split=Split(), refit_columns="plain"),
-    "whitened_refit": replace(_LATE_KERNEL, refit_columns="whitened"),
-    "kernel_refit": _LATE_KERNEL,
-    "kernel_refit_often": _KERNEL,
+    "plain_refit": replace(_KERNEL, split=Split(), refit_columns="plain"),
+    "whitened_refit": replace(_KERNEL, refit_columns="whitened"),
+    "kernel_refit": _KERNEL,
     "index": _INDEX,
-    "index_without_pseudo_labels": replace(_INDEX, has_pseudo_labels=False),
-    "index_10": replace(_INDEX, split=replace(_INDEX.split, index_share=0.1)),
-    "index_35": replace(_INDEX, split=replace(_INDEX.split, index_share=0.35)),
-    "index_reference": replace(_INDEX, split=Split(reference_rate=0.6)),
+    "all_without_pseudo_labels": replace(_ALL, has_pseudo_labels=False),
+    "all_generous": replace(_ALL, split=replace(_ALL.split, index_share=0.35)),
+    "all_reference": replace(_ALL, split=Split(reference_rate=0.6)),
     "all": _ALL,
+    "all_lean": replace(_ALL, split=Split(0.06, 0.07, 0.15)),
     "default_examples": Variant(example_label=5, has_search=False),
     "search_examples": Variant(_CELLS_ONLY, example_label=5),
     "all_examples": replace(_ALL, example_label=5),
