@@ -32,6 +32,8 @@ _COUNT_MARGIN = 0.7
 """In noise deviations. A batch without labels of the class should not turn the direction."""
 _SHARE_GROWTH = 4.0
 _COMPLETE_ALIGNMENT = 0.75
+_MIN_FOUND_COUNT = 6.0
+"""With few features, the examples alone give an estimated alignment near the required one."""
 
 
 class Search(msgspec.Struct, frozen=True):
@@ -42,6 +44,8 @@ class Search(msgspec.Struct, frozen=True):
     """The sum of the squared signals. A signal is a number of labels in noise deviations."""
     last_count: float = 0.0
     """The estimated labels of the class in the last batch."""
+    found_count: float = 0.0
+    """The same for all batches."""
     batch_count: int = 0
 
     def compute_direction(self) -> np.ndarray:
@@ -56,7 +60,8 @@ def estimate_alignment(search: Search) -> float:
 
 def is_complete(search: Search) -> bool:
     """Return whether the top units are pure enough to be pseudo-labeled."""
-    return estimate_alignment(search) > _COMPLETE_ALIGNMENT
+    is_confirmed = search.found_count > _MIN_FOUND_COUNT
+    return is_confirmed and estimate_alignment(search) > _COMPLETE_ALIGNMENT
 
 
 def limit_pick_count(search: Search, last_pick_count: float, class_limit: float) -> float:
@@ -91,6 +96,7 @@ def apply_label_sum(search: Search, total: np.ndarray, label_signal: float) -> S
         search.sums + signal * total,
         search.power + signal**2,
         signal / label_signal,
+        search.found_count + signal / label_signal,
         search.batch_count + 1,
     )
 

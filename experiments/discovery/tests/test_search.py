@@ -31,3 +31,9 @@ def test_excess_over_the_mirror_image_is_limited(mirror_share, expected_count):
     counts = 1e5 * np.exp(-2 * search.SCORE_EDGES)
     *_, count = search.choose_tail(np.append(counts, mirror_share * counts), 0.1, 300, 25)
     assert count == pytest.approx(expected_count, rel=0.2)
+
+
+def test_examples_alone_do_not_complete_a_search():
+    started = search.start_search(1, 8 * np.eye(16)[0], 5, 1.3)
+    assert search.estimate_alignment(started) > 0.8
+    assert not search.is_complete(search.apply_label_sum(started, np.ones(16), 1.0))
