@@ -79,7 +79,7 @@ class Alliance:
         self.label_weights, self.label_units = np.zeros(0), np.zeros(0, int)
         self.example_rho = TOTAL_RHO
         """A unit that was never uploaded has paid nothing, and takes no slot."""
-        self.first_scan_day = self.scan_count = 0
+        self.first_scan_day = 0
         self._encoder: Encoder | None = None
         self._scorer_key = b""
         self._candidates = np.flatnonzero(self.is_pickable).astype(np.int32)
@@ -230,7 +230,7 @@ class Alliance:
         key = scorer.weights.tobytes() + scorer.biases.tobytes() + b"%d %d" % (start, stop)
         key += b"%d %d" % (id(self._encoder), len(self.label_units))
         if key != self._scorer_key:
-            self._scorer_key, self.scan_count = key, self.scan_count + 1
+            self._scorer_key = key
             strata, scores = np.zeros(stop - start, np.int8), np.zeros(stop - start, np.float32)
             for row in range(0, stop - start, 2048):
                 encoded = self._codes[start:stop][row : row + 2048] * np.float32(1 / _CODE_SCALE)

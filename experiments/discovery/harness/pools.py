@@ -27,7 +27,6 @@ class Pool(NamedTuple):
     labels: np.ndarray
     arrival_days: np.ndarray
     """The first calendar day whose draw can pick the unit."""
-    sites: np.ndarray
     test_features: np.ndarray
     test_labels: np.ndarray
 
@@ -53,7 +52,6 @@ def _write_pool(name: str, data_directory: Path, directory: Path) -> None:
         dataset.read_pool_features(np.arange(len(dataset.labels)), lambda rows: rows.astype(dtype)),
         dataset.labels.astype(np.int8),
         np.ceil(dataset.round_indices / ROUNDS_PER_DAY).astype(np.int8),
-        dataset.sites,
         read_features(scenario_directory / "test.parquet"),
         dataset.test_labels,
     )

@@ -16,9 +16,7 @@ def create_pool():
     features = rng.standard_normal((len(labels), 26), np.float32)
     features += 7 * np.eye(26, dtype=np.float32)[labels] * (labels > 0)[:, None]
     zeros = np.zeros(120_000, np.int8)
-    return Pool(
-        features[:120_000], labels[:120_000], zeros, zeros, features[120_000:], labels[120_000:]
-    )
+    return Pool(features[:120_000], labels[:120_000], zeros, features[120_000:], labels[120_000:])
 
 
 def test_all_parts_together_learn_within_the_cap():
