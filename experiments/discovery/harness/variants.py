@@ -20,6 +20,7 @@ VARIANTS = {
     "whitened_refit": replace(_KERNEL, refit_columns="whitened"),
     "kernel_refit": _KERNEL,
     "index": _INDEX,
+    "index_fast": replace(_INDEX, options={"learning_rate": 2}),
     "all_without_pseudo_labels": replace(_ALL, has_pseudo_labels=False),
     "all_generous": replace(_ALL, split=replace(_ALL.split, index_share=0.35)),
     "all_reference": replace(_ALL, split=Split(reference_rate=0.6)),
