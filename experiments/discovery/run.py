@@ -48,7 +48,7 @@ def format_table(results: list[dict[str, Any]]) -> str:
         curve = curves.mean(axis=0)
         error = f" ± {curves[:, -1].std(ddof=1) / len(runs) ** 0.5:.0f}" if len(runs) > 1 else ""
         cells = [
-            *(scenario, variant, len(runs)),
+            *(scenario, variant if day_count == 14 else f"{variant}, {day_count} days", len(runs)),
             *(f"{curve[day - 1]:.0f}" if day <= day_count else "" for day in _REPORTED_DAYS),
             f"{curve[-1]:.0f}{error}",
             " ".join(f"{value:.0f}" for value in precisions[:, -1].mean(axis=0)),
