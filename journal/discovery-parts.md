@@ -30,8 +30,8 @@ earlier prototype found such defects with 49,000 leaves, but overspent, and open
 | `shuttle_split` | 67 | 65 | 80 |
 | `manifold` | 36 | 28 | 57 |
 
-The middle column is the variant `all`, which includes the refit. The recommended combination, `index_fast`, was
-run only on `heating` and `manifold`.
+The middle column is the variant `all`, which includes the refit. The recommended combination, `index_fast`, has
+79 on `clusters_22m`, 65 on `faint`, 60 on `heating` and 31 on `manifold`. It learned the late defect of `faint` in one of three runs.
 
 ## Method
 
@@ -81,6 +81,7 @@ with the kernel refit. `harness/variants.py` defines the rest.
 | clusters_22m | all | 2 | 40 | 71 | 79 | 79 ± 1 | 95 95 92 98 94 0 | 0 | 36 |
 | clusters_22m | all_lean | 1 | 32 | 48 | 64 | 64 | 96 91 0 99 97 0 | 0 | 32 |
 | clusters_22m | default | 1 | 0 | 0 | 0 | 0 | 0 0 0 0 0 0 | 0 | 2 |
+| clusters_22m | index_fast | 2 | 40 | 71 | 79 | 79 ± 0 | 95 94 93 99 94 0 | 0 | 43 |
 | faint | all | 3 | 29 | 43 | 58 | 58 ± 8 | 94 85 85 28 52 0 | 0 | 39 |
 | faint | all, 22 days | 1 | 28 | 29 | 71 | 71 | 95 81 86 85 82 0 | 0 | 39 |
 | faint | all_generous | 2 | 35 | 55 | 64 | 64 ± 6 | 94 83 85 83 40 0 | 0 | 34 |
@@ -88,6 +89,7 @@ with the kernel refit. `harness/variants.py` defines the rest.
 | faint | all_reference | 2 | 21 | 47 | 63 | 63 ± 6 | 90 84 83 82 38 0 | 0 | 35 |
 | faint | all_without_pseudo_labels | 2 | 0 | 0 | 7 | 7 ± 7 | 37 0 0 0 4 0 | 0 | 48 |
 | faint | default | 1 | 0 | 0 | 0 | 0 | 1 0 0 0 0 0 | 0 | 2 |
+| faint | index_fast | 3 | 29 | 47 | 65 | 65 ± 4 | 95 84 84 56 47 26 | 0 | 42 |
 | garments | all | 2 | 12 | 21 | 26 | 26 ± 4 | 16 30 49 11 | 0 | 53 |
 | garments | default | 2 | 2 | 21 | 31 | 31 ± 6 | 21 28 48 26 | 0 | 41 |
 | heating | all | 3 | 36 | 48 | 61 | 61 ± 3 | 79 87 62 60 60 19 | 0 | 83 |
@@ -113,7 +115,7 @@ with the kernel refit. `harness/variants.py` defines the rest.
 | shuttle_split | plain_refit | 8 | 55 | 62 | 63 | 63 ± 3 | 97 97 90 75 5 11 | 7 | 75 |
 | shuttle_split | whitened_refit | 8 | 53 | 68 | 66 | 66 ± 3 | 99 99 92 72 26 9 | 8 | 75 |
 
-No unit spent more than ρ = 1.015, also in the run of 30 calendar days. Of 138 named regions, two had a true purity below 0.5.
+No unit spent more than ρ = 1.015, also in the run of 30 calendar days. Of 162 named regions, 2 had a true purity below 0.5.
 The default learner's peak is up to four times the class limit, and no part repairs that.
 
 ## The index
