@@ -31,7 +31,7 @@ earlier prototype found such defects with 49,000 leaves, but overspent, and open
 | `manifold` | 36 | 28 | 57 |
 
 The middle column is the variant `all`, which includes the refit. The recommended combination, `index_fast`, has
-79 on `clusters_22m`, 65 on `faint`, 60 on `heating` and 31 on `manifold`. It learned the late defect of `faint` in one of three runs.
+79 on `clusters_22m`, 65 on `faint`, 60 on `heating` and 31 on `manifold`. It detected the late defect of `faint` in one of three runs, after 11 working days.
 
 ## Method
 
