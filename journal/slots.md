@@ -87,3 +87,23 @@ The review asks imports to skip every drawn unit without an answer. With immutab
 another slot, so only unclaimed and discarded units are skipped. That keeps the recovery of exported labels after a restore.
 
 ## Results
+
+`benchmarks.absences` on `manifold`, with simulated experts, before and after slots. [Quality](../docs/quality.md#absences) has the other columns.
+Each figure is a median of five seeds, except sittings and on call before slots, which have two.
+
+| Staffing | AP before: no absence, ordinary | AP after: no absence, ordinary | Budget used without absences, before and after |
+|---|--:|--:|--:|
+| Rationed | 0.70, 0.02 | 0.70, 0.68 | –, 76% |
+| Sittings | 0.72, 0.40 | 0.71, 0.70 | –, 95% |
+| On call | 0.72, 0.60 | 0.71, 0.71 | 95%, 53% |
+
+Before slots, a forgotten frame or half a team's absence stopped new models for 9 working days. The longest gap is now 1.1.
+
+Still open:
+
+- On call, blanks and the day's margin leave 47% of the budget unused, and absences cut the rounds that pick and publish from 94% to 78%.
+- `heating` loses 0.05 with ordinary absences.
+- With pools of 10:1 and fillers, the location audit's ρ is above its goal, because the learner exceeds its class limit.
+- A site with fewer than about 23 candidates discards all of them.
+- There is no reserve batch, so a closed or late site leaves the others without frames.
+- The timing audit has not run on slots with the default holds.
