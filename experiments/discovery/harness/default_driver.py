@@ -31,7 +31,7 @@ class DefaultDriver:
         """Run a round that admits uploads and calibrates, and return its independent picks."""
         alliance = self._alliance
         self._round_index = max(self._round_index, 48 * alliance.day - 1)
-        limits = PickLimits(count, np.full(1, float(CLASS_LIMIT)), np.zeros(1), 1.0)
+        limits = PickLimits(count, CLASS_LIMIT)
         context = self._run_round(limits, False)
         plan = self.learner.plan_picks(self.state, context)
         units, batch = alliance.fetch_tails(self.learner.create_scorer(self.state), plan.tails)
