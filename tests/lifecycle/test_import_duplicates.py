@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fedlabel.core.ledger import Ledger
 from fedlabel.errors import ConflictError, UnavailableError
 from fedlabel.services.site.api import imports
 from fedlabel.services.site.imports import IMPORT_WRITE_POLICY
@@ -32,6 +33,7 @@ async def serve_import(config, replace):
         table, fenced_store = await store.get(ACCOUNTS_KEY), FencedStore(store)
         accounts = Mock(confirm_account=AsyncMock(return_value=table.revision if table else ABSENT))
         services = Mock(store=fenced_store, pool=pool, participant=AsyncMock(), clock=time.time)
+        services.participant.log.refresh.return_value = Mock(ledger=Ledger())
         services.queue = LabelingQueue(fenced_store)
         services.get_federation().classes = ["normal", "hot_spot"]
         try:

@@ -47,12 +47,15 @@ async def test_upgrade_keeps_labels_models_and_spend(name):
         assert report.epsilon_spent >= STOPS[name]["sites"][site.name]["epsilon"] - 1e-12
     site_names = alliance.federation.select_active().site_names
     alliance.time += SECONDS_PER_DAY * name.startswith("3-")  # Its timed batches need a draw.
-    for _ in range(2):
+    for index in range(2):
+        if (name, index) == ("3-restored", 1):  # A restored site has spent that day's allowance.
+            alliance.time += SECONDS_PER_DAY
+            await run_round(alliance)
         await alliance.finish_queues(site_names)
         await run_round(alliance)
     lineage = alliance.driver.log.state.lineage
     assert lineage.version == old.lineage.version + 2
-    assert lineage.rounds[:-2] == old.lineage.rounds
+    assert lineage.rounds[: -3 if name == "3-restored" else -2] == old.lineage.rounds
     for site in map(alliance.sites.get, site_names):
         await observer.check_spend(site, STOPS[name]["sites"][site.name]["unit_charges"])
         assert await list_audit_violations(site) == []

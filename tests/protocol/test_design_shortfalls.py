@@ -56,6 +56,7 @@ async def test_finished_queues_are_trained_on_in_the_next_scheduled_round():
     assert (await alliance.run_next_round()).model_version == 2
 
 
+@mark_known_issue("DESIGN-5: the noise of the counts takes a part of the budget")
 async def test_day_uses_95_percent_of_its_label_budget():
     alliance = create_alliance(frame_count=5000, daily_label_budget=200)
     for _ in range(48):

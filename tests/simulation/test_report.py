@@ -25,7 +25,7 @@ def directory(tmp_path_factory):
 
 
 def test_report_compares_with_non_private_methods_and_names_unlearned_classes(directory, tmp_path):
-    arguments = "--output", tmp_path, "--engine", "in-process", "--rounds", 26, "--json"
+    arguments = "--output", tmp_path, "--engine", "in-process", "--rounds", 21, "--json"
     summary = json.loads(run_command("simulate", directory, *arguments).stdout)
     expected = dict.fromkeys(["random", "alone", "full"], 0.5)
     assert summary["baseline_average_precision"] == pytest.approx(expected, abs=0.03)

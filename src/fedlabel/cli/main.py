@@ -25,7 +25,7 @@ COMMANDS = {
         "defects:defects",
         "List the groups at a site that are suspect, or like an example.",
     ),
-    "demo": ("demo:demo", "Run a simulated day on nine local sites and write report.html."),
+    "demo": ("demo:demo", "Run a simulated week on nine local sites and write report.html."),
     "evaluate": ("inference:evaluate", "Measure a model on a labeled file."),
     "expert": ("accounts:expert", "Add, remove or list a site's experts."),
     "faults": ("faults:faults", "Inject faults into a local cluster and check its history."),
