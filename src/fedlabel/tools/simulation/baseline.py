@@ -1,6 +1,8 @@
 """The report's baselines. They have no privacy, and use every label that the experts can give."""
 
 import functools
+import operator
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 import numpy as np
@@ -65,7 +67,7 @@ class Baselines:
     def __init__(
         self, directory: Path, scenario: Scenario, test_set: LabeledSet, seed: int
     ) -> None:
-        self._scenario, self._test_set, self._rng = scenario, test_set, np.random.default_rng(0)
+        self._scenario, self._test_set = scenario, test_set
         self._truth = Truth(directory, len(scenario.classes))
         self._get_expert_label = functools.cache(LabelOracle(scenario, self._truth, seed).get_label)
         features, frame_ids, origins = [], [], []
@@ -94,12 +96,15 @@ class Baselines:
         }
         largest = max(sites, key=lambda site: (counts[site].any(), len(site_rows[site])))
         rows = np.flatnonzero(has_arrived)
-        curves = {
-            "random": self._sample_units(rows, np.sum([*counts.values()], axis=0), False),
-            "alone": self._sample_units(site_rows[largest], counts[largest], True),
-            "full": [self._supervise_fully(rows)] if len(rows) else [],
+        tasks = {
+            "random": lambda: self._sample_units(rows, np.sum([*counts.values()], axis=0), False),
+            "alone": lambda: self._sample_units(site_rows[largest], counts[largest], True),
+            "full": lambda: [self._supervise_fully(rows)] if len(rows) else [],
         }
-        return {name: curve for name, curve in curves.items() if curve}
+        # Unlike an executor, this pool does not wait for its threads after an interrupt.
+        with ThreadPool(len(tasks)) as pool:
+            curves = pool.map(operator.call, tasks.values())
+        return {name: curve for name, curve in zip(tasks, curves, strict=True) if curve}
 
     def _count_labels(self, site: ScenarioSite, round_count: int) -> np.ndarray:
         """Return the labels by the start of each round, at the site's share of the budget."""
@@ -115,7 +120,8 @@ class Baselines:
         self, rows: np.ndarray, counts: np.ndarray, uses_margin: bool
     ) -> list[CurvePoint]:
         """Label batches of random units, or else of those with the smallest margin."""
-        keys, is_labeled, curve = self._rng.random(len(rows)), np.zeros(len(rows), bool), []
+        keys = np.random.default_rng(0).random(len(rows))
+        is_labeled, curve = np.zeros(len(rows), bool), []
         totals = np.linspace(0, int(counts[-1]), _BATCH_COUNT + 1).astype(int)
         for number, round_index in enumerate(np.searchsorted(counts, totals).tolist()):
             free = np.flatnonzero(~is_labeled & (self._rounds[rows] < round_index))
