@@ -67,14 +67,20 @@ class ScheduledCluster:
         wait_until(lambda: len(self.coordinator.list_rounds()) > last_index + 1)
         return self.coordinator.wait_for_round(last_index + 1)
 
-    def finish_batch(self, min_time=0):
-        while sites := [site for site in self.sites if site.client.get_queue()["today_slot_count"]]:
+    def list_sites(self, queue_field):
+        return [site for site in self.sites if site.client.get_queue()[queue_field]]
+
+    def finish_batch(self, min_time=0, delay_seconds=0):
+        """An old queue has a random length, so it may exceed one day's allowance."""
+        while self.list_sites("slot_count"):
+            if not (sites := self.list_sites("today_slot_count")):
+                self.run_scheduled_round(self.time - self.time % 86_400 + 86_400)
             for site in sites:
                 self.take_turns(site)
             self.advance_clock(61)
         self.advance_clock(61)
         self.coordinator.wait_for_round(self.coordinator.list_rounds()[0]["round_index"])
-        self.run_scheduled_round(min_time)
+        self.run_scheduled_round(max(min_time, self.time + delay_seconds))
         return self.sites[0].client.get_model()["version"]
 
 
@@ -104,7 +110,7 @@ def test_scheduled_batch_continues_through_a_rolling_upgrade(old_program, tmp_pa
             old.advance_clock(61)
         assert claim["assignment_id"] in old.labels["site_1"]
         assert old.run_scheduled_round()["model_version"] is None
-        assert old.finish_batch(max(deadline, old.time + 86_400)) == version + 1
+        assert old.finish_batch(deadline, delay_seconds=86_400) == version + 1
         assert old.finish_batch() == version + 2
         for site, epsilon in zip(old.sites, spend, strict=True):
             assert epsilon <= site.client.get_privacy()["epsilon_spent"] <= 8
