@@ -153,7 +153,8 @@ def test_the_suspect_list_gives_its_total_its_labels_and_an_outage(page, cluster
     cluster.kill(cluster.find_nodes(Role.WORKER, "site_0"))
     panel.get_by_role("button").click()
     expect(panel).to_contain_text("Failed: no worker of this site answers")
-    expect(page.locator("main > .notice", has_text="Down or unhealthy")).to_be_visible()
+    notice = page.locator("main > .notice", has_text="Down or unhealthy: site_0-worker")
+    expect(notice).to_be_visible()
     expect(page.locator("main > .notice", has_text="uploads")).to_contain_text("uploads fail")
     check_layout(page, "workers-down")
 
