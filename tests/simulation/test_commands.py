@@ -91,6 +91,21 @@ def test_simulate_writes_consistent_outputs(foreign_scenario, engine):
     assert CLASSES[1] not in report
 
 
+@pytest.mark.parametrize("engine", ["cluster", "in-process"])
+def test_outage_delays_all_rounds_and_the_import_of_its_site(foreign_scenario, engine):
+    path, output = foreign_scenario / "scenario.json", foreign_scenario / "output"
+    document = json.loads(path.read_text()) | {"round_count": 7}
+    outages = [{"start_round": 1, "round_count": 3}, {"start_round": 6, "round_count": 9}]
+    document["sites"][1]["outages"] = outages
+    path.write_text(json.dumps(document))
+    run_json_command("simulate", foreign_scenario, "--output", output, "--engine", engine)
+
+    assert set(pd.read_parquet(output / "versions.parquet")["round_index"]) == {0, 4, 5}
+    assert set(pd.read_parquet(output / "assignments.parquet")["round_index"]) <= {0, 4, 5}
+    labels = pd.read_parquet(output / "labels.parquet").set_index("frame_id")
+    assert labels.loc[IMPORTED_IDS, "first_model_version"].tolist() == [2] * 3
+
+
 @pytest.mark.parametrize(
     ("option", "value", "message"),
     [("--strategy", "best", "'best'"), ("--epsilon", "nan", "epsilon must be between")],

@@ -10,6 +10,7 @@ from fedlabel.tools.simulation.profiles import apply_profile
 from fedlabel.tools.simulation.scenario import (
     Absence,
     ForgottenFrame,
+    Outage,
     Scenario,
     ScenarioShift,
     ScenarioSite,
@@ -71,6 +72,13 @@ def run_staff(
 def test_experts_do_not_make_up_for_absences_or_closed_days():
     labels = run_staff(4, expert_count=2, closed_weekdays=("wed",), absences=(Absence(48, 24, 1),))
     assert np.bincount(labels["day"]).tolist() == [80, 60, 0, 80]
+
+
+@pytest.mark.parametrize("style", WORKING_STYLES)
+def test_an_outage_delays_the_open_frames_and_stops_all_claims(style):
+    labels = run_staff(2, shifts=DAY_SHIFT, outages=(Outage(15, 9),), **style)
+    assert not labels[["claimed", "saved"]].stack().between(7.5, 12, inclusive="left").any()
+    assert labels["claimed"].between(12, 15).any()
 
 
 def test_experts_who_work_in_bursts_reach_their_daily_limit():

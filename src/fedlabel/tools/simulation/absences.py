@@ -95,7 +95,8 @@ class TeamAttendance:
         self.is_absent = self._get_absent_mask(round_index) | has_left
 
     def _get_absent_mask(self, round_index: int) -> np.ndarray:
-        is_absent, unnamed_count = np.zeros(self._site.expert_count, np.bool_), 0
+        is_absent = np.full(self._site.expert_count, not self._site.is_reachable(round_index))
+        unnamed_count = 0
         for absence in self._site.absences:
             if not 0 <= round_index - absence.start_round < absence.round_count:
                 continue

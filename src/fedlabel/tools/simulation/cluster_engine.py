@@ -87,7 +87,7 @@ class _SiteHandle:
 
 class ClusterEngine:
     def __init__(self, cluster: LocalCluster, scenario: Scenario, stack: ExitStack) -> None:
-        self._cluster = cluster
+        self._cluster, self._site_names = cluster, [site.name for site in scenario.sites]
         self._coordinator = stack.enter_context(cluster.create_coordinator_client())
         self.sites = [
             _SiteHandle(cluster, site, scenario.classes, stack) for site in scenario.sites
@@ -96,6 +96,13 @@ class ClusterEngine:
 
     def set_time(self, time: float) -> None:
         self._cluster.set_clock(ClockSetting(fixed_time=time))
+
+    def set_reachable(self, site_index: int, is_reachable: bool) -> None:
+        names = self._cluster.find_nodes(Role.SITE_SERVER, self._site_names[site_index])
+        if is_reachable:
+            self._cluster.start(names)
+        else:
+            self._cluster.stop(names)
 
     def run_round(self) -> RoundRow:
         return msgspec.convert(self._coordinator.run_round(scheduled=True), RoundRow)

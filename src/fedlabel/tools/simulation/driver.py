@@ -47,19 +47,33 @@ class Simulation:
         """The scenario's index of each round that the engine has run."""
         self._federation = create_federation(scenario, options)
         self._has_open_batch = False
+        self._is_reachable = [True] * len(scenario.sites)
+        self._next_arrival_rounds = [0] * len(scenario.sites)
         self.label_count = 0
 
     def run_rounds(self, engine: Engine, on_round: Callable[[int], None] = lambda _: None) -> None:
-        """Run all rounds. `on_round` gets each round's index after its labeling period."""
+        """Run all rounds. `on_round` gets each round's index after its labeling period.
+
+        No round can open without a required site, so the next one follows the end of an outage.
+        """
         for round_index in range(self.round_count):
             engine.set_time(self.scenario.get_round_time(round_index))
+            is_reachable = [site.is_reachable(round_index) for site in self.scenario.sites]
+            self._set_reachable_sites(engine, is_reachable)
             engine.map_sites(functools.partial(self._upload_arrivals, engine, round_index))
             summary = RoundRow(model_version=None, releases_picks=False)
-            if not (self.options.skips_idle_rounds and self._is_round_idle(engine, round_index)):
+            if all(is_reachable) and not self._is_round_skipped(engine, round_index):
                 summary = self._run_round(engine, round_index)
             label_frames = functools.partial(self._label_frames, engine, round_index, summary)
             self.label_count += sum(engine.map_sites(label_frames))
             on_round(round_index)
+        self._set_reachable_sites(engine, [True] * len(self.scenario.sites))
+
+    def _set_reachable_sites(self, engine: Engine, is_reachable: list[bool]) -> None:
+        for site_index, value in enumerate(is_reachable):
+            if value != self._is_reachable[site_index]:
+                engine.set_reachable(site_index, value)
+        self._is_reachable = is_reachable
 
     def _run_round(self, engine: Engine, round_index: int) -> RoundRow:
         start_time = time.perf_counter()
@@ -72,8 +86,10 @@ class Simulation:
             self._has_open_batch = summary.releases_picks
         return summary
 
-    def _is_round_idle(self, engine: Engine, round_index: int) -> bool:
+    def _is_round_skipped(self, engine: Engine, round_index: int) -> bool:
         """The rounds before and after 00:00 UTC always run, since a gap there is a clock jump."""
+        if not self.options.skips_idle_rounds:
+            return False
         times = [int(self.scenario.get_round_time(round_index + step)) for step in (-1, 0, 1)]
         if not self._version_rounds or times[0] // SECONDS_PER_DAY != times[2] // SECONDS_PER_DAY:
             return False
@@ -113,9 +129,14 @@ class Simulation:
         path.write_bytes(add_metadata(content, FEATURE_NAMES_KEY, self.scenario.feature_names))
 
     def _upload_arrivals(self, engine: Engine, round_index: int, site_index: int) -> None:
+        """Files that were due during an outage follow its end."""
+        if not self._is_reachable[site_index]:
+            return
+        due_rounds = range(self._next_arrival_rounds[site_index], round_index + 1)
+        self._next_arrival_rounds[site_index] = due_rounds.stop
         site_number = self.scenario.sites[site_index].site
         for arrival in self.scenario.arrival_schedule:
-            if arrival.round_index == round_index and arrival.site == site_number:
+            if arrival.round_index in due_rounds and arrival.site == site_number:
                 with name_file_in_errors(self._directory / arrival.path) as path:
                     result = engine.sites[site_index].upload_frames(path)
                     if result.rejections and not result.accepted_count + result.duplicate_count:
@@ -123,7 +144,7 @@ class Simulation:
                         raise InvalidInputError(f"every row is invalid; the first: {reason}")
                 self._ingestion[site_index] += result
         for arrival in self.scenario.label_imports:
-            if arrival.round_index == round_index and arrival.site == site_number:
+            if arrival.round_index in due_rounds and arrival.site == site_number:
                 with name_file_in_errors(self._directory / arrival.path) as path:
                     engine.sites[site_index].import_labels(path)
 

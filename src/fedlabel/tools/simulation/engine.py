@@ -112,6 +112,9 @@ class Engine(Protocol):
 
     def set_time(self, time: float) -> None: ...
 
+    def set_reachable(self, site_index: int, is_reachable: bool) -> None:
+        """Stop or start the servers of a site. Its store and its workers keep running."""
+
     def run_round(self) -> RoundRow:
         """Run the scheduled round of the current time, until every site has applied its end."""
 

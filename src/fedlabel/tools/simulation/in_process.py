@@ -36,6 +36,7 @@ class InProcessSite:
         self.queue = LabelingQueue(self.store)
         self.models = ModelRegistry(self.store)
         self.clock_offset_seconds = 0.0
+        self.is_running = True
         self.federation: Federation | None = None
         """The site's own federation file, if it differs from the alliance's."""
         seed = int.from_bytes(hashlib.sha256(f"{alliance.seed}/{name}".encode()).digest()[:8])
@@ -91,7 +92,8 @@ class InProcessAlliance:
         """Unlike assigning `time`, this lets the sites observe a new admission period at once."""
         self.time = time
         for site in self.sites.values():
-            await site.participant.record_admission()
+            if site.is_running:
+                await site.participant.record_admission()
 
     async def run_round(self, is_scheduled: bool = True) -> RoundSummary:
         """Run a round at `time`, and then the sites' compaction and expiry."""

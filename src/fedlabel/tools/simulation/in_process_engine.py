@@ -152,6 +152,12 @@ class InProcessEngine:
     def set_time(self, time: float) -> None:
         self._runner.run(self.alliance.set_time(time))
 
+    def set_reachable(self, site_index: int, is_reachable: bool) -> None:
+        site = list(self.alliance.sites.values())[site_index]
+        site.is_running = is_reachable
+        if is_reachable:
+            site.participant = site.create_participant()
+
     def run_round(self) -> RoundRow:
         summary = self._runner.run(self.alliance.run_round())
         if summary.state == "aborted":

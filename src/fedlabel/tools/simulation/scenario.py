@@ -57,6 +57,13 @@ class ForgottenFrame(msgspec.Struct, frozen=True):
     round_count: _PositiveCount
 
 
+class Outage(msgspec.Struct, frozen=True):
+    """Neither the coordinator nor the site's own users reach its servers in these rounds."""
+
+    start_round: _Count
+    round_count: _Count
+
+
 class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     """A site without `shifts` labels all day."""
 
@@ -68,6 +75,7 @@ class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     """No shift starts on these UTC days."""
     absences: tuple[Absence, ...] = ()
     forgotten_frames: tuple[ForgottenFrame, ...] = ()
+    outages: tuple[Outage, ...] = ()
     declares_calendar: bool = True
     """If false, the federation knows only `expert_count`."""
     monthly_frame_count: _PositiveCount | None = None
@@ -76,6 +84,11 @@ class ScenarioSite(msgspec.Struct, frozen=True, omit_defaults=True):
     """The declared speed. Two experts are then on call, and together label at this rate."""
     works_in_sittings: bool = False
     """Each expert comes once or twice a day, whatever speed the site has declared."""
+
+    def is_reachable(self, round_index: int) -> bool:
+        return not any(
+            0 <= round_index - outage.start_round < outage.round_count for outage in self.outages
+        )
 
 
 class Arrival(msgspec.Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 import random
 from collections.abc import Callable, Iterator
 
@@ -21,7 +22,8 @@ class SiteStaff:
         get_label: Callable[[str], int],
         seed: int,
     ) -> None:
-        self._scenario, self._get_label, self._seed = scenario, get_label, seed
+        self._scenario, self._site, self._get_label, self._seed = scenario, site, get_label, seed
+        self._outage_end_time = -math.inf
         self._member = scenario.declare_member(site)
         self._team = ExpertTeam(scenario, site, seed)
         self._is_queue_empty = True
@@ -41,6 +43,9 @@ class SiteStaff:
         for session in sessions if self._member.has_experts else ():
             self._start_process(session.start_time, self._run_session(site, session))
         self._frame_ids, end_time = [], self._scenario.get_round_time(round_index + 1)
+        if not self._site.is_reachable(round_index):
+            self._outage_end_time = end_time
+            return []
         while self._events and self._events[0][0] < end_time:
             _, number, process = heapq.heappop(self._events)
             if (time := next(process, None)) is not None:
@@ -63,7 +68,7 @@ class SiteStaff:
         """An expert waits for their turn, and through blanks, and leaves if no slot is left."""
         time = session.start_time
         for expert_index in session.turns:
-            if time >= session.end_time:
+            if (time := max(time, self._outage_end_time)) >= session.end_time:
                 return
             if expert_index in self._busy_until:
                 yield (time := self._busy_until[expert_index] + _DELAY_SECONDS)
@@ -87,5 +92,6 @@ class SiteStaff:
             time = self._busy_until[expert_index] = time + seconds
             yield time
             del self._busy_until[expert_index]
+            time = max(time, self._outage_end_time)
             site.save_label(expert_index, claim.assignment_id, label, time)
             self._frame_ids.append(claim.frame_id)
