@@ -18,11 +18,11 @@ from fedlabel.cli.options import (
 )
 from fedlabel.cli.output import print_result
 from fedlabel.core.federation import (
+    DEFAULT_PRIVACY,
     CoordinatorSettings,
     ExtractorSettings,
     Federation,
     Member,
-    PrivacySettings,
     TimingSettings,
 )
 from fedlabel.errors import InvalidInputError
@@ -160,7 +160,7 @@ def federation() -> None:
 @pin_options
 @feature_names_option
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
-@click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
+@click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="The lifetime cap of a unit.")
 @click.option("--round-seconds", default=TimingSettings().round_seconds, help="The round period.")
 def create_file(
     file: Path,
@@ -178,7 +178,7 @@ def create_file(
     settings = Federation(
         **fields,
         members=tuple(map(_read_new_member, member_files)),
-        privacy=PrivacySettings(epsilon=epsilon),
+        privacy=replace(DEFAULT_PRIVACY, epsilon=epsilon),
         timing=TimingSettings(round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),
     )

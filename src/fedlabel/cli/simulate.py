@@ -8,18 +8,19 @@ from pathlib import Path
 from typing import get_args
 
 import click
+import msgspec
 from tqdm import tqdm
 
 from fedlabel.cli.cadence import describe_cadence
 from fedlabel.cli.options import COUNT, OptionTable, settings_options
 from fedlabel.cli.output import print_progress, print_result
-from fedlabel.core.federation import Allocation, PrivacySettings
+from fedlabel.core.federation import DEFAULT_PRIVACY, Allocation
 from fedlabel.learning.cadence import forecast_cadence
 from fedlabel.learning.settings import validate_settings
 from fedlabel.tools.simulation.baseline import Baselines
 from fedlabel.tools.simulation.cluster_engine import open_cluster_engine
 from fedlabel.tools.simulation.driver import Simulation
-from fedlabel.tools.simulation.engine import DEFAULT_PRIVACY, Engine, SimulationOptions
+from fedlabel.tools.simulation.engine import Engine, SimulationOptions
 from fedlabel.tools.simulation.in_process_engine import create_federation, open_in_process_engine
 from fedlabel.tools.simulation.report import Summary, describe_quality, write_report
 from fedlabel.tools.simulation.scenario import Scenario, load_test_set
@@ -66,7 +67,7 @@ def simulate(
     scenario: Path, output: Path, options: SimulationOptions, epsilon: float, baseline: bool
 ) -> None:
     """Run the scenario in the directory SCENARIO with simulated experts on a simulated clock."""
-    options = replace(options, privacy=PrivacySettings(epsilon=epsilon))
+    options = replace(options, privacy=msgspec.structs.replace(DEFAULT_PRIVACY, epsilon=epsilon))
     print_summary(run_simulation(scenario, output, options, baseline))
 
 

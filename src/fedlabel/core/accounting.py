@@ -1,16 +1,18 @@
 """Conversion between the (epsilon, delta) cap and integer charges.
 
 Every Gaussian sum has honest noise of standard deviation `NOISE_STD`, so a unit that adds the
-integer vector v has Renyi divergence `order * rho` with rho = |v|^2 / (2 NOISE_STD^2). The ledger
-stores the exact integer |v|^2, called a charge. The cap is enforced at the single Renyi order that
-is optimal for it. docs/privacy.md has the argument.
+integer vector v pays rho = |v|^2 / (2 NOISE_STD^2). The ledger stores the exact integer |v|^2,
+called a charge. All sums together are as private as one Gaussian sum with their total rho.
+docs/privacy.md has the argument.
 """
 
+import bisect
 import enum
 import functools
 import math
 
 import numpy as np
+import scipy
 
 from fedlabel.core.federation import PrivacySettings
 
@@ -19,12 +21,16 @@ MAX_STEP_CHARGE = 2**59
 """With `MAX_UNIT_COUNT` contributions of this charge, a sum and its noise still fit in int64."""
 MAX_UNIT_COUNT = 2**33
 SLOT_DELTA_SHARE = 0.2
-"""The rest of delta covers the conversion from Renyi DP."""
+"""The rest of delta covers the Gaussian noise."""
 FULL_WEIGHT = 1024
 """A label adds its weight times an integer vector, and pays as if it had this weight."""
 MAX_FILLER_WEIGHT = FULL_WEIGHT // 32
 
 _CHARGE_PER_RHO = 2 * NOISE_STD**2
+_GRID_SIZE = 2**30
+"""A cap is a multiple of its inverse, so that the last bit of a logarithm changes no budget."""
+_DELTA_MARGIN = 1e-8
+"""Relative. It covers rounding errors, and the difference of discrete from continuous noise."""
 _ORDERS = 1 + np.geomspace(1e-2, 1e5, 2000)
 
 
@@ -64,24 +70,45 @@ def _compute_epsilon_offsets(settings: PrivacySettings) -> np.ndarray:
 
 @functools.cache
 def compute_renyi_cap(settings: PrivacySettings) -> tuple[float, float]:
-    """Return the order that admits the largest rho under the cap, and that rho.
-
-    Rho is rounded down to a multiple of 2^-30, so that machines whose logarithms differ in the
-    last bit derive equal budgets.
-    """
+    """Return the order that admits the largest rho under the cap, and that rho."""
     rhos = (settings.epsilon - _compute_epsilon_offsets(settings)) / _ORDERS
     index = int(rhos.argmax())
-    return float(_ORDERS[index]), math.floor(rhos[index] * 2**30) / 2**30
+    return float(_ORDERS[index]), math.floor(rhos[index] * _GRID_SIZE) / _GRID_SIZE
+
+
+def _is_within_cap(rho: float, epsilon: float, settings: PrivacySettings) -> bool:
+    """Evaluate the exact privacy curve of one Gaussian sum (Balle and Wang 2018)."""
+    first, second = scipy.special.log_ndtr(
+        np.array([rho - epsilon, -rho - epsilon]) / (2 * rho) ** 0.5
+    )
+    delta = math.exp(first) - math.exp(epsilon + second)
+    return delta <= settings.delta * (1 - SLOT_DELTA_SHARE - _DELTA_MARGIN)
+
+
+@functools.cache
+def compute_rho_cap(settings: PrivacySettings) -> float:
+    if settings.accounting != "gaussian":
+        return compute_renyi_cap(settings)[1]
+
+    def exceeds_cap(numerator: int) -> bool:
+        return not _is_within_cap(numerator / _GRID_SIZE, settings.epsilon, settings)
+
+    return bisect.bisect_left(range(1, _GRID_SIZE**2), True, key=exceeds_cap) / _GRID_SIZE
 
 
 def compute_budgets(settings: PrivacySettings) -> dict[Purpose, int]:
     """Return each unit's lifetime budget for each purpose, as a charge."""
-    _, rho = compute_renyi_cap(settings)
-    total = rho_to_charge(rho)
+    total = rho_to_charge(compute_rho_cap(settings))
     return {purpose: total * percent // 100 for purpose, percent in BUDGET_PERCENTAGES.items()}
 
 
 def compute_epsilon(charge: int, settings: PrivacySettings) -> float:
     """Return the epsilon of the smallest cap whose total budget covers `charge`."""
-    epsilons = _ORDERS * charge_to_rho(charge) + _compute_epsilon_offsets(settings)
-    return max(0.0, float(epsilons.min())) if charge else 0.0
+    if not (rho := charge_to_rho(charge)):
+        return 0.0
+    if settings.accounting != "gaussian":
+        return max(0.0, float(np.min(_ORDERS * rho + _compute_epsilon_offsets(settings))))
+    step = settings.epsilon / _GRID_SIZE
+    return step * bisect.bisect_left(
+        range(_GRID_SIZE << 16), True, key=lambda index: _is_within_cap(rho, index * step, settings)
+    )

@@ -105,12 +105,18 @@ class PrivacySettings(_Settings, frozen=True):
     delta: float = 1e-6
     max_colluder_count: int = 2
     unit_lifetime_days: float = 30.0
+    accounting: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
+    """Unset, it is Renyi accounting, which also covers the geometric noise of earlier releases."""
 
     def __post_init__(self) -> None:
         _check_range("epsilon", self.epsilon, 0.1, 1000)
         _check_range("delta", self.delta, 1e-12, 1e-3)
         _check_range("max_colluder_count", self.max_colluder_count, 1, MAX_SITE_COUNT - 2)
         _check_range("unit_lifetime_days", self.unit_lifetime_days, 0.01, 3660)
+
+
+DEFAULT_PRIVACY = PrivacySettings(accounting="gaussian")
+"""Of a new federation."""
 
 
 class TimingSettings(_Settings, frozen=True):

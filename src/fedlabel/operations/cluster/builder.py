@@ -2,10 +2,11 @@
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
-from fedlabel.core.federation import Federation, Member
+from fedlabel.core.federation import DEFAULT_PRIVACY, Federation, Member
 from fedlabel.learning.settings import validate_settings
 from fedlabel.operations.cluster.ports import allocate_ports
 from fedlabel.operations.cluster.spec import (
@@ -31,9 +32,8 @@ FEDERATION_FILE_NAME = "federation.toml"
 
 
 def _create_federation(spec: ClusterSpec, members: Sequence[Member]) -> Federation:
-    return Federation(
-        tuple(spec.classes), spec.feature_count, tuple(members), **spec.federation_overrides
-    )
+    fields: dict[str, Any] = {"privacy": DEFAULT_PRIVACY, **spec.federation_overrides}
+    return Federation(tuple(spec.classes), spec.feature_count, tuple(members), **fields)
 
 
 def _create_member(site: SiteSpec, masking_key: str, ca_certificate: str) -> Member:

@@ -8,14 +8,13 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from fedlabel.core.federation import Allocation, PrivacySettings, TimingSettings
+from fedlabel.core.federation import DEFAULT_PRIVACY, Allocation, PrivacySettings, TimingSettings
 from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.tables.frames import IngestResult
 from fedlabel.tools.simulation.scenario import Scenario
 
 T = TypeVar("T")
 
-DEFAULT_PRIVACY = PrivacySettings()
 _POOL_REPLY_SECONDS = 0.2
 
 
