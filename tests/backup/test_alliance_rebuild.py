@@ -6,7 +6,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core import codec
+from fedlabel.core import codec, sum_proofs
+from fedlabel.core.federation import PrivacySettings
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.errors import ConflictError, InvalidInputError, UnavailableError
 from fedlabel.operations.backup.alliance import read_checkpoint, rebuild_alliance_store
@@ -57,10 +58,15 @@ async def run_until_new_record(alliance):
     return not is_appended.is_set()
 
 
-@pytest.mark.parametrize("record_count", [3, 8, 13])
-async def test_loss_at_any_site_record_spends_nothing_twice(record_count):
+@pytest.mark.parametrize(
+    ("record_count", "has_verifiers"), [(3, False), (8, False), (13, False), (1, True)]
+)
+async def test_loss_at_any_site_record_spends_nothing_twice(
+    monkeypatch, record_count, has_verifiers
+):
     """With 3, all sites hold each entry. Otherwise some lack a step."""
-    alliance = create_alliance()
+    alliance = create_alliance(privacy=PrivacySettings(max_colluder_count=2 - has_verifiers))
+    monkeypatch.setattr(sum_proofs, "MIN_SAVED_BYTES", 1)
     await alliance.run_next_round()
     labels = await alliance.finish_queues()
     await alliance.rounds.start_round()

@@ -60,7 +60,7 @@ def test_replies_of_unequal_sites_differ_only_in_vector_values(recording):
         length = request.proposal.entry.action.query.get_length() if is_step else 0
         assert {len(reply.vector) for _, reply in step} == {length}
         assert len({len(codec.encode(reply)) for _, reply in step}) == 1
-        macs = {"tags": None, "receipt": None}
+        macs = {"signature": None, "receipt": None}
         headers = [msgspec.structs.replace(reply, vector=None, **macs) for _, reply in step]
         receipts = [compute_receipt(headers[0], derive_masking_key(name)) for name in exchanges]
         assert [reply.receipt for _, reply in step] == receipts

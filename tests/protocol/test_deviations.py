@@ -15,7 +15,7 @@ from fedlabel.core.mechanisms.draw import ConfirmationQuery, DrawQuery
 from fedlabel.core.mechanisms.sums import CountQuery, HistogramQuery, LabelQuery, Tails
 from fedlabel.core.messages import Proposal, Reply, Snapshot, StepRequest, SyncRequest
 from fedlabel.core.refusals import RefusalError
-from fedlabel.core.replies import seal_vector
+from fedlabel.core.replies import compute_vector_digest, seal_vector
 from fedlabel.core.validation import MAX_LEARNER_QUERY_COUNT, validate_entry
 from fedlabel.learning.planner import plan_entry
 from fedlabel.learning.settings import get_versions
@@ -33,7 +33,7 @@ from tests.support.protocol import (
 
 def change_entry(request, **changes):
     data = codec.encode(replace(request.proposal.entry, **changes))
-    return replace(request, proposal=Proposal(data, request.proposal.replies))
+    return replace(request, proposal=replace(request.proposal, data=data))
 
 
 def set_query(request, query):
@@ -63,14 +63,22 @@ def change_group(request, change_queries):
 
 def change_replies(request, **replies):
     replies = {name: reply for name, reply in (request.proposal.replies | replies).items() if reply}
-    return replace(request, proposal=Proposal(request.proposal.data, replies))
+    return replace(request, proposal=replace(request.proposal, replies=replies))
+
+
+def forge_vector(request):
+    """Change a vector and the total consistently."""
+    vectors, total = request.proposal.vectors, request.proposal.entry.total
+    vectors = vectors | {"b": vectors["b"] - total.view(np.uint64)}
+    request = replace(request, proposal=replace(request.proposal, vectors=vectors))
+    return change_entry(request, total=0 * total)
 
 
 def forge_sum(request):
-    """Change a reply and the total consistently."""
-    reply, total = request.proposal.replies["b"], request.proposal.entry.total
-    request = change_replies(request, b=replace(reply, vector=reply.vector - total.view(np.uint64)))
-    return change_entry(request, total=0 * total)
+    """Also change the vector's digest in its reply."""
+    request = forge_vector(request)
+    digest = compute_vector_digest(request.proposal.vectors["b"])
+    return change_replies(request, b=replace(request.proposal.replies["b"], vector_digest=digest))
 
 
 def change_federation(request, **changes):
@@ -155,6 +163,7 @@ DEVIATIONS = {
         plans(LabelQuery),
         lambda r: set_query(r, HistogramQuery("x", 1e-6, np.array([[1, 0]], np.float32))),
     ),
+    "not those that the members have signed": (opens(BarrierQuery), forge_vector),
     "lacks a signed reply of": (opens(BarrierQuery), forge_sum),
     "lacks a signed reply": (opens(LabelQuery), lambda r: change_replies(r, b=None)),
     "lacks a signed": (
@@ -198,7 +207,7 @@ async def test_site_refuses_every_deviation():
                 reply = await participant.handle(deviate(request))
                 assert expected in (await participant.get_status()).last_refusal
                 assert reply.status not in ("ok", "failed")
-                assert (len(reply.vector), reply.tags) == (0, {})
+                assert (len(reply.vector), reply.signature) == (0, b"")
                 assert participant.log.record_count == record_count
                 del remaining[expected]
         return await participant.handle(request)
@@ -290,7 +299,8 @@ async def test_void_step_that_follows_from_a_false_sum_is_not_evaluated(monkeypa
         if site.name == "a" and opens(HistogramQuery)(public, request):
             alliance.intercept, proposal = None, request.proposal
             entry = plan_entry(public, proposal.entry.time, 500 * proposal.entry.total, None)
-            step = Proposal(codec.encode(entry), proposal.replies if has_replies else {})
+            step = replace(proposal, data=codec.encode(entry))
+            step = step if has_replies else step.remove_proof()
             abort = Proposal(codec.encode(Entry(entry.index + 1, step.digest, entry.time, Abort())))
             with monkeypatch.context() as patch:
                 patch.setattr(participant.builder, "compute_sum", record_query)

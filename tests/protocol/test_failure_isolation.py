@@ -106,7 +106,9 @@ async def test_copy_of_a_site_with_every_defect_replies_like_the_site_without(se
         reply = await site.participant.handle(request)
         if site.name == "a":
             other = await holder.participant.handle(request)
-            assert replace(other, vector=None, tags=None) == replace(reply, vector=None, tags=None)
+            assert replace(other, vector=None, signature=None) == replace(
+                reply, vector=None, signature=None
+            )
             assert len(codec.encode(other)) == len(codec.encode(reply))
         return reply
 

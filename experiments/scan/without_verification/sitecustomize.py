@@ -2,7 +2,7 @@
 
     PYTHONPATH=$PWD/experiments/scan/without_verification fedlabel benchmark round --frames 36000000
 
-No reply is signed or forwarded, and no site recomputes a sum, a tag, a model or a plan. Openings
+No reply is signed or forwarded, and no site verifies a sum, a model or a plan. Openings
 keep the replies, which hold only times. See journal/round-time.md.
 """
 
@@ -10,6 +10,7 @@ import sys
 
 
 def remove_verification() -> None:
+    from fedlabel.services.coordinator import exchange
     from fedlabel.services.coordinator.driver import RoundDriver
     from fedlabel.services.site import entry_records, participant
 
@@ -17,10 +18,11 @@ def remove_verification() -> None:
 
     async def plan_without_replies(*arguments):
         proposal = await plan_next_entry(*arguments)
-        return proposal if not proposal or proposal.entry.opening else proposal.replace_replies({})
+        return proposal if not proposal or proposal.entry.opening else proposal.remove_proof()
 
     for owner, name, replacement in (
         (RoundDriver, "_plan_next_entry", plan_without_replies),
+        (exchange, "is_signed_by", lambda *_: True),
         (entry_records, "verify_plan", lambda *_: None),
         (entry_records, "verify_replies", lambda *_: None),
         (participant, "compute_sync_context", lambda *_: b""),

@@ -1,26 +1,30 @@
-"""Pairwise masks that cancel only in the sum over the whole roster, for one plan.
+"""A site's key: its signatures, and masks that cancel only in the sum over the whole roster.
 
 Each pair of sites derives a ChaCha20 key from its X25519 secret, the roster and the plan digest.
 The site with the smaller public key adds the key stream modulo 2^64, and the other subtracts it.
+The same key signs with XEdDSA, which is specified for keys that also serve X25519.
 """
 
 import base64
+import functools
 import hashlib
 import hmac
 from collections.abc import Iterable, Sequence
 from typing import Self
 
 import numpy as np
+import xeddsa
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from fedlabel.core.federation import MIN_SITE_COUNT
+from fedlabel.core.federation import MAX_SITE_COUNT, MIN_SITE_COUNT
 from fedlabel.errors import FormatError, InvalidInputError
 
 _TAG_BYTES = 16
 _TAG_CONTEXT = b"fedlabel reply tag v2"
+_NONCE_CONTEXT = b"fedlabel signature nonce v1"
 _KEY_CONTEXT = b"fedlabel pairwise mask v1"
 _NONCE = bytes(16)
 """Constant, because a derived key masks one vector only."""
@@ -32,8 +36,10 @@ class MaskingKey:
     def __init__(self, private_key: X25519PrivateKey) -> None:
         self._private_key = private_key
         self._shared_secrets: dict[str, bytes] = {}
-        self._tag_keys: dict[str, bytes] = {}
+        self._signing_key = xeddsa.priv_force_sign(self.to_bytes(), set_sign_bit=False)
         self.public_key = base64.b64encode(private_key.public_key().public_bytes_raw()).decode()
+        self._tag_key = self._derive_key(self.public_key, _TAG_CONTEXT)
+        self._nonce_key = self._derive_key(self.public_key, _NONCE_CONTEXT)
 
     @classmethod
     def generate(cls) -> Self:
@@ -72,11 +78,14 @@ class MaskingKey:
                 masked -= self._derive_mask(peer_key, context, masked.nbytes)
         return masked
 
-    def compute_tag(self, peer_key: str, message: bytes) -> bytes:
-        """Return an HMAC of `message` that only this site and the owner of `peer_key` can make."""
-        if peer_key not in self._tag_keys:
-            self._tag_keys[peer_key] = self._derive_key(peer_key, _TAG_CONTEXT)
-        return hmac.digest(self._tag_keys[peer_key], message, "sha256")[:_TAG_BYTES]
+    def sign_message(self, message: bytes) -> bytes:
+        """The nonce is a secret function of `message`, so that a retry has the same bytes."""
+        nonce = hmac.digest(self._nonce_key, message, "sha512")
+        return xeddsa.ed25519_priv_sign(self._signing_key, message, nonce)
+
+    def compute_tag(self, message: bytes) -> bytes:
+        """Return an HMAC of `message` that only this site can make and verify."""
+        return hmac.digest(self._tag_key, message, "sha256")[:_TAG_BYTES]
 
     def _derive_key(self, peer_key: str, context: bytes) -> bytes:
         return HKDF(SHA256(), 32, salt=None, info=context).derive(self._get_shared_secret(peer_key))
@@ -98,7 +107,17 @@ class MaskingKey:
         return self._shared_secrets[peer_key]
 
 
+@functools.lru_cache(maxsize=4 * MAX_SITE_COUNT)
+def is_signature_valid(signature: bytes, public_key: str, message: bytes) -> bool:
+    """Cached, because retries and the sites of a simulation verify the same replies."""
+    try:
+        edwards_key = xeddsa.curve25519_pub_to_ed25519_pub(base64.b64decode(public_key), False)
+        return xeddsa.ed25519_verify(signature, edwards_key, message)
+    except ValueError:
+        return False
+
+
 def open_sum(vectors: Iterable[np.ndarray]) -> np.ndarray:
     """Return the int64 sum of the masked uint64 `vectors` of the whole roster."""
-    total: np.ndarray = np.stack(list(vectors)).sum(axis=0, dtype=np.uint64)
+    total: np.ndarray = functools.reduce(np.add, vectors)
     return total.view(np.int64)

@@ -32,7 +32,7 @@ FIRST_VERSIONS = Versions("0.1.0", protocol=1, learner=1)
 
 
 class Reply(msgspec.Struct, frozen=True):
-    """A site's answer to a request. `fedlabel.core.replies` creates its vector and its tags."""
+    """A site's answer to a request. `fedlabel.core.replies` seals and signs it."""
 
     status: Status
     next_index: int
@@ -41,8 +41,8 @@ class Reply(msgspec.Struct, frozen=True):
     """The site's clock when the request arrived."""
     vector: np.ndarray = np.zeros(0, np.uint64)
     """Masked and noised. The plan alone determines its length."""
-    tags: dict[str, bytes] = {}
-    """For each member, a MAC with which it can verify `time`, `vector` and `restore_id`."""
+    signature: bytes = b""
+    """Over `time`, `vector`, `restore_id` and the request's context."""
     versions: Versions | None = None
     restore_id: bytes = b""
     """Random bytes that a restored site repeats until it has taken part in a round."""
@@ -58,11 +58,27 @@ class Reply(msgspec.Struct, frozen=True):
     """The encoded lineage and classifier that a `VersionTransfer` asks for, if they exist."""
 
 
+class SignedReply(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What other members need of a `Reply` to verify it. Its size is independent of the vector."""
+
+    next_index: int
+    time: int
+    vector_digest: bytes = b""
+    restore_id: bytes = b""
+    receipt: bytes = b""
+    signature: bytes = b""
+
+
 class Proposal(msgspec.Struct, frozen=True, dict=True):
-    """An encoded entry, and the replies of all members from which its sum and time follow."""
+    """An encoded entry and the proof of its sum and time. Every member gets the same bytes."""
 
     data: bytes
-    replies: dict[str, Reply] = {}
+    replies: dict[str, SignedReply] = {}
+    """Of all members, to the previous step or to the prepare phase."""
+    vectors: dict[str, np.ndarray] = {}
+    """Those of `replies`, unless the sum is long."""
+    endorsements: dict[str, SignedReply] = {}
+    """For a long sum: the verifiers' replies to a `VerifyRequest`."""
 
     @functools.cached_property
     def entry(self) -> Entry:
@@ -70,11 +86,11 @@ class Proposal(msgspec.Struct, frozen=True, dict=True):
 
     @functools.cached_property
     def digest(self) -> bytes:
-        """The hash chain, the masks and the tags are bound to these stored bytes."""
+        """The hash chain, the masks and the signatures are bound to these stored bytes."""
         return hashlib.sha256(self.data).digest()
 
-    def replace_replies(self, replies: dict[str, Reply]) -> "Proposal":
-        proposal = Proposal(self.data, replies)
+    def remove_proof(self) -> "Proposal":
+        proposal = Proposal(self.data)
         vars(proposal).update(vars(self))
         return proposal
 
@@ -94,12 +110,29 @@ class StepRequest(msgspec.Struct, frozen=True, tag="step"):
         return self.proposal.entry.opening
 
 
+class VerifyRequest(msgspec.Struct, frozen=True, tag="verify"):
+    """Asks a verifier to add the replies to the step at `head_digest`, and to sign their sum."""
+
+    versions: Versions
+    head_digest: bytes
+    replies: dict[str, SignedReply]
+    vectors: dict[str, np.ndarray]
+
+    @property
+    def proposals(self) -> list[Proposal]:
+        return []
+
+    @property
+    def opening(self) -> None:
+        return None
+
+
 class Snapshot(msgspec.Struct, frozen=True):
     """For a site that joins, resumes, was restored or was upgraded."""
 
     state: PublicState
     replies: dict[str, Reply]
-    """Of other members to the same request. Their tags cover the digest of their own state."""
+    """Of other members to the same request. Each signs the digest of its own state."""
     first_site_version: int = 0
     """For a restored site: the first model version that includes it. No member signs it."""
 
@@ -126,7 +159,7 @@ class SyncRequest(msgspec.Struct, frozen=True, tag="sync"):
     """If set, the request does not concern the log."""
 
 
-Request = StepRequest | SyncRequest
+Request = StepRequest | VerifyRequest | SyncRequest
 
 
 class SiteLink(Protocol):

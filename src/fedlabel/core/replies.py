@@ -1,7 +1,6 @@
 """The only path from a site's exact vector to a reply, and the check of other sites' replies."""
 
 import hashlib
-import hmac
 from collections.abc import Mapping
 
 import msgspec
@@ -10,14 +9,15 @@ from msgspec.structs import replace
 
 from fedlabel.core import codec
 from fedlabel.core.entries import Opening, StepQuery
-from fedlabel.core.federation import Federation
-from fedlabel.core.masks import MaskingKey
-from fedlabel.core.messages import Reply
+from fedlabel.core.federation import Federation, Member
+from fedlabel.core.masks import MaskingKey, is_signature_valid
+from fedlabel.core.messages import Reply, SignedReply
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
 from fedlabel.core.state import PublicState
 
 _GUARDED_MASK_COUNT = 256
+_SIGNATURE_CONTEXT = "fedlabel reply v3"
 
 
 def seal_vector(
@@ -67,33 +67,50 @@ def compute_restored_context(restore_id: bytes, reply: Reply) -> bytes:
     return codec.compute_digest(statement)
 
 
-def _encode_statement(reply: Reply, sender_key: str, context: bytes) -> bytes:
-    vector = reply.vector
-    digest = hashlib.sha256(vector.data).digest()
-    fields = reply.time, reply.restore_id, vector.dtype.str, vector.shape, digest
-    return codec.encode((context, sender_key, *fields))
+def compute_sum_context(step_digest: bytes, total: np.ndarray) -> bytes:
+    """Return what a verifier attests: the replies to the step give `total`."""
+    return codec.compute_digest(("sum", step_digest, compute_vector_digest(total)))
 
 
-def compute_receipt(reply: Reply, key: MaskingKey) -> bytes:
-    return key.compute_tag(key.public_key, codec.encode(("receipt", reply.next_index, reply.time)))
+def compute_vector_digest(vector: np.ndarray) -> bytes:
+    digest = hashlib.sha256(codec.encode((vector.dtype.str, vector.shape)))
+    digest.update(vector.data)
+    return digest.digest()
 
 
-def sign_reply(reply: Reply, context: bytes, federation: Federation, key: MaskingKey) -> Reply:
-    statement = _encode_statement(reply, key.public_key, context)
-    tags = {site.name: key.compute_tag(site.masking_key, statement) for site in federation.members}
-    return replace(reply, tags=tags, receipt=compute_receipt(reply, key))
+def summarize_reply(reply: Reply) -> SignedReply:
+    digest = compute_vector_digest(reply.vector)
+    return SignedReply(
+        reply.next_index, reply.time, digest, reply.restore_id, reply.receipt, reply.signature
+    )
+
+
+def _encode_statement(reply: SignedReply, context: bytes) -> bytes:
+    fields = reply.time, reply.restore_id, reply.vector_digest
+    return codec.encode((_SIGNATURE_CONTEXT, context, *fields))
+
+
+def compute_receipt(reply: Reply | SignedReply, key: MaskingKey) -> bytes:
+    return key.compute_tag(codec.encode(("receipt", reply.next_index, reply.time)))
+
+
+def sign_reply(reply: Reply, context: bytes, key: MaskingKey) -> Reply:
+    signature = key.sign_message(_encode_statement(summarize_reply(reply), context))
+    return replace(reply, signature=signature, receipt=compute_receipt(reply, key))
+
+
+def is_signed_by(reply: Reply | SignedReply, context: bytes, member: Member) -> bool:
+    signed = summarize_reply(reply) if isinstance(reply, Reply) else reply
+    statement = _encode_statement(signed, context)
+    return is_signature_valid(signed.signature, member.masking_key, statement)
 
 
 def list_signers(
-    replies: Mapping[str, Reply], context: bytes, federation: Federation, name: str, key: MaskingKey
+    replies: Mapping[str, Reply | SignedReply], context: bytes, federation: Federation
 ) -> list[str]:
-    """Return the members whose reply has a valid tag for the site `name`, which owns `key`."""
+    """Return the members whose reply in `replies` has their signature."""
     return [
         site.name
         for site in federation.members
-        if (reply := replies.get(site.name))
-        and hmac.compare_digest(
-            reply.tags.get(name, b""),
-            key.compute_tag(site.masking_key, _encode_statement(reply, site.masking_key, context)),
-        )
+        if site.name in replies and is_signed_by(replies[site.name], context, site)
     ]

@@ -1,6 +1,6 @@
 """When a site may replace its copy of the public state by the coordinator's."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from typing import Literal
 
 import numpy as np
@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fedlabel.core.batches import Batch
 from fedlabel.core.federation import Federation
-from fedlabel.core.masks import MaskingKey
 from fedlabel.core.messages import SyncRequest
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import compute_restored_context, compute_sync_context, list_signers
@@ -37,7 +36,6 @@ def verify_snapshot(
     request: SyncRequest,
     local: Federation,
     name: str,
-    get_key: Callable[[Federation], MaskingKey],
     restore_id: bytes = b"",
     replica_head: tuple[int, bytes] = (0, b""),
 ) -> Literal["attested", "all_restored", "unsigned"]:
@@ -63,15 +61,14 @@ def verify_snapshot(
         "the snapshot omits this site, or has other fixed settings",
         "unapproved_federation",
     )
-    context, key = compute_sync_context(state, opening, restore_id), get_key(federation)
-    signers = list_signers(replies, context, federation, name, key)
+    signers = list_signers(replies, compute_sync_context(state, opening, restore_id), federation)
     pinned_keys = {site.masking_key for site in local.members if site.name != name}
     if any(federation.get_member(signer).masking_key in pinned_keys for signer in signers):
         return "attested"
     heads = {name: replica_head}
     for sender, reply in replies.items():
         context = compute_restored_context(restore_id, reply)
-        if list_signers({sender: reply}, context, local, name, key):
+        if list_signers({sender: reply}, context, local):
             heads.setdefault(sender, (reply.replica_entry_count, reply.replica_digest))
     if restore_id and heads.keys() >= set(local.select_active().site_names):
         _verify_unsigned_state(own, state, local)

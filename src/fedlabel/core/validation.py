@@ -14,14 +14,13 @@ from fedlabel.core.entries import (
     list_queries,
 )
 from fedlabel.core.federation import Federation
-from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import DrawQuery, FinalQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.refusals import require
-from fedlabel.core.replies import compute_sync_context, list_signers
 from fedlabel.core.state import PublicState, apply_results
+from fedlabel.core.sum_proofs import has_true_sum
 
 MAX_LEARNER_QUERY_COUNT = 256
 MAX_CLOCK_SKEW_SECONDS = 300
@@ -155,31 +154,14 @@ def _validate_draw(state: PublicState, query: DrawQuery) -> None:
         require(has_room or query.padding != "fillers", f"site {name!r} has no allowance left")
 
 
-def open_signed_sum(
-    previous: PublicState, proposal: Proposal, federation: Federation, name: str, key: MaskingKey
-) -> np.ndarray:
-    """Return the only sum that the entry can have, since each member signs only one vector."""
-    entry, replies, opening = proposal.entry, proposal.replies, proposal.entry.opening
-    context = compute_sync_context(previous, opening) if opening else previous.head_digest
-    signers = list_signers(replies, context, federation, name, key)
-    require(
-        len(signers) == len(replies) == len(federation.members),
-        f"entry {entry.index} lacks a signed reply of every member",
-        "invalid_sum",
-    )
-    return open_sum(reply.vector for reply in replies.values())
-
-
-def verify_replies(
-    previous: PublicState, proposal: Proposal, federation: Federation, name: str, key: MaskingKey
-) -> None:
-    """Recompute the entry's sum and time from the signed replies of all members.
+def verify_replies(previous: PublicState, proposal: Proposal, federation: Federation) -> None:
+    """Check the entry's sum and time against the signed replies of all members.
 
     They include this site's own reply, so the time is also checked against its own clock.
     """
     entry, replies, opening = proposal.entry, proposal.replies, proposal.entry.opening
-    total = open_signed_sum(previous, proposal, federation, name, key)
-    require(np.array_equal(entry.total, total), "the replies give another sum", "invalid_sum")
+    is_true = has_true_sum(previous, proposal, federation)
+    require(is_true, "the replies give another sum", "invalid_sum")
     times = {signer: reply.time for signer, reply in replies.items()}
     require(
         entry.time == compute_entry_time(previous, times.values())

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from functools import cache, partial
 
 import msgspec
 from msgspec.structs import replace
@@ -24,9 +25,12 @@ from fedlabel.core.messages import (
     SiteLink,
     StepRequest,
     SyncRequest,
+    VerifyRequest,
     Versions,
 )
+from fedlabel.core.replies import compute_sum_context
 from fedlabel.core.state import PublicState, apply_action, apply_results
+from fedlabel.core.sum_proofs import compute_reply_context, count_verifiers
 from fedlabel.core.validation import compute_entry_time, validate_entry
 from fedlabel.errors import UnavailableError
 from fedlabel.learning import planner
@@ -63,7 +67,7 @@ _HEARTBEAT_KEY = "rounds/heartbeat"
 """Rewritten while a driver awaits held replies, so that the standby does not repeat the request."""
 _HEARTBEAT_SECONDS = 1.0
 DELIVERY_WAIT_SECONDS = 3.0
-_REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_sum")
+_REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_reply", "invalid_sum")
 """Statuses with which a site will never answer the pending step."""
 
 _logger = logging.getLogger(__name__)
@@ -318,7 +322,7 @@ class RoundDriver:
         last: Proposal | None,
     ) -> Proposal | None:
         """Return `None` if the round is aborted before its first entry."""
-        summary, opening, replies = stored.current.summary, None, None
+        summary, opening = stored.current.summary, None
         request: Request
         if state.round is None:
             if summary.is_abort_requested:
@@ -337,15 +341,30 @@ class RoundDriver:
             federation = state.get_federation()
             last = last or await self.log.read_record(state.next_index - 1)
             request = StepRequest(self._get_versions(), last)
-        if not await self._should_abort(summary, state):
-            replies = await self._run_exchange(stored, state, federation.site_names, request)
-        if replies is None:
-            return Proposal(codec.encode(planner.plan_abort(state)))
-        total = open_sum(reply.vector for reply in replies.values())
+        abort = Proposal(codec.encode(planner.plan_abort(state)))
+        if await self._should_abort(summary, state):
+            return abort
+        get_context = cache(partial(compute_reply_context, state, opening))
+        exchange = self._create_exchange(
+            state, federation.site_names, request, federation, get_context
+        )
+        if (replies := await self._run_exchange(stored, state, exchange)) is None:
+            return abort
+        vectors = {name: reply.vector for name, reply in replies.items()}
+        total, signed, endorsements = open_sum(vectors.values()), exchange.signed_replies, {}
+        if verifier_count := count_verifiers(state):
+            # Any members may verify. Those that replied first are up, and have fast links.
+            verifiers = list(replies)[:verifier_count]
+            request = VerifyRequest(request.versions, state.head_digest, signed, vectors)
+            get_context = cache(partial(compute_sum_context, state.head_digest, total))
+            exchange = self._create_exchange(state, verifiers, request, federation, get_context)
+            if await self._run_exchange(stored, state, exchange) is None:
+                return abort
+            vectors, endorsements = {}, exchange.signed_replies
         time = compute_entry_time(state, [reply.time for reply in replies.values()])
         with _catch_planning_errors():
             entry = planner.plan_entry(state, time, total, opening)
-            proposal = Proposal(codec.encode(entry), replies)
+            proposal = Proposal(codec.encode(entry), signed, vectors, endorsements)
             validate_entry(state, proposal.entry)
         return proposal
 
@@ -391,11 +410,16 @@ class RoundDriver:
         return get_versions(self._get_federation())
 
     def _create_exchange(
-        self, state: PublicState, site_names: Sequence[str], request: Request
+        self,
+        state: PublicState,
+        site_names: Sequence[str],
+        request: Request,
+        signers: Federation | None = None,
+        get_context: Callable[[], bytes] = bytes,
     ) -> Exchange:
-        models = ModelRegistry(self._store)
+        models, versions = ModelRegistry(self._store), self._site_versions
         return Exchange(
-            self._link, self.log, models, state, site_names, request, self._site_versions
+            self._link, self.log, models, state, site_names, request, versions, signers, get_context
         )
 
     async def _list_unconfirmed_sites(self, state: PublicState) -> dict[str, str]:
@@ -413,14 +437,13 @@ class RoundDriver:
         return await exchange.collect_replies()
 
     async def _run_exchange(
-        self, stored: StoredRound, state: PublicState, site_names: Sequence[str], request: Request
+        self, stored: StoredRound, state: PublicState, exchange: Exchange
     ) -> dict[str, Reply] | None:
-        """Return the replies of all `site_names`, or `None` if the round must be aborted."""
-        exchange = self._create_exchange(state, site_names, request)
+        """Return the replies of all called sites, or `None` if the round must be aborted."""
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
         task = asyncio.create_task(self._collect_replies(state, exchange))
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
-        heartbeats = asyncio.create_task(self._send_heartbeats(state, request))
+        heartbeats = asyncio.create_task(self._send_heartbeats(state, exchange.request))
         try:
             await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
             return monitor.result() if monitor.done() else task.result()
@@ -477,7 +500,7 @@ class RoundDriver:
         request = SyncRequest(
             self._get_versions(), state.head_digest, [proposal] if proposal else []
         )
-        await self._run_exchange(stored, state, site_names, request)
+        await self._run_exchange(stored, state, self._create_exchange(state, site_names, request))
         summary = self._delivered_summary = replace(stored.current.summary, is_delivered=True)
         self._notify_waiters()
         if not await self._rounds.update_summary(stored, summary):

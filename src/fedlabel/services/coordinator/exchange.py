@@ -3,21 +3,25 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
 from fedlabel.core.entries import LearnerStepQuery
+from fedlabel.core.federation import Federation
 from fedlabel.core.messages import (
     FIRST_VERSIONS,
     Proposal,
     Reply,
     Request,
+    SignedReply,
     SiteLink,
     Snapshot,
+    StepRequest,
     SyncRequest,
     Versions,
 )
+from fedlabel.core.replies import is_signed_by, summarize_reply
 from fedlabel.core.state import PublicState
 from fedlabel.core.validation import list_clock_outliers
 from fedlabel.errors import UnavailableError
@@ -35,7 +39,11 @@ MAX_MISSING_ENTRY_COUNT = 2
 
 
 class Exchange:
-    """It records the versions that each site reports in `site_versions`."""
+    """It records the versions that each site reports in `site_versions`.
+
+    With `signers`, it accepts only replies that have their signature over `get_context()`. So the
+    log never holds an entry that the sites would refuse even together with an abort.
+    """
 
     def __init__(
         self,
@@ -46,20 +54,26 @@ class Exchange:
         site_names: Sequence[str],
         request: Request,
         site_versions: dict[str, Versions | None],
+        signers: Federation | None = None,
+        get_context: Callable[[], bytes] = bytes,
     ) -> None:
         self.waiting_for = dict.fromkeys(site_names, "pending")
         """The sites that have not answered, with the last status of each."""
+        self.signed_replies: dict[str, SignedReply] = {}
+        self._signers = {site.name: site for site in signers.members} if signers else {}
+        self._get_context = get_context
         self._site_names = site_names
         self._state = state
         self._link = link
         self._log = log
         self._models = models
-        self._request = request
+        self.request = request
         self._site_versions = site_versions
         self._replies: dict[str, Reply] = {}
         self._reply_times: dict[str, float] = {}
 
     async def collect_replies(self) -> dict[str, Reply]:
+        """Return the replies in the order of their arrival."""
         start_time, seconds = time.time(), take_activity_seconds()
         await self._call_all_sites()
         times = [reply.time for reply in self._replies.values()]
@@ -73,12 +87,12 @@ class Exchange:
             await self._call_all_sites(is_reported=False)
         self.waiting_for.clear()
         take_activity_seconds()  # Discards the polls during the exchange.
-        name, entry_count = describe_request(self._request), self._state.next_index
+        name, entry_count = describe_request(self.request), self._state.next_index
         log_timing(ExchangeTiming(name, entry_count, start_time, self._reply_times, seconds))
         return self._replies
 
     async def call_site(self, site_name: str, request: Request | None = None) -> Reply:
-        request = request or self._request
+        request = request or self.request
         reply = await self._link.call(site_name, request)
         if reply.versions != request.versions:  # Release 0.1.0 does not compare them.
             reply = replace(reply, status="version_mismatch")
@@ -118,7 +132,7 @@ class Exchange:
         return replies
 
     def _list_clock_outliers(self) -> list[str]:
-        opening = self._request.opening if isinstance(self._request, SyncRequest) else None
+        opening = self.request.opening if isinstance(self.request, SyncRequest) else None
         times = {name: reply.time for name, reply in self._replies.items()}
         return list_clock_outliers(self._state, opening, times) if opening else []
 
@@ -130,17 +144,29 @@ class Exchange:
                 group.create_task(self._call_until_answered(name, reasons))
 
     async def _call_until_answered(self, site_name: str, reasons: dict[str, str]) -> None:
-        delay_seconds, query = _FIRST_RETRY_SECONDS, self._state.pending_query
+        delay_seconds = _FIRST_RETRY_SECONDS
         while True:
             try:
                 reply = await self.call_site(site_name)
-                length = query.get_length() if query else 0
-                if reply.status == "ok" and reply.vector.shape == (length,):
-                    self._replies[site_name], self._reply_times[site_name] = reply, time.time()
+                if (status := self._accept_reply(site_name, reply)) == "ok":
                     del reasons[site_name]
                     return
-                self.waiting_for[site_name] = reply.status
+                self.waiting_for[site_name] = status
             except UnavailableError:
                 self.waiting_for[site_name] = "unreachable"
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
+
+    def _accept_reply(self, site_name: str, reply: Reply) -> str:
+        """Record `reply` if it is valid, and return its status."""
+        if reply.status != "ok":
+            return reply.status
+        query = self._state.pending_query if isinstance(self.request, StepRequest) else None
+        if reply.vector.shape != (query.get_length() if query else 0,):
+            return "invalid_reply"
+        signed, signer = summarize_reply(reply), self._signers.get(site_name)
+        if signer and not is_signed_by(signed, self._get_context(), signer):
+            return "invalid_reply"
+        self._replies[site_name], self._reply_times[site_name] = reply, time.time()
+        self.signed_replies[site_name] = signed
+        return "ok"

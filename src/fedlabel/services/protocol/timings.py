@@ -5,7 +5,7 @@ import logging
 import msgspec
 
 from fedlabel.core.entries import Step, list_queries
-from fedlabel.core.messages import Request
+from fedlabel.core.messages import Request, VerifyRequest
 
 _logger = logging.getLogger(__name__)
 
@@ -32,6 +32,8 @@ class ExchangeTiming(msgspec.Struct, frozen=True, tag="exchange"):
 
 def describe_request(request: Request) -> str:
     """Return the names of the request's queries, or else of its last action or phase."""
+    if isinstance(request, VerifyRequest):
+        return "Verify"
     if not request.proposals:
         return "Prepare" if request.opening else "Sync"
     action = request.proposals[-1].entry.action

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from fedlabel.core.messages import Reply, Request, SiteLink, StepRequest
+from fedlabel.core.messages import Reply, Request, SiteLink
 
 TRANSCRIPT_FORMAT_VERSION = 3
 
@@ -22,7 +22,7 @@ class RecordingLink:
     """A `SiteLink` that writes one line for each log entry and one for each reply.
 
     `write_line` receives one JSON document without a line terminator. Learner arrays and models are
-    omitted, because they follow from the opened sums, and so are the replies' tags.
+    omitted, because they follow from the opened sums, and so are the signatures.
     """
 
     def __init__(self, link: SiteLink, write_line: Callable[[str], object]) -> None:
@@ -42,10 +42,10 @@ class RecordingLink:
         reply = await self._link.call(site_name, request)
         context = {
             "site": site_name,
-            "request": "step" if isinstance(request, StepRequest) else "sync",
+            "request": request.__struct_config__.tag,
             "reply_seconds": round(time.monotonic() - start_time, 6),
         }
-        omitted = {"tags": None, "model": None}
+        omitted = {"signature": None, "model": None}
         self._write_event("reply", context | msgspec.structs.asdict(reply) | omitted)
         return reply
 

@@ -18,7 +18,8 @@ from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
 from fedlabel.core.replies import seal_vector
 from fedlabel.core.state import PublicState
-from fedlabel.core.validation import open_signed_sum, validate_entry, verify_replies
+from fedlabel.core.sum_proofs import has_true_sum
+from fedlabel.core.validation import validate_entry, verify_replies
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import verify_plan
 from fedlabel.learning.settings import get_learner
@@ -152,19 +153,11 @@ class RecordBuilder:
         """
         if not isinstance(previous.pending_query, LearnerStepQuery):
             return False
-        federation, identity = (
-            validate_entry(previous, proposal.entry).get_federation(),
-            self._identity,
-        )
-        key = identity.get_key(federation)
-        total = open_signed_sum(previous, proposal, federation, identity.name, key)
-        return not np.array_equal(total, proposal.entry.total)
+        federation = validate_entry(previous, proposal.entry).get_federation()
+        return not has_true_sum(previous, proposal, federation)
 
     def _verify(self, previous: PublicState, proposal: Proposal) -> PublicState:
         public = validate_entry(previous, proposal.entry)
         if not isinstance(proposal.entry.action, Abort):
-            federation, identity = public.get_federation(), self._identity
-            verify_replies(
-                previous, proposal, federation, identity.name, identity.get_key(federation)
-            )
+            verify_replies(previous, proposal, public.get_federation())
         return public

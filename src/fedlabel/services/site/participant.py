@@ -15,7 +15,15 @@ from fedlabel.core.entries import Abort, Commit, Step, list_queries
 from fedlabel.core.federation import Federation
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
-from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
+from fedlabel.core.messages import (
+    Proposal,
+    Reply,
+    Request,
+    Status,
+    StepRequest,
+    SyncRequest,
+    VerifyRequest,
+)
 from fedlabel.core.refusals import RefusalError, require
 from fedlabel.core.replies import (
     compute_receipt,
@@ -55,6 +63,7 @@ from fedlabel.services.site.snapshots import (
     prepare_installation,
 )
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
+from fedlabel.services.site.sum_verification import endorse_sum
 from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.timeline import acquire_lock
@@ -87,6 +96,7 @@ class Participant:
         self.log = open_site_log(store)
         self._create_builder = partial(RecordBuilder, identity, store, self.log, pool, run_blocking)
         self.builder = self._create_builder()
+        self._endorse_sum = partial(endorse_sum, identity.get_key, run_blocking)
         self._identity = identity
         self._get_federation = get_federation
         self._store = store
@@ -205,6 +215,8 @@ class Participant:
             try:
                 if isinstance(request, StepRequest):
                     return await self._handle_step(state, request, reply)
+                if isinstance(request, VerifyRequest):
+                    return await self._endorse_sum(state, request, reply)
                 return await self._handle_sync(state, request, reply)
             except _StaleStateError:
                 state = await self.log.refresh()
@@ -225,7 +237,7 @@ class Participant:
             raise RefusalError("invalid_plan", f"this site has no answer to entry {index}")
         federation = state.public.get_federation()
         reply = replace(reply, next_index=state.public.next_index, vector=state.message)
-        return sign_reply(reply, proposal.digest, federation, self._identity.get_key(federation))
+        return sign_reply(reply, proposal.digest, self._identity.get_key(federation))
 
     async def _handle_sync(self, state: SiteState, request: SyncRequest, reply: Reply) -> Reply:
         reply, local = replace(reply, restore_id=state.restore_id), self._get_federation()
@@ -238,14 +250,14 @@ class Participant:
         if request.restore_id and not state.can_attest:
             reply = replace(reply, status="restored")
             if self.name not in local.site_names:
-                return reply  # A leaving site's key is pinned in no file, so nobody needs its tags.
+                return reply  # A leaving site's key is pinned in no file, so nobody checks it.
             reply = replace(
                 reply,
                 replica_digest=state.replica_digest,
                 replica_entry_count=state.replica_entry_count,
             )
             context = compute_restored_context(request.restore_id, reply)
-            return sign_reply(reply, context, local, self._identity.get_key(local))
+            return sign_reply(reply, context, self._identity.get_key(local))
         caught_up = await self._catch_up(state, request)
         if isinstance(caught_up, str):
             return replace(reply, status=caught_up)
@@ -267,7 +279,7 @@ class Participant:
         missing_versions = await self._transfers.list_missing_versions(public.lineage.version)
         reply = replace(reply, next_index=public.next_index, missing_versions=missing_versions)
         context = compute_sync_context(public, opening, request.restore_id)
-        return sign_reply(reply, context, federation, self._identity.get_key(federation))
+        return sign_reply(reply, context, self._identity.get_key(federation))
 
     async def _catch_up(self, state: SiteState, request: SyncRequest) -> SiteState | Status:
         """Return the state at the head of the log, or else the status that asks for more."""
@@ -338,7 +350,6 @@ class Participant:
                 request,
                 local,
                 self.name,
-                self._identity.get_key,
                 restore_id,
                 (state.replica_entry_count, state.replica_digest),
             )

@@ -17,7 +17,7 @@ class EntryRecord(msgspec.Struct, frozen=True, tag="entry"):
     """A public entry and, if it has a step, the site's part in it."""
 
     proposal: Proposal
-    """Its replies let the other members verify the entry after a rebuild of the alliance store."""
+    """Its proof lets the other members verify the entry after a rebuild of the alliance store."""
     admitted_sequence: int = 0
     """In an opening: the last upload that a new cohort would admit."""
     import_revision: int = 0

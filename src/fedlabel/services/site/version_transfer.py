@@ -15,7 +15,7 @@ from fedlabel.core.lineage import Lineage
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.messages import Reply, VersionTransfer
 from fedlabel.core.refusals import require
-from fedlabel.core.replies import list_signers, sign_reply
+from fedlabel.core.replies import is_signed_by, sign_reply
 from fedlabel.errors import NotFoundError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import ModelRegistry
@@ -61,13 +61,10 @@ class VersionTransferHandler:
         if (source := transfer.source) is None:
             reply = replace(reply, model=await self._encode_version(version))
             context = _compute_context(version, reply.model)
-            return sign_reply(reply, context, local, self._get_key(local))
-        replies, context = (
-            dict.fromkeys(local.site_names, source),
-            _compute_context(version, source.model),
-        )
-        signers = list_signers(replies, context, local, self._site_name, self._get_key(local))
-        require(bool(signers), f"no member has signed the copy of model version {version}")
+            return sign_reply(reply, context, self._get_key(local))
+        context = _compute_context(version, source.model)
+        is_signed = any(is_signed_by(source, context, site) for site in local.members)
+        require(is_signed, f"no member has signed the copy of model version {version}")
         if version in await self.list_missing_versions(latest_version):
             model_type: Any = tuple[Lineage, Classifier | None]
             await self._models.backfill_version(*codec.decode(source.model, model_type))

@@ -16,7 +16,8 @@ HEARTBEAT_SECONDS = 0.2
 FAILOVER_SECONDS = 1.5
 """After this much silence a connection counts as down, though it stays open."""
 DISCONNECT_SECONDS = 10.0
-MAX_MESSAGE_BYTES = 256 * 1024**2
+MAX_MESSAGE_BYTES = 320 * 1024**2
+"""A verifier gets the vectors of all members: at most 128 of 2 MiB."""
 CHUNK_PROTOCOL = "fedlabel-chunks"
 """A peer without this subprotocol gets whole messages, so that it can still report its versions."""
 _CHUNK_BYTES = 16_000

@@ -26,6 +26,10 @@ _ADVICE_BY_REASON = {
         "it cannot verify a sum that the coordinator opened",
         "report the reason in its log to all members",
     ),
+    "invalid_reply": (
+        "its reply has an invalid signature or length",
+        "restart its servers, and follow the runbook if this persists",
+    ),
     "failed": ("its servers hit an internal error", "check their logs and restart them"),
     "overdue": (
         f"it has not replied for {OVERDUE_SECONDS // 60} minutes",

@@ -214,5 +214,5 @@ class Evidence:
         end_index = await log.fetch_record_count()
         start_index = end_index - 1 if was_rebuilt else self._next_index
         async for proposal in log.read_records(start_index, end_index):
-            self._stored_proposals.append(proposal.replace_replies({}))
+            self._stored_proposals.append(proposal.remove_proof())
         self._next_index = end_index
