@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from benchmarks.lifecycle.runs import ROUNDS_PER_DAY, convert_features, open_run
-from fedlabel.services.site.quality import QualityMonitor
+from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame
 

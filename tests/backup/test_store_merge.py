@@ -15,7 +15,7 @@ from fedlabel.operations.backup.store import restore_store
 from fedlabel.services.protocol.models import Approval, ModelRegistry
 from fedlabel.services.site.assignments import list_recent_labels
 from fedlabel.services.site.corrections import Correction, correct_label
-from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_held_out
+from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
 from fedlabel.services.site.state import open_site_log
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.interface import iterate_items

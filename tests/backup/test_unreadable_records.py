@@ -6,7 +6,7 @@ import pytest
 from fedlabel.errors import FormatError
 from fedlabel.operations.backup.store import StagedRestore, restore_store
 from fedlabel.services.site.assignments import ASSIGNMENT_PREFIX, format_assignment_id
-from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_held_out
+from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
 from fedlabel.services.worker.manifest import Manifest
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.log import HEAD_KEY

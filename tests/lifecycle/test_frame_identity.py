@@ -13,8 +13,8 @@ from fedlabel.core import codec
 from fedlabel.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlabel.services.site.assignments import Assignment, create_assignments, format_assignment_id
 from fedlabel.services.site.erasure import Erasure, _create_tombstone
+from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.site.frame_lookup import is_lookup_current, look_up_frames
-from fedlabel.services.site.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.worker.client.pool_client import open_worker_pool
 from fedlabel.services.worker.erased_units import DONE_ERASURE_PREFIX
 from fedlabel.services.worker.frame_registry import add_index_part

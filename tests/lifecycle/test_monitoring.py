@@ -13,15 +13,15 @@ from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.protocol import models
 from fedlabel.services.site.assignments import Assignment
-from fedlabel.services.site.drift import MAX_DISTANCE, measure_drift
 from fedlabel.services.site.erasure import redact_frames
-from fedlabel.services.site.held_out import (
+from fedlabel.services.site.evaluation.drift import MAX_DISTANCE, measure_drift
+from fedlabel.services.site.evaluation.held_out import (
     HeldOutSet,
     read_held_out,
     remove_held_out_rows,
     write_held_out,
 )
-from fedlabel.services.site.version_scores import VersionScorer
+from fedlabel.services.site.evaluation.version_scores import VersionScorer
 from fedlabel.services.worker.client import defect_search
 from fedlabel.storage.pool.defect_ranking import rank_shard_frames
 from fedlabel.storage.pool.interface import Frame, PoolView

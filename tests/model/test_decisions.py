@@ -18,7 +18,7 @@ from fedlabel.learning.model.metrics import compute_class_average_precision
 from fedlabel.learning.model.monitoring import fit_local_model
 from fedlabel.learning.model.onnx_export import export_onnx
 from fedlabel.learning.model.site_model import fit_site_model
-from fedlabel.services.site import local_fits
+from fedlabel.services.site.evaluation import local_fits
 
 FEATURE_COUNT = 8
 

@@ -22,7 +22,7 @@ from fedlabel.services.site.api.labels import LabelApi
 from fedlabel.services.site.api.services import SiteServices
 from fedlabel.services.site.assignments import format_assignment_id
 from fedlabel.services.site.corrections import Correction, correct_label
-from fedlabel.services.site.held_out import HeldOutSet, read_held_out, write_held_out
+from fedlabel.services.site.evaluation.held_out import HeldOutSet, read_held_out, write_held_out
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.pending_classes import (
     PENDING_CLASSES_KEY,

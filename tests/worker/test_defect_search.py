@@ -13,7 +13,7 @@ from fedlabel.learning.model.classifier import Classifier, predict_probabilities
 from fedlabel.learning.model.embedding import Embedding
 from fedlabel.learning.model.encoder import create_encoder
 from fedlabel.services.site.api import defects
-from fedlabel.services.site.local_fits import ModelReview
+from fedlabel.services.site.evaluation.local_fits import ModelReview
 from fedlabel.services.worker import messages
 from fedlabel.services.worker.client import defect_search
 from fedlabel.services.worker.server import queries

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.services.site.quality import QualityMonitor
+from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.storage.pool.hashing import get_shards
 from fedlabel.storage.pool.interface import PoolView
 from tests.support.cluster import FEATURE_COUNT

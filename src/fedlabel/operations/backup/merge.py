@@ -15,7 +15,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.held_out import (
+from fedlabel.services.site.evaluation.held_out import (
     HELD_OUT_KEY,
     decode_write_time,
     read_held_out,

@@ -25,7 +25,7 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     update_assignments,
 )
-from fedlabel.services.site.held_out import read_held_out, remove_held_out_rows
+from fedlabel.services.site.evaluation.held_out import read_held_out, remove_held_out_rows
 from fedlabel.services.web.concurrency import run_periodically
 from fedlabel.services.worker.client.erasure import PoolEraser
 from fedlabel.services.worker.erased_units import (

@@ -23,7 +23,11 @@ from fedlabel.services.site.assignments import (
     read_assignments,
     update_assignments,
 )
-from fedlabel.services.site.held_out import HELD_OUT_KEY, convert_held_out_labels, decode_write_time
+from fedlabel.services.site.evaluation.held_out import (
+    HELD_OUT_KEY,
+    convert_held_out_labels,
+    decode_write_time,
+)
 from fedlabel.services.site.imports import LabelImporter
 from fedlabel.services.site.records import SavedLabel
 from fedlabel.services.web.fencing import get_request_fence

@@ -26,11 +26,11 @@ from fedlabel.services.site.api.status import StatusApi
 from fedlabel.services.site.api.uploads import UploadApi
 from fedlabel.services.site.entry_records import SiteIdentity
 from fedlabel.services.site.erasure import Eraser
+from fedlabel.services.site.evaluation.quality import QualityMonitor
 from fedlabel.services.site.labeling import LabelingQueue
 from fedlabel.services.site.outbound_log import OutboundLog
 from fedlabel.services.site.participant import Participant, ReplyGuard
 from fedlabel.services.site.prefetch import RoundPrefetcher
-from fedlabel.services.site.quality import QualityMonitor
 from fedlabel.services.site.rollback import GuardedStore, guard_store
 from fedlabel.services.site.uplink import Uplink
 from fedlabel.services.site.upload_process import UploadProcess

@@ -17,7 +17,7 @@ from fedlabel.errors import FedlabelError, InvalidInputError
 from fedlabel.learning.model.metadata import THRESHOLD_KEY
 from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.transcript import RecordingLink
-from fedlabel.services.site.local_fits import create_site_model, get_version_threshold
+from fedlabel.services.site.evaluation.local_fits import create_site_model, get_version_threshold
 from fedlabel.services.site.reports import PrivacyReport
 from fedlabel.storage.pool.hashing import hash_unit
 from fedlabel.storage.pool.interface import Frame

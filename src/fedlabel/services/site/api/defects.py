@@ -20,7 +20,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
-from fedlabel.services.site.local_fits import get_version_review, review_classifier
+from fedlabel.services.site.evaluation.local_fits import get_version_review, review_classifier
 from fedlabel.services.web.endpoints import OPERATOR, Index, endpoint
 from fedlabel.storage.pool.interface import Frame
 

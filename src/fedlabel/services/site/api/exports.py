@@ -7,8 +7,8 @@ from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.metadata import ModelMetadata
 from fedlabel.learning.model.onnx_export import add_metadata, export_onnx
 from fedlabel.services.protocol.models import Approval
-from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.evaluation import local_fits
 from fedlabel.services.site.extractor_pin import ExtractorPin
 
 ONNX_TYPE = "application/octet-stream"

@@ -10,7 +10,6 @@ import msgspec
 from fedlabel.errors import NotFoundError, UnavailableError
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.services.protocol.models import VERSION_APPROVAL_PREFIX, Approval
-from fedlabel.services.site import local_fits
 from fedlabel.services.site.api.exports import (
     ONNX_TYPE,
     describe_classifier,
@@ -19,6 +18,7 @@ from fedlabel.services.site.api.exports import (
     review_version,
 )
 from fedlabel.services.site.api.services import SiteServices
+from fedlabel.services.site.evaluation import local_fits
 from fedlabel.services.site.latest_version import confirm_latest_version
 from fedlabel.services.web.accounts import Account
 from fedlabel.services.web.documents import ModelVersion, convert_time, describe_model

@@ -8,9 +8,9 @@ import numpy as np
 from fedlabel.errors import TooLargeError
 from fedlabel.services.site.api.imports import MAX_LABEL_FILE_BYTES, read_label_file
 from fedlabel.services.site.api.services import SiteApi
+from fedlabel.services.site.evaluation.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
+from fedlabel.services.site.evaluation.quality import QualityReport
 from fedlabel.services.site.frame_lookup import hash_batch, mask_erased_uploads
-from fedlabel.services.site.held_out import HELD_OUT_KEY, HeldOutSet, write_held_out
-from fedlabel.services.site.quality import QualityReport
 from fedlabel.services.web.bodies import SpooledBody
 from fedlabel.services.web.endpoints import OBSERVER, OPERATOR, WritePolicy, endpoint
 from fedlabel.services.worker.erased_units import list_erased_units

@@ -15,8 +15,8 @@ from fedlabel.services.site.api.warnings import (
     list_protocol_warnings,
 )
 from fedlabel.services.site.assignments import WRITE_GUARDS
+from fedlabel.services.site.evaluation.quality import QualityReport, read_report
 from fedlabel.services.site.labeling import LabelingCounts
-from fedlabel.services.site.quality import QualityReport, read_report
 from fedlabel.services.site.reports import ParticipantStatus, PrivacyReport
 from fedlabel.services.site.upload_totals import UploadTotals, read_upload_totals
 from fedlabel.services.web.concurrency import CoalescedRead

@@ -20,8 +20,8 @@ from fedlabel.learning.model.monitoring import (
     fit_local_model,
 )
 from fedlabel.services.site.assignments import Assignment
-from fedlabel.services.site.held_out import HeldOutSet
-from fedlabel.services.site.local_fits import is_version_trained
+from fedlabel.services.site.evaluation.held_out import HeldOutSet
+from fedlabel.services.site.evaluation.local_fits import is_version_trained
 
 _MIN_WARNING_LABEL_COUNT = 50
 _MAX_LABEL_DROP = 0.08
