@@ -37,6 +37,12 @@ def compute_defect_probabilities(probabilities: np.ndarray) -> np.ndarray:
     return np.asarray(1 / (1 + np.exp(-compute_defect_log_odds(probabilities))))
 
 
+def compute_class_scores(probabilities: np.ndarray, class_count: int) -> np.ndarray:
+    """Return the log odds of any defect in the likeliest defect's column, and else -inf."""
+    is_likeliest = probabilities[:, 1:].argmax(axis=1)[:, None] == np.arange(class_count - 1)
+    return np.where(is_likeliest, compute_defect_log_odds(probabilities)[:, None], -np.inf)
+
+
 def predict_classes(probabilities: np.ndarray, threshold: float) -> np.ndarray:
     """Return the likeliest defect of each row that reaches `threshold`, and else 0 for normal."""
     is_alarm = compute_defect_probabilities(probabilities) >= threshold

@@ -44,9 +44,13 @@ class UnitChances(NamedTuple):
     def is_picked(self) -> np.ndarray:
         return np.asarray(self.uniforms < self.probabilities)
 
+    @property
+    def pick_priorities(self) -> np.ndarray:
+        return np.asarray(self.probabilities / (self.filler_weights + _MIN_FILLER_WEIGHT))
+
     def rank_picks(self, rows: np.ndarray) -> np.ndarray:
         """Return the units of `rows`, with those last that are most like a filler."""
-        ratios = self.probabilities[rows] / (self.filler_weights[rows] + _MIN_FILLER_WEIGHT)
+        ratios = self.pick_priorities[rows]
         return np.asarray(self.units[rows[np.lexsort((self.filler_keys[rows], -ratios))]])
 
 

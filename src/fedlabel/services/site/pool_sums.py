@@ -33,6 +33,7 @@ from fedlabel.services.site.assignments import (
     format_assignment_id,
     read_assignments,
 )
+from fedlabel.services.site.draw_chances import attach_chances
 from fedlabel.services.site.draws import UnitChances, compute_chances, draw_slots
 from fedlabel.services.site.isolation import Result, sum_isolated_rows
 from fedlabel.services.site.state import SiteState
@@ -181,9 +182,8 @@ class PoolReader:
             return await scan.fetch_frames(await self._drop_stored_units(units))
 
         draw, frames = await draw_slots(state, name, query, chances, rows, read_frames, source)
-        return ExactSum(
-            np.zeros(0, np.int64), Contribution(draw=draw), scan.coverage, tuple(frames)
-        )
+        picks = attach_chances(public, chances, tails.rates[found.strata], rows, draw, frames)
+        return ExactSum(np.zeros(0, np.int64), Contribution(draw=draw), scan.coverage, picks)
 
     async def _drop_erased_results(self) -> None:
         if (erasure := await self._store.get(LAST_ERASURE_KEY)) != self._last_erasure:

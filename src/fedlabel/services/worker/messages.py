@@ -5,7 +5,7 @@ import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.classifier import Classifier
-from fedlabel.storage.pool.interface import PoolView, ScanRequest
+from fedlabel.storage.pool.interface import PoolView, SampleRequest, ScanRequest
 from fedlabel.storage.pool.lookup import Probe
 
 READ_PATH = "/v1/read"
@@ -30,6 +30,10 @@ class SampleQuery(msgspec.Struct, frozen=True, tag="sample"):
     sample_rate: float
     salt: int
     feature_count: int
+
+
+class SampleScoresQuery(msgspec.Struct, frozen=True, tag="sample_scores"):
+    request: SampleRequest
 
 
 class UnitFramesQuery(msgspec.Struct, frozen=True, tag="unit_frames"):
@@ -79,6 +83,7 @@ SegmentQuery = (
     ProbeQuery
     | CountQuery
     | SampleQuery
+    | SampleScoresQuery
     | FindQuery
     | UnitFramesQuery
     | UnitHashesQuery

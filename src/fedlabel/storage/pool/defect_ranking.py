@@ -57,7 +57,7 @@ def _select_best_rows(units: np.ndarray, scores: np.ndarray, limit: int) -> np.n
     return np.asarray(order[np.sort(np.unique(units[order], return_index=True)[1])][:limit])
 
 
-def _iterate_chunks(
+def iterate_chunks(
     segment: Segment, view: PoolView, units: np.ndarray | None
 ) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray]]:
     """Yield the indexes, units and features of the rows in `view` of `units`, or of all units."""
@@ -89,7 +89,7 @@ def _rank_rows(
 ) -> np.ndarray:
     best = np.empty(0, _SCORED_ROW)
     for index, segment in enumerate(segments):
-        for rows, row_units, features in _iterate_chunks(segment, view, units):
+        for rows, row_units, features in iterate_chunks(segment, view, units):
             on_chunk()
             chunk = np.empty(len(rows), _SCORED_ROW)
             chunk["unit"], chunk["segment"], chunk["row"] = row_units, index, rows

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
+from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.scorer import Scorer
 
 
@@ -41,6 +42,39 @@ class Candidates(msgspec.Struct, frozen=True):
     """If requested, the float32 raw features of each unit's best frame."""
 
 
+class SampleRequest(msgspec.Struct, frozen=True):
+    """The scores of a uniform sample of the units, and of the sorted `included_units`."""
+
+    view: PoolView
+    classifiers: list[Classifier]
+    sample_rate: float
+    included_units: np.ndarray
+
+    @property
+    def defect_class_count(self) -> int:
+        return max(classifier.class_count for classifier in self.classifiers) - 1
+
+
+class UnitScores(msgspec.Struct, frozen=True):
+    """Distinct units in ascending order, with their sequences."""
+
+    units: np.ndarray
+    sequences: np.ndarray
+    scores: np.ndarray
+    """By unit, classifier and defect class: the highest `compute_class_scores` of its frames."""
+
+
+class DrawChance(msgspec.Struct, frozen=True, array_like=True):
+    """How a draw selected a frame."""
+
+    probability: float
+    """That its unit got a slot in this draw."""
+    score: float | None
+    """Its probability of any defect under the version that was the latest then, if any."""
+    eligible_count: int
+    """The estimated number of the site's units whose `probability` was above 0."""
+
+
 class Frame(msgspec.Struct, frozen=True):
     """One frame with its float32 features as they were uploaded."""
 
@@ -50,6 +84,8 @@ class Frame(msgspec.Struct, frozen=True):
     group_id: str | None = None
     captured_at: float | None = None
     image_uri: str | None = None
+    chance: DrawChance | None = None
+    """Only a drawn frame has it. It is stored, restored and erased with the frame."""
 
 
 class Scan(Protocol):
@@ -89,6 +125,12 @@ class Pool(Protocol):
         A unit is sampled if a hash of the unit and `salt`, scaled to [0, 1), is below
         `sample_rate`.
         """
+
+    async def count_frames(self) -> int:
+        """Return the number of stored frames, including expired ones."""
+
+    async def score_sample(self, request: SampleRequest) -> UnitScores:
+        """This raises instead of skipping a shard, and pauses while a round scans the pool."""
 
     async def scan(self, request: ScanRequest) -> Scan: ...
 

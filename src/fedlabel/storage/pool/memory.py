@@ -5,11 +5,19 @@ import numpy as np
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.storage.pool import lookup
 from fedlabel.storage.pool.cache import EncodedCache
-from fedlabel.storage.pool.interface import Candidates, Frame, PoolView, ScanRequest
+from fedlabel.storage.pool.interface import (
+    Candidates,
+    Frame,
+    PoolView,
+    SampleRequest,
+    ScanRequest,
+    UnitScores,
+)
 from fedlabel.storage.pool.merge import merge_segments, select_merge
 from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.scan import ShardScan, scan_shard
 from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.pool.unit_scores import score_shard_units
 from fedlabel.storage.pool.upload import Upload
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 
@@ -66,6 +74,12 @@ class MemoryPool:
         self, view: PoolView, sample_rate: float, salt: int, *, is_complete: bool = False
     ) -> np.ndarray:
         return lookup.sample_features(self.segments, view, sample_rate, salt, self._feature_count)
+
+    async def count_frames(self) -> int:
+        return sum(segment.row_count for segment in self.segments)
+
+    async def score_sample(self, request: SampleRequest) -> UnitScores:
+        return score_shard_units(self.segments, request)
 
     async def scan(self, request: ScanRequest) -> MemoryScan:
         self._cache.retain_encoders(request.scorer)

@@ -53,6 +53,10 @@ class AssignmentItem(msgspec.Struct, frozen=True):
     correction_count: int
     weight: float
     """In the shared model: 1, or at most 1/32 for a filler."""
+    draw_probability: float | None
+    """With which its draw gave the group a slot."""
+    draw_score: float | None
+    """The frame's probability of any defect under the latest version before that draw."""
 
 
 class LabelApi:
@@ -153,4 +157,6 @@ def describe_assignment(assignment: Assignment, classes: tuple[str, ...]) -> Ass
         note=assignment.note,
         correction_count=len(assignment.history),
         weight=assignment.weight / FULL_WEIGHT,
+        draw_probability=chance.probability if (chance := assignment.frame.chance) else None,
+        draw_score=chance.score if chance else None,
     )

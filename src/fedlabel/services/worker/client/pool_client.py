@@ -1,5 +1,6 @@
 """The `Pool` of a site server, backed by the site's workers."""
 
+import asyncio
 import contextlib
 import functools
 import logging
@@ -27,6 +28,7 @@ from fedlabel.services.worker.messages import (
     FindQuery,
     Query,
     SampleQuery,
+    SampleScoresQuery,
     UnitFramesQuery,
 )
 from fedlabel.services.worker.storage import SegmentStorage
@@ -35,8 +37,16 @@ from fedlabel.storage.node.config import NodeConfig
 from fedlabel.storage.node.tls import create_internal_client_context
 from fedlabel.storage.node.worker_list import watch_workers
 from fedlabel.storage.pool.hash_segment import NO_HASHES, build_hash_segment
-from fedlabel.storage.pool.interface import Frame, PoolView, Scan, ScanRequest
+from fedlabel.storage.pool.interface import (
+    Frame,
+    PoolView,
+    SampleRequest,
+    Scan,
+    ScanRequest,
+    UnitScores,
+)
 from fedlabel.storage.pool.lookup import Probe, ProbeResult
+from fedlabel.storage.pool.unit_scores import merge_unit_scores
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.tables.frames import FrameBatch, IngestResult
 
@@ -99,6 +109,16 @@ class WorkerPool:
         query = SampleQuery(view, sample_rate, salt, self._feature_count)
         samples = await self._read_view(view, query, np.ndarray, is_complete)
         return np.concatenate([np.empty((0, self._feature_count), np.float32), *samples])
+
+    async def count_frames(self) -> int:
+        return (await self._manifests.read()).count_frames()
+
+    async def score_sample(self, request: SampleRequest) -> UnitScores:
+        manifest = await self._manifests.read_at_least(request.view.max_sequence)
+        queries = dict.fromkeys(range(manifest.shard_count), SampleScoresQuery(request))
+        read = ShardRead(manifest.shard_count, queries, UnitScores, is_long_running=True)
+        parts = await self._reader.read_all_shards(manifest, read)
+        return await asyncio.to_thread(merge_unit_scores, request, parts)
 
     async def scan(self, request: ScanRequest) -> Scan:
         manifest = await self._manifests.read_at_least(request.view.max_sequence)

@@ -21,6 +21,7 @@ from fedlabel.storage.pool.lookup import count_units, find_frames, list_unit_fra
 from fedlabel.storage.pool.probe import probe_segments
 from fedlabel.storage.pool.scan import ShardScan, scan_shard
 from fedlabel.storage.pool.segment import Segment
+from fedlabel.storage.pool.unit_scores import score_shard_units
 
 _MAX_SMALL_PROBE_COUNT = 256
 CACHED_SCAN_COUNT = 3
@@ -51,6 +52,8 @@ def _query_segments(
             return count_units(segments, view)
         case messages.SampleQuery(view, sample_rate, salt, feature_count):
             return sample_features(segments, view, sample_rate, salt, feature_count)
+        case messages.SampleScoresQuery(request):
+            return score_shard_units(segments, request, on_chunk)
         case messages.FindQuery(frame_ids):
             return find_frames(segments, frame_ids)
         case messages.DefectBoundsQuery(view, classifier, limit):
@@ -93,7 +96,7 @@ class QueryRunner:
     def _get_executor(self, task: messages.ShardTask) -> ThreadPoolExecutor:
         """Parallel small probes spend their time handing over the GIL, twice for each call."""
         query = task.query
-        if isinstance(query, messages.DefectBoundsQuery):
+        if isinstance(query, messages.DefectBoundsQuery | messages.SampleScoresQuery):
             return self._ranking_executor  # It must not occupy the threads of a round's scan.
         is_small = (
             isinstance(query, messages.ProbeQuery)
