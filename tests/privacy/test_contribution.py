@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from fedlabel.core.accounting import MAX_STEP_CHARGE, NOISE_STD
-from fedlabel.core.contribution import OuterProduct, sum_contributions
+from fedlabel.core.contribution import IndexedRows, OuterProduct, sum_contributions
 
 ROW_COUNT = 4
 factors = arrays(np.float64, st.tuples(st.just(ROW_COUNT), st.integers(1, 4)))
@@ -33,6 +33,30 @@ def test_sum_approximates_the_real_sum(widths):
     total, _ = sum_contributions([OuterProduct(left, right)], np.full(200, MAX_STEP_CHARGE))
     expected = (left.T @ right).ravel()
     assert np.linalg.norm(total / NOISE_STD - expected) < 2e-3 * np.linalg.norm(expected)
+
+
+@settings(derandomize=True, deadline=None, max_examples=100)
+@given(
+    factors,
+    arrays(np.int64, ROW_COUNT, elements=st.integers(0, 2)),
+    arrays(np.int64, ROW_COUNT, elements=st.integers(0, 2**62)),
+)
+def test_indexed_rows_are_the_unindexed_ones_at_their_index(rows, indices, max_charges):
+    total, charges = sum_contributions([IndexedRows(indices, rows, 3)], max_charges)
+    for index, part in enumerate(np.split(total, 3)):
+        is_kept = indices == index
+        block = OuterProduct(np.ones((is_kept.sum(), 1)), rows[is_kept])
+        expected, expected_charges = sum_contributions([block], max_charges[is_kept])
+        assert (part.tolist(), charges[is_kept].tolist()) == (
+            expected.tolist(),
+            expected_charges.tolist(),
+        )
+
+
+@pytest.mark.parametrize("index", [-1, 3])
+def test_index_outside_the_vector_is_refused(index):
+    with pytest.raises(ValueError, match="between 0 and 2"):
+        sum_contributions([IndexedRows(np.array([index]), np.ones((1, 2)), 3)], np.array([2**44]))
 
 
 def test_clipped_unit_spends_nearly_its_maximum():

@@ -12,16 +12,14 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.accounting import charge_to_rho
 from fedlabel.core.contribution import sum_contributions
-from fedlabel.core.entries import Step
 from fedlabel.core.mechanisms.sums import SampleQuery
-from fedlabel.core.state import apply_results
 from fedlabel.errors import InvalidInputError
-from fedlabel.learning import planner
 from fedlabel.learning.hyperparameters import Hyperparameters
 from fedlabel.learning.interface import LearnerSettings, LearnerState, PickLimits
 from fedlabel.learning.learner import create_learner
 from fedlabel.learning.model.classifier import predict_probabilities
 from tests.support.defect_data import draw_defects, measure_precisions
+from tests.support.learner_contract import PerturbedRun, check_row_independence
 from tests.support.learner_run import LearnerRun
 
 STRATEGIES = ["default", "margin", "random"]
@@ -143,61 +141,13 @@ def test_later_encoder_fit_adds_no_step_and_delays_no_picks():
     assert not np.array_equal(run.get_classifier().embedding.projection, old.projection)
 
 
-def expand_rows(result):
-    """Return one vector for each row of a list of `OuterProduct`, or of pick probabilities."""
-    if isinstance(result, np.ndarray):
-        return result
-    products = [np.einsum("ij,ik->ijk", *block) for block in result]
-    return np.hstack([product.reshape(len(product), -1) for product in products])
-
-
 @pytest.mark.parametrize(("strategy", "feature_count"), [("default", 24), ("margin", 5)])
 def test_each_contribution_depends_only_on_its_own_row(monkeypatch, strategy, feature_count):
     features, labels = draw_defects(4000, feature_count, defect_rate=0.05)
-    run, names = LearnerRun(features, labels, strategy=strategy), set()
-
-    def check_rows(method_name):
-        compute_rows = getattr(run.learner, method_name)
-
-        def compute_checked_rows(*arguments):
-            *public, batch = arguments
-            result = compute_rows(*arguments)
-            if row_count := len(batch.features):
-                names.add(getattr(public[-1], "name", "picks"))
-                expected = expand_rows(result)
-                for rows in [row_count // 2], np.arange(row_count)[::-3]:
-                    part = type(batch)(*(column[rows] for column in batch))
-                    actual = expand_rows(compute_rows(*public, part))
-                    np.testing.assert_allclose(actual, expected[rows], rtol=1e-5, atol=1e-7)
-            return result
-
-        monkeypatch.setattr(type(run.learner), method_name, staticmethod(compute_checked_rows))
-
-    for name in "compute_pool_vectors", "compute_label_vectors", "compute_pick_probabilities":
-        check_rows(name)
+    run = LearnerRun(features, labels, strategy=strategy)
+    names = check_row_independence(monkeypatch, run)
     run.run_rounds(4, PickLimits(200, 25))
     assert {"ranges", "cells", "cluster", "labels", "calibration", "picks"} <= names
-
-
-class PerturbedRun(LearnerRun):
-    """A site verifies each entry from a state whose floats differ by a float32 rounding error."""
-
-    def plan_entry(self, total, opening):
-        entry, public = super().plan_entry(total, opening), self.site.public
-        rng = np.random.default_rng(entry.index)
-
-        def perturb_state(state):
-            errors = {
-                name: np.asarray(array * rng.normal(1, 1e-7, array.shape), array.dtype)
-                for name, array in state.learner.items()
-                if array.dtype.kind == "f" and array.ndim
-            }
-            return replace(state, learner=state.learner | errors)
-
-        if isinstance(entry.action, Step):
-            current = apply_results(public, entry)
-            planner.verify_plan(perturb_state(public), perturb_state(current), entry)
-        return entry
 
 
 @pytest.mark.parametrize("feature_count", [3, 48, 200])

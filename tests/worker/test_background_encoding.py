@@ -9,6 +9,7 @@ from fedlabel.services.worker.client.links import WorkerLinks
 from fedlabel.services.worker.server.queries import QueryRunner
 from fedlabel.services.worker.storage import SegmentStorage
 from fedlabel.storage.pool import cache
+from tests.support.pools import SALT, create_region_map, create_tails
 from tests.support.worker_site import assert_equal_scans, create_batch, wait_until_true
 
 
@@ -50,6 +51,20 @@ async def test_next_encoder_is_applied_to_uploads_after_restarts_and_on_new_disk
     request = replace(await site.create_request(), scorer=replace(scorer, encoder=encoder))
     await assert_equal_scans(await site.pools[0].scan(request), await site.reference.scan(request))
     assert await wait_for_encodings(site, 1) < paths
+
+
+async def test_workers_sample_the_regions_of_a_new_map_and_of_later_uploads(site):
+    site.start_maintenance()
+    tails = replace(create_tails(rate=0.0), regions=(1, 6), region_rates=(0.5, 1.0))
+    for seed in range(2):
+        await site.upload_batch(create_batch(seed, 6000))
+        request = await site.create_request()
+        region_map = create_region_map(request.scorer.encoder.feature_count, seed)
+        request = replace(request, scorer=replace(request.scorer, region_map=region_map))
+        scans = [await pool.scan(request) for pool in (site.pools[0], site.reference)]
+        actual, expected = [await scan.list_candidates(tails, SALT, False) for scan in scans]
+        assert len(expected.units) > 50
+        assert actual.units.tolist() == expected.units.tolist()
 
 
 async def test_scan_that_encodes_past_its_deadline_skips_no_shard(site, monkeypatch):

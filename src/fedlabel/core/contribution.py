@@ -23,15 +23,56 @@ class OuterProduct(NamedTuple):
     left: np.ndarray
     right: np.ndarray
 
+    def get_length(self) -> int:
+        return int(self.left.shape[1] * self.right.shape[1])
+
+    def divide_values(self, divisor: float) -> "OuterProduct":
+        return self._replace(right=self.right / divisor)
+
+
+class IndexedRows(NamedTuple):
+    """An `OuterProduct` whose left factor is 1 at `indices[i]`, and 0 in its other columns."""
+
+    indices: np.ndarray
+    rows: np.ndarray
+    index_count: int
+
+    def get_length(self) -> int:
+        return int(self.index_count * self.rows.shape[1])
+
+    def divide_values(self, divisor: float) -> "IndexedRows":
+        return self._replace(rows=self.rows / divisor)
+
+
+Block = OuterProduct | IndexedRows
+
 
 def sum_contributions(
-    blocks: Sequence[OuterProduct], max_charges: np.ndarray
+    blocks: Sequence[Block], max_charges: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the int64 sum of the units' vectors and the exact int64 charge of each unit.
 
     Unit i's vector is the concatenation of row i of all `blocks`. It is scaled down if its charge
     would exceed `max_charges[i]`, and is zero if it has a non-finite value.
     """
+    rounded, charges = _round_blocks(list(map(_drop_indices, blocks)), max_charges)
+    totals = [
+        _sum_by_index(block, factors) if isinstance(block, IndexedRows) else _sum_rows(factors)
+        for block, factors in zip(blocks, rounded, strict=True)
+    ]
+    return np.concatenate(totals), charges
+
+
+def _drop_indices(block: Block) -> OuterProduct:
+    """Return factors with the same norms."""
+    if isinstance(block, OuterProduct):
+        return block
+    return OuterProduct(np.ones((len(block.rows), 1)), block.rows)
+
+
+def _round_blocks(
+    blocks: Sequence[OuterProduct], max_charges: np.ndarray
+) -> tuple[list[OuterProduct], np.ndarray]:
     max_charges = np.clip(max_charges, 0, MAX_STEP_CHARGE)
     blocks, norms = _zero_invalid_rows(blocks)
     max_scales = np.sqrt(max_charges) / np.maximum(norms, 1e-30)
@@ -47,7 +88,7 @@ def sum_contributions(
             subset = OuterProduct(left[rows], right[rows])
             output.left[rows], output.right[rows] = _round_factors(subset, scales)
         charges = _compute_charges(rounded)
-    return np.concatenate([_sum_rows(block) for block in rounded]), charges
+    return rounded, charges
 
 
 def _compute_squared_norms(matrix: np.ndarray) -> np.ndarray:
@@ -107,3 +148,12 @@ def _sum_rows(block: OuterProduct) -> np.ndarray:
         rows = slice(start, start + _EXACT_ROW_COUNT)
         total += (left[rows].T @ right[rows]).astype(np.int64)
     return total.ravel()
+
+
+def _sum_by_index(block: IndexedRows, rounded: OuterProduct) -> np.ndarray:
+    if not np.all((block.indices >= 0) & (block.indices < block.index_count)):
+        raise ValueError(f"indices must be between 0 and {block.index_count - 1}")
+    total, width = np.zeros(block.get_length(), np.int64), block.rows.shape[1]
+    positions = block.indices.astype(np.int64)[:, None] * width + np.arange(width)
+    np.add.at(total, positions.ravel(), (rounded.left * rounded.right).astype(np.int64).ravel())
+    return total

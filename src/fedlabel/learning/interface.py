@@ -6,12 +6,12 @@ tolerance. So they must not depend on eigenvector signs, on ties or on unseeded 
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 
-from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.contribution import Block
 from fedlabel.core.mechanisms.sums import LabelQuery, LearnerQuery, SampleQuery, TailQuery, Tails
 from fedlabel.learning.model.classifier import Classifier
 from fedlabel.learning.model.scorer import Scorer
@@ -148,11 +148,11 @@ class Learner(Protocol):
 
     def compute_pool_vectors(
         self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
-    ) -> list[OuterProduct]: ...
+    ) -> Sequence[Block]: ...
 
     def compute_label_vectors(
         self, state: LearnerState, query: LabelQuery, batch: LabelBatch
-    ) -> list[OuterProduct]: ...
+    ) -> Sequence[Block]: ...
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray: ...
 

@@ -4,10 +4,12 @@ An ordinary round has one step, with the label sum and the calibration of the pi
 docs/learning.md describes the algorithm.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.contribution import OuterProduct
+from fedlabel.core.contribution import Block
 from fedlabel.core.mechanisms.sums import (
     CountQuery,
     LabelQuery,
@@ -16,6 +18,8 @@ from fedlabel.core.mechanisms.sums import (
     TailQuery,
 )
 from fedlabel.learning.hyperparameters import parse_hyperparameters
+from fedlabel.learning.index.discovery import TESTED_LABELS_NAME, Discovery
+from fedlabel.learning.index.fitting import QUERY_PREFIX
 from fedlabel.learning.interface import (
     LabelBatch,
     Learner,
@@ -61,6 +65,7 @@ class DefaultLearner:
         self._settings = settings
         self._optimizer = Optimizer(settings, parameters)
         self._selector = Selector(settings, parameters)
+        self._discovery = Discovery(settings, parameters)
 
     def update_state(self, state: LearnerState) -> LearnerState:
         current = state
@@ -69,12 +74,13 @@ class DefaultLearner:
             components = create_components(fit.draft, np.arange(1, self._settings.class_count))
             current = write_sections(fit, fit.draft, components, create_schedule())
         fit = read_section(current, EncoderFit)
-        if fit.is_pending and fit.notice_round_count == 0:
+        if has_new_embedding := fit.is_pending and fit.notice_round_count == 0:
             current = current | self._install_embedding(current)
         elif fit.is_pending and fit.notice_round_count > 0:
             fit = replace(fit, notice_round_count=fit.notice_round_count - 1)
             current = current | write_sections(fit)
         current = current | self._add_classes(current) | self._selector.install_strata(current)
+        current |= self._discovery.update_state(current, has_new_embedding)
         return _select_changes(state, current)
 
     def plan_queries(self, state: LearnerState, context: RoundContext) -> list[LearnerQuery]:
@@ -91,10 +97,16 @@ class DefaultLearner:
             return [self._set_length(state, fit_query)]
         # After a large batch, picks wait for the new model. A later fit takes one sum in a round.
         is_waiting = schedule.remaining_step_count and schedule.is_multistep
+        label_query = None
+        if schedule.remaining_step_count:
+            label_query = self._optimizer.plan_query(schedule)
+            if read_section(state, Schedule).round_index != context.round_index:
+                label_query = self._discovery.extend_label_query(state, label_query)
         queries = (
             None if is_waiting else self._selector.plan_query(state, context),
-            self._optimizer.plan_query(schedule) if schedule.remaining_step_count else None,
+            label_query,
             None if context.query_index else fit_query,
+            None if fit.is_first else self._discovery.plan_query(state, context),
         )
         return [self._set_length(state, query) for query in queries if query]
 
@@ -104,8 +116,13 @@ class DefaultLearner:
         fit = read_section(state, EncoderFit)
         if isinstance(query, LabelQuery):
             current = self._apply_label_sum(state, context, query, total)
+        elif query.name.startswith(QUERY_PREFIX):
+            current = state | self._discovery.apply_pool_sum(state, context, query, total)
         elif isinstance(query, CountQuery | SampleQuery):
             new_fit = encoder_fitting.apply_sum(fit, self._settings, context, query, total)
+            if new_fit.is_running and not fit.is_running:
+                factor = self._discovery.get_encoder_factor(new_fit.unit_count)
+                new_fit = replace(new_fit, rho_left=factor * new_fit.rho_left)
             previous = read_section(state, Embedding), read_section(state, Components)
             is_refit = fit.is_running and not fit.is_first
             if is_refit and fit.step == encoder_fitting.Step.SUBSPACE != new_fit.step:
@@ -117,7 +134,9 @@ class DefaultLearner:
                 current |= self._restart_training(current)
                 current |= self._install_embedding(current)
         else:
-            current = state | self._selector.apply_sum(state, context, query, total)
+            changes, limits = self._discovery.plan_tests(state, context)
+            context = context._replace(pick_limits=limits)
+            current = state | changes | self._selector.apply_sum(state, context, query, total)
             if fit.is_pending and fit.notice_round_count < 0:
                 current |= write_sections(
                     replace(fit, notice_round_count=ENCODER_NOTICE_ROUNDS - 1)
@@ -126,7 +145,8 @@ class DefaultLearner:
 
     def plan_picks(self, state: LearnerState, context: RoundContext) -> PickPlan | None:
         has_fit = not read_section(state, EncoderFit).is_first
-        return self._selector.plan_picks(state, context, has_fit)
+        plan = self._selector.plan_picks(state, context, has_fit)
+        return plan and self._discovery.extend_picks(state, plan, context.pick_limits.max_count)
 
     def create_scorer(self, state: LearnerState) -> Scorer:
         strata, fit = read_section(state, Strata), read_section(state, EncoderFit)
@@ -137,11 +157,14 @@ class DefaultLearner:
             strata.score_gains.astype(np.float32),
             strata.score_offsets.astype(np.float32),
             create_encoder(fit.draft) if fit.is_pending else None,
+            self._discovery.get_region_map(state),
         )
 
     def compute_pool_vectors(
         self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
-    ) -> list[OuterProduct]:
+    ) -> Sequence[Block]:
+        if query.name.startswith(QUERY_PREFIX):
+            return self._discovery.compute_pool_vectors(state, query, batch)
         if isinstance(query, TailQuery):
             return self._selector.compute_vectors(state, query, batch)
         fit = read_section(state, EncoderFit)
@@ -149,17 +172,26 @@ class DefaultLearner:
 
     def compute_label_vectors(
         self, state: LearnerState, query: LabelQuery, batch: LabelBatch
-    ) -> list[OuterProduct]:
+    ) -> Sequence[Block]:
         if read_section(state, EncoderFit).is_first:
             reserve = RESERVED_TRAINING_SHARE * self._settings.training_rho
             batch = batch._replace(remaining_rho=np.maximum(batch.remaining_rho - reserve, 0))
-        return self._optimizer.compute_vectors(state, query, batch)
+        if query.name != TESTED_LABELS_NAME:
+            return self._optimizer.compute_vectors(state, query, batch)
+        is_new = batch.versions > read_section(state, Schedule).version
+        counts, batch = self._discovery.compute_label_vectors(state, batch, is_new)
+        query = self._discovery.restore_label_query(query)
+        return [*self._optimizer.compute_vectors(state, query, batch), counts]
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        return self._selector.compute_probabilities(state, batch)
+        is_tested, probabilities = self._discovery.compute_probabilities(state, batch)
+        return np.where(
+            is_tested, probabilities, self._selector.compute_probabilities(state, batch)
+        )
 
     def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        return self._selector.compute_filler_weights(state, batch)
+        is_tested, _ = self._discovery.compute_probabilities(state, batch)
+        return np.where(is_tested, 0, self._selector.compute_filler_weights(state, batch))
 
     def export_classifier(self, state: LearnerState) -> Classifier:
         embedding, components = read_section(state, Embedding), read_section(state, Components)
@@ -173,6 +205,12 @@ class DefaultLearner:
         pool_count = max(read_section(state, PoolSummary).unit_count, MIN_POOL_COUNT)
         pool_count = max(pool_count, read_section(state, EncoderFit).unit_count)
         can_retire = not read_section(state, EncoderFit).is_first
+        if query.name == TESTED_LABELS_NAME:
+            changes, total = self._discovery.apply_label_sum(state, context, total)
+            state, query = state | changes, self._discovery.restore_label_query(query)
+        # Later label sums would let the picks forget that a named region's component is new.
+        if self._optimizer.plan_round(state, context).remaining_step_count == 1:
+            state = state | self._discovery.name_regions(state)
         current = state | self._optimizer.apply_sum(
             state, context, query, total, pool_count, can_retire
         )
@@ -222,7 +260,7 @@ class DefaultLearner:
             blocks = self.compute_pool_vectors(state, query, UnitBatch(features, *[column] * 3))
         else:
             return query
-        return replace(query, length=sum(left.shape[1] * right.shape[1] for left, right in blocks))
+        return replace(query, length=sum(block.get_length() for block in blocks))
 
 
 def _select_changes(old: LearnerState, new: LearnerState) -> LearnerState:

@@ -44,12 +44,34 @@ def read_section(state: LearnerState, section_type: type[SectionT]) -> SectionT:
     return section
 
 
+def has_section(state: LearnerState, section_type: type[msgspec.Struct]) -> bool:
+    return any(key.startswith(f"{section_type.__name__}.") for key in state)
+
+
+def _map_arrays(function: Callable[..., np.ndarray], *sections: SectionT) -> SectionT:
+    """Call `function` for each array field, with that array of each of `sections`."""
+    fields = zip(*map(msgspec.structs.astuple, sections), strict=True)
+    return type(sections[0])(
+        *(
+            function(*f) if isinstance(f[0], np.ndarray) else _map_arrays(function, *f)
+            for f in fields
+        )
+    )
+
+
+def select_rows(section: SectionT, rows: np.ndarray) -> SectionT:
+    """Index the first axis of a struct of arrays."""
+    return _map_arrays(lambda array: array[rows], section)
+
+
+def join_rows(*sections: SectionT) -> SectionT:
+    """Concatenate structs of arrays along the first axis."""
+    return _map_arrays(lambda *arrays: np.concatenate(arrays), *sections)
+
+
 def join_columns(first: SectionT, *others: SectionT) -> SectionT:
     """Concatenate structs of arrays along the last axis."""
-    fields = zip(*map(msgspec.structs.astuple, (first, *others)), strict=True)
-    return type(first)(
-        *(np.hstack(f) if isinstance(f[0], np.ndarray) else join_columns(*f) for f in fields)
-    )
+    return _map_arrays(lambda *arrays: np.hstack(arrays), first, *others)
 
 
 def write_sections(*sections: msgspec.Struct) -> LearnerState:

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.core.accounting import FULL_WEIGHT, MAX_STEP_CHARGE, charge_to_rho, rho_to_charge
-from fedlabel.core.contribution import OuterProduct, sum_contributions
+from fedlabel.core.contribution import Block, sum_contributions
 from fedlabel.core.federation import Federation
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
@@ -26,15 +26,22 @@ class Tails(msgspec.Struct, frozen=True):
 
     A unit of stratum s belongs to it if its score is at least the float32 `min_scores[s]`, and a
     secret hash of the unit and the round, scaled to [0, 1), is below the float64 `rates[s]`.
+    It also does if its region is `regions[i]`, and the same hash is below `region_rates[i]`.
     """
 
     min_scores: np.ndarray
     rates: np.ndarray
+    regions: tuple[int, ...] = ()
+    """Of `Scorer.region_map`."""
+    region_rates: tuple[float, ...] = ()
 
     def validate(self) -> None:
         is_valid = self.rates.ndim == 1 and self.rates.shape == self.min_scores.shape
         is_valid = is_valid and bool(np.all((self.rates >= 0) & ~np.isnan(self.min_scores)))
         require(is_valid, "tails must have one score and one non-negative rate for each stratum")
+        is_valid = len(self.regions) == len(self.region_rates)
+        is_valid &= all(value >= 0 for value in self.regions + self.region_rates)
+        require(is_valid, "tails must have one non-negative rate for each region")
 
 
 def _validate_edges(edges: np.ndarray) -> None:
@@ -75,7 +82,7 @@ class _ClippedSum(_GaussianSum, frozen=True):
         return self.length
 
     def compute_vector(
-        self, blocks: Sequence[OuterProduct], remaining_charges: np.ndarray
+        self, blocks: Sequence[Block], remaining_charges: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         """Clip each unit to `rho` and to what it has left. Return the sum and the exact charges."""
         return sum_contributions(blocks, np.minimum(remaining_charges, self.charge))
@@ -136,14 +143,14 @@ class LabelQuery(_ClippedSum, frozen=True, tag="labels"):
 
     def compute_vector(
         self,
-        blocks: Sequence[OuterProduct],
+        blocks: Sequence[Block],
         remaining_charges: np.ndarray,
         weight: int = FULL_WEIGHT,
     ) -> tuple[np.ndarray, np.ndarray]:
         """A label's vector and charge do not depend on its `weight`, which only scales the sum."""
         limits = (remaining_charges * self.max_share).astype(np.int64)
         limits = np.minimum(np.minimum(remaining_charges, limits), self.charge)
-        coarse = [OuterProduct(left, right / FULL_WEIGHT) for left, right in blocks]
+        coarse = [block.divide_values(FULL_WEIGHT) for block in blocks]
         vector, charges = sum_contributions(coarse, limits // FULL_WEIGHT**2)
         return vector * weight, charges * FULL_WEIGHT**2
 

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from fedlabel.learning.model.encoder import Encoder
+from fedlabel.learning.model.region_map import RegionMap
 
 MAX_STRATUM_COUNT = 128
 
@@ -23,6 +24,8 @@ class Scorer(msgspec.Struct, frozen=True):
     score_offsets: np.ndarray
     next_encoder: Encoder | None = None
     """An encoder that a later round will use. Workers apply it in the background."""
+    region_map: RegionMap | None = None
+    """Defines `Tails.regions`. A unit has the region of its frame with the highest score."""
 
 
 def score_encoded(scorer: Scorer, encoded: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlabel.core.federation import Federation
 from fedlabel.core.mechanisms.draw import DrawQuery
@@ -34,7 +35,7 @@ async def find_local_tails(
         counts = await scan.count_bins(edges.astype(np.float32))
         has_quota = np.cumsum(counts[:, :0:-1], axis=1) >= quotas[:, None]
         lower_bounds += width * has_quota.sum(axis=1)
-    return Tails(lower_bounds.astype(np.float32), query.tails.rates)
+    return replace(query.tails, min_scores=lower_bounds.astype(np.float32))
 
 
 def select_rows(

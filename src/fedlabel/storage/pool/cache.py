@@ -8,11 +8,13 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import xxhash
 
 from fedlabel.core import codec
 from fedlabel.errors import FormatError
 from fedlabel.learning.model.encoder import Encoder
+from fedlabel.learning.model.region_map import assign_regions
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.storage.pool.container import (
     map_file,
@@ -47,6 +49,7 @@ class _PreparedScorer(NamedTuple):
     identifier: str
     encoders: Sequence[tuple[str, Encoder]]
     """The scorer's encoder and then its next one, if any, with their identifiers."""
+    region_map_identifier: str
 
 
 class _Entry:
@@ -57,6 +60,9 @@ class _Entry:
         self.frames: QuantizedFrames | None = None
         self.scores: dict[str, RunScores] = {}
         """By scorer identifier, the most recently used last."""
+        self.region_lock = threading.Lock()
+        self.regions: dict[str, np.ndarray] = {}
+        """By the identifier of the last region map."""
 
 
 class EncodedCache:
@@ -87,6 +93,19 @@ class EncodedCache:
             entry.scores[prepared.identifier] = scores
             return scores
 
+    def get_regions(self, segment: Segment, scorer: Scorer) -> np.ndarray:
+        """Return the int16 region of each row, or -1."""
+        if scorer.region_map is None:
+            return np.broadcast_to(np.int16(-1), segment.row_count)
+        prepared = self._prepare_scorer(scorer)
+        with self._lock:
+            entry = self._entries[segment.digest, prepared.encoders[0][0]]
+        with entry.region_lock:
+            if (identifier := prepared.region_map_identifier) not in entry.regions:
+                entry.regions = {identifier: assign_regions(scorer.region_map, segment.features)}
+                segment.release_pages()
+            return entry.regions[identifier]
+
     def get_frames(self, segment: Segment, scorer: Scorer) -> QuantizedFrames:
         return self._load_entry(segment, *self._prepare_scorer(scorer).encoders[0], sync=False)[1]
 
@@ -100,9 +119,10 @@ class EncodedCache:
         return self._load_entry(segment, identifier, encoder, sync=True)[1]
 
     def encode_segment(self, segment: Segment, scorer: Scorer) -> None:
-        """Apply both encoders of `scorer`, and leave no dirty pages to be written in a burst."""
+        """Apply both encoders and the region map of `scorer`, and leave no dirty pages."""
         for identifier, encoder in self._prepare_scorer(scorer).encoders:
             self._load_entry(segment, identifier, encoder, sync=True)
+        self.get_regions(segment, scorer)
 
     def retain(self, segment_digests: set[str]) -> None:
         """Delete the entries of all other segments."""
@@ -138,7 +158,8 @@ class EncodedCache:
                 for encoder in (scorer.encoder, scorer.next_encoder)
                 if encoder is not None
             ]
-            prepared = _PreparedScorer(scorer, compiled, _compute_identifier(compiled), encoders)
+            identifier, map_identifier = map(_compute_identifier, (compiled, scorer.region_map))
+            prepared = _PreparedScorer(scorer, compiled, identifier, encoders, map_identifier)
             self._prepared.append(prepared)
             return prepared
 

@@ -6,10 +6,11 @@ import numpy as np
 
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.errors import InvalidInputError
+from fedlabel.learning.model.region_map import look_up_regions
 from fedlabel.storage.pool import strata
 from fedlabel.storage.pool.cache import EncodedCache
 from fedlabel.storage.pool.candidates import merge_candidates
-from fedlabel.storage.pool.hashing import Domain, derive_seed, probability_to_threshold
+from fedlabel.storage.pool.hashing import Domain, derive_seed, mix_bits, probability_to_threshold
 from fedlabel.storage.pool.interface import Candidates, Frame, ScanRequest
 from fedlabel.storage.pool.probe import find_positions
 from fedlabel.storage.pool.scoring import RunScores
@@ -42,6 +43,14 @@ class _SegmentScan:
         units, runs = self.table.units, self.segment.continuation_runs
         return np.asarray(units[runs[(runs == 0) | (units[runs - 1] != units[runs])]])
 
+    def select_region_runs(self, regions: np.ndarray, tails: Tails, seed: np.uint64) -> np.ndarray:
+        """`regions` has an element for each row. The hash is that of `select_tail_runs`."""
+        regions = regions[self.scores.rows] if len(self.scores.rows) else regions
+        positions = look_up_regions(np.array(tails.regions), regions)
+        runs = np.flatnonzero((positions >= 0) & self.table.is_candidate)
+        limits = probability_to_threshold(np.array(tails.region_rates, float))[positions[runs]]
+        return np.asarray(runs[mix_bits(self.table.units[runs] ^ seed) >> np.uint64(1) < limits])
+
     def create_candidates(self, runs: np.ndarray, has_features: bool) -> Candidates:
         features = self.segment.read_features(self.scores.get_rows(runs)) if has_features else None
         table = self.table
@@ -51,7 +60,10 @@ class _SegmentScan:
 class ShardScan:
     """Answers the queries under one scorer. Each unit is represented by its best run."""
 
-    def __init__(self, scores: dict[Segment, RunScores], request: ScanRequest) -> None:
+    def __init__(
+        self, scores: dict[Segment, RunScores], request: ScanRequest, cache: EncodedCache
+    ) -> None:
+        self._scorer, self._cache = request.scorer, cache
         self._stratum_count = len(request.scorer.biases)
         self._feature_count = request.scorer.encoder.feature_count
         self._parts = [_SegmentScan(segment, scores[segment], request) for segment in scores]
@@ -74,10 +86,13 @@ class ShardScan:
             probability_to_threshold(tails.rates),
             derive_seed(Domain.TAIL, salt),
         )
-        candidates = [
-            part.create_candidates(strata.select_tail_runs(part.table, *rule), has_features)
-            for part in self._parts
-        ]
+        candidates = []
+        for part in self._parts:
+            runs = strata.select_tail_runs(part.table, *rule)
+            if tails.regions:
+                regions = self._cache.get_regions(part.segment, self._scorer)
+                runs = np.union1d(runs, part.select_region_runs(regions, tails, rule[2]))
+            candidates.append(part.create_candidates(runs, has_features))
         return merge_candidates(candidates, self._feature_count if has_features else None)
 
     def fetch_frames(self, units: np.ndarray) -> list[Frame]:
@@ -117,4 +132,4 @@ def scan_shard(segments: Sequence[Segment], request: ScanRequest, cache: Encoded
     """Score those of `segments` in the request's view for which `cache` has no result yet."""
     visible = [segment for segment in segments if segment.intersects_view(request.view)]
     scores = {segment: cache.get_scores(segment, request.scorer) for segment in visible}
-    return ShardScan(scores, request)
+    return ShardScan(scores, request, cache)

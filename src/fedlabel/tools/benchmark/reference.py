@@ -73,7 +73,7 @@ class ReferenceScan:
         for segment in shard.segments:
             frames = shard.cache.get_frames(segment, self._request.scorer)
             scores[segment] = score_runs(self._compiled, frames, segment.run_offsets)
-        return ShardScan(scores, self._request)
+        return ShardScan(scores, self._request, shard.cache)
 
 
 def mask_tail_units(candidates: Candidates, tails: Tails, salt: int) -> np.ndarray:

@@ -25,11 +25,12 @@ def lower_thread_priority() -> None:
 
 
 def _serialize_encoders(scorer: Scorer) -> list[bytes]:
-    return [codec.encode(encoder) for encoder in (scorer.encoder, scorer.next_encoder) if encoder]
+    announced = [codec.encode(scorer.next_encoder)] if scorer.next_encoder else []
+    return [codec.encode((scorer.encoder, scorer.region_map)), *announced]
 
 
 class BackgroundEncoder:
-    """Applies the last scan's `encoder` and `next_encoder` to every replica on this worker."""
+    """Applies the last scan's encoders and region map to every replica on this worker."""
 
     def __init__(self, storage: SegmentStorage, cache: EncodedCache, cache_directory: Path) -> None:
         self._storage = storage

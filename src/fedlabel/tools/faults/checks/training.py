@@ -12,7 +12,7 @@ import numpy as np
 
 from fedlabel.core.accounting import FULL_WEIGHT, Purpose, charge_to_rho, compute_budgets
 from fedlabel.core.accounts import LabelAccounts
-from fedlabel.core.contribution import OuterProduct, sum_contributions
+from fedlabel.core.contribution import sum_contributions
 from fedlabel.core.entries import Abort, StepQuery, list_queries, split_vector
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.state import PublicState
@@ -190,7 +190,7 @@ class TrainingReplay:
             mask = weights == weight
             subset = LabelBatch._make(column[mask] for column in batch)
             blocks = get_learner(federation).compute_label_vectors(state.learner, query, subset)
-            blocks = [OuterProduct(left, right / FULL_WEIGHT) for left, right in blocks]
+            blocks = [block.divide_values(FULL_WEIGHT) for block in blocks]
             total, charges[mask] = sum_contributions(blocks, limits[mask])
             vector += weight * total
         charges *= FULL_WEIGHT**2

@@ -1,0 +1,278 @@
+"""The index's part in the default learner's rounds. docs/learning.md describes it."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedlabel.core.contribution import Block, IndexedRows
+from fedlabel.core.mechanisms.sums import (
+    CountQuery,
+    LabelQuery,
+    LearnerQuery,
+    SampleQuery,
+    TailQuery,
+    Tails,
+)
+from fedlabel.learning.hyperparameters import Hyperparameters
+from fedlabel.learning.index import fitting, surveys, testing
+from fedlabel.learning.index.fitting import QUERY_PREFIX, IndexFit
+from fedlabel.learning.index.pseudo_labels import add_pseudo_labels
+from fedlabel.learning.index.regions import RegionTable
+from fedlabel.learning.index.testing import RegionTests
+from fedlabel.learning.interface import (
+    LabelBatch,
+    LearnerSettings,
+    LearnerState,
+    PickLimits,
+    PickPlan,
+    RoundContext,
+    UnitBatch,
+)
+from fedlabel.learning.model.components import Components
+from fedlabel.learning.model.embedding import Embedding, embed_features
+from fedlabel.learning.model.region_map import RegionMap, assign_regions, look_up_regions
+from fedlabel.learning.sections import has_section, read_section, write_sections
+from fedlabel.learning.selection.public_model import PoolSummary
+from fedlabel.learning.selection.strata import Strata
+from fedlabel.learning.selection.tails import TailSample
+from fedlabel.learning.training.statistics import Statistics
+
+TESTED_LABELS_NAME = "tested_labels"
+LABEL_SHARE = 0.75
+"""Of its budget, which a test's label spends at once on the count of its region and class."""
+ENCODER_FACTOR = 0.3
+"""Of an encoder fit's budget, if its units are numerous enough to pay for an index too."""
+_FETCHED_COUNT = 40
+"""The units of a tested region from which a draw picks."""
+
+
+class Discovery:
+    """Its sections of the state exist only once the pool has been large enough for a fit."""
+
+    def __init__(self, settings: LearnerSettings, parameters: Hyperparameters) -> None:
+        self._settings = settings
+        self._max_share = parameters.region_test_share * (settings.strategy == "default")
+        self._label_amplitude = math.sqrt(2 * LABEL_SHARE * settings.training_rho)
+
+    def get_encoder_factor(self, unit_count: float) -> float:
+        return ENCODER_FACTOR if self._max_share and unit_count >= fitting.MIN_FIT_COUNT else 1
+
+    def get_region_map(self, state: LearnerState) -> RegionMap | None:
+        return read_section(state, RegionTable).region_map if self._has_table(state) else None
+
+    def update_state(self, state: LearnerState, has_new_embedding: bool) -> LearnerState:
+        """A fit's regions come into use with a round, so that workers can prepare its scan."""
+        if not has_section(state, IndexFit):
+            return {}
+        fit, changes = read_section(state, IndexFit), {}
+        new = testing.create_tests(
+            read_section(state, Embedding).output_count, self._settings.class_count
+        )
+        tests = read_section(state, RegionTests) if has_section(state, RegionTests) else new
+        if fit.is_pending:
+            changes = write_sections(replace(fit, is_pending=False), fit.draft)
+            tests = new if fit.completed_count == 1 else tests
+        has_new_class = tests.rows.log_likelihoods.shape[1] != self._settings.class_count - 1
+        if has_new_embedding or has_new_class:
+            tests = replace(tests, rows=new.rows)
+        return changes | write_sections(tests)
+
+    def plan_query(self, state: LearnerState, context: RoundContext) -> LearnerQuery | None:
+        """Sites compute it ahead of the round, so it reads no cohort that the round admits.
+
+        Manual rounds all admit, and have no timing to protect.
+        """
+        is_admitting = context.admission_round_index == context.round_index
+        is_deferred = is_admitting and context.round_index - 1 not in context.cohort_rho_left
+        if context.query_index or is_deferred or not self._max_share:
+            return None
+        if self._has_table(state) and (query := self._plan_survey(state, context)):
+            return query
+        if not has_section(state, IndexFit) and _get_pool_count(state) < fitting.MIN_FIT_COUNT / 2:
+            return None
+        return fitting.plan_query(_read_fit(state), self._settings, context)
+
+    def compute_pool_vectors(
+        self, state: LearnerState, query: SampleQuery | TailQuery, batch: UnitBatch
+    ) -> list[Block]:
+        if isinstance(query, SampleQuery):
+            fit = read_section(state, IndexFit)
+            return fitting.compute_vectors(fit, self._settings, query.rho, batch.features)
+        regions = np.array(query.tails.regions)
+        positions = _find_positions(state, regions, batch.features)
+        embedded = embed_features(read_section(state, Embedding), batch.features)
+        positions[surveys.mark_explained_rows(read_section(state, Components), embedded)] = -1
+        return [surveys.compute_vectors(query.rho, positions, len(regions), embedded)]
+
+    def apply_pool_sum(
+        self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
+    ) -> LearnerState:
+        fit, settings = _read_fit(state), self._settings
+        if isinstance(query, CountQuery):
+            embedding = read_section(state, Embedding)
+            fit = fitting.apply_count(fit, settings, context, embedding, query, total)
+            return write_sections(fit)
+        if isinstance(query, SampleQuery):
+            return write_sections(fitting.apply_step_sum(fit, settings, context, query.rho, total))
+        assert isinstance(query, TailQuery)
+        regions, rates = np.array(query.tails.regions), np.array(query.tails.region_rates)
+        added, has_units = surveys.read_surveys(
+            regions, rates * _get_pool_count(state), query.rho, settings.noise_std, total
+        )
+        tests, table = read_section(state, RegionTests), read_section(state, RegionTable)
+        if not surveys.has_coverage(total, len(regions), settings.noise_std):
+            # The workers may be down, so the regions stay open.
+            tests = replace(tests, failed_admission_index=context.admission_round_index)
+            return write_sections(tests)
+        return write_sections(testing.add_surveys(tests, table, added, has_units))
+
+    def extend_label_query(self, state: LearnerState, query: LabelQuery) -> LabelQuery:
+        """Let a round's first label sum also count the labels of the tests."""
+        if not self._has_active_tests(state):
+            return query
+        share = 1 - (1 - query.max_share) * (1 - LABEL_SHARE)
+        return replace(query, name=TESTED_LABELS_NAME, max_share=share)
+
+    def restore_label_query(self, query: LabelQuery) -> LabelQuery:
+        """The inverse of `extend_label_query`, up to the name."""
+        return replace(query, max_share=1 - (1 - query.max_share) / (1 - LABEL_SHARE))
+
+    def compute_label_vectors(
+        self, state: LearnerState, batch: LabelBatch, is_new: np.ndarray
+    ) -> tuple[IndexedRows, LabelBatch]:
+        """Also return `batch` with the budgets that are left. Only tests pick in their regions."""
+        rows, class_count = read_section(state, RegionTests).rows, self._settings.class_count
+        positions = np.full(len(is_new), -1)
+        positions[is_new] = _find_positions(state, rows.surveys.regions, batch.features[is_new])
+        is_counted = (positions >= 0) & rows.is_active[positions]
+        rho = (
+            is_counted * LABEL_SHARE * np.minimum(batch.remaining_rho, self._settings.training_rho)
+        )
+        block = IndexedRows(
+            is_counted * (positions * class_count + batch.labels),
+            np.sqrt(2 * rho)[:, None],
+            len(rows.is_active) * class_count,
+        )
+        return block, batch._replace(remaining_rho=batch.remaining_rho - rho)
+
+    def apply_label_sum(
+        self, state: LearnerState, context: RoundContext, total: np.ndarray
+    ) -> tuple[LearnerState, np.ndarray]:
+        """Read the end of `total`, and also return the rest."""
+        tests, class_count = read_section(state, RegionTests), self._settings.class_count
+        total, counts = np.split(total, [-len(tests.rows.is_active) * class_count])
+        tests = testing.apply_label_counts(
+            tests,
+            read_section(state, RegionTable),
+            context,
+            counts.reshape(-1, class_count) / self._label_amplitude,
+            self._settings.noise_std / self._label_amplitude,
+        )
+        return write_sections(tests), total
+
+    def name_regions(self, state: LearnerState) -> LearnerState:
+        """Add the regions whose class is certain to the running means."""
+        if not self._has_table(state):
+            return {}
+        components, statistics = read_section(state, Components), read_section(state, Statistics)
+        tests, table = read_section(state, RegionTests), read_section(state, RegionTable)
+        tests, named_regions = testing.name_regions(tests, table, components)
+        for region in named_regions:
+            components, statistics = add_pseudo_labels(components, statistics, region)
+        return write_sections(tests, components, statistics)
+
+    def plan_tests(
+        self, state: LearnerState, context: RoundContext
+    ) -> tuple[LearnerState, PickLimits]:
+        """Also return the limits that are left for the strategy's picks."""
+        limits = context.pick_limits
+        if not self._has_table(state):
+            return {}, limits
+        tests, class_count = testing.plan_tests(
+            read_section(state, RegionTests),
+            read_section(state, RegionTable),
+            read_section(state, Components),
+            context,
+            self._max_share,
+            _get_pool_count(state),
+        )
+        max_count = limits.max_count - math.ceil(tests.rows.planned_counts.sum() - 1e-3)
+        limits = limits._replace(
+            max_count=max(max_count, 1), class_limit=limits.class_limit - class_count
+        )
+        return write_sections(tests), limits
+
+    def extend_picks(self, state: LearnerState, plan: PickPlan, max_count: int) -> PickPlan:
+        if not self._has_active_tests(state):
+            return plan
+        tests = read_section(state, RegionTests)
+        rows, rates = tests.rows, _compute_fetch_rates(tests)
+        count = min(plan.expected_count + float(rows.planned_counts.sum()), max_count)
+        tails = _add_regions(plan.tails, rows.surveys.regions[rates > 0], rates[rates > 0])
+        return plan._replace(tails=tails, expected_count=count)
+
+    def compute_probabilities(
+        self, state: LearnerState, batch: UnitBatch
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return whether each unit is in a tested region, and its probability if so."""
+        if not self._has_active_tests(state):
+            return np.zeros(len(batch.features), np.bool_), np.zeros(len(batch.features))
+        tests, tails = read_section(state, RegionTests), read_section(state, TailSample).tails
+        rows = tests.rows
+        positions = _find_positions(state, rows.surveys.regions, batch.features)
+        # The strategy's tails hold some of a region's units at a higher rate.
+        fetch_rates = tails.rates[batch.strata] * (batch.scores >= tails.min_scores[batch.strata])
+        fetch_rates = np.maximum(fetch_rates, _compute_fetch_rates(tests)[positions] + 1e-12)
+        pick_rates = rows.planned_counts / (rows.surveys.shares * tests.pool_count)
+        embedded = embed_features(read_section(state, Embedding), batch.features)
+        is_explained = surveys.mark_explained_rows(read_section(state, Components), embedded)
+        probabilities = np.minimum(pick_rates[positions] / fetch_rates, 1) * ~is_explained
+        return (positions >= 0) & rows.is_active[positions], probabilities
+
+    def _has_table(self, state: LearnerState) -> bool:
+        return bool(self._max_share) and has_section(state, RegionTable)
+
+    def _has_active_tests(self, state: LearnerState) -> bool:
+        return self._has_table(state) and bool(
+            read_section(state, RegionTests).rows.is_active.any()
+        )
+
+    def _plan_survey(self, state: LearnerState, context: RoundContext) -> TailQuery | None:
+        tests, table = read_section(state, RegionTests), read_section(state, RegionTable)
+        regions = testing.list_survey_regions(tests, table)
+        if not len(regions) or context.admission_round_index == tests.failed_admission_index:
+            return None
+        shares, zeros = table.shares[regions], np.zeros(len(read_section(state, Strata).biases))
+        rates = surveys.compute_sample_rates(shares, _get_pool_count(state), surveys.SAMPLE_COUNT)
+        tails = _add_regions(Tails(zeros.astype(np.float32), zeros), regions, rates)
+        rho = surveys.TAIL_SHARE * self._settings.tail_rho
+        return TailQuery(QUERY_PREFIX + "survey", rho, 0, tails)
+
+
+def _read_fit(state: LearnerState) -> IndexFit:
+    if has_section(state, IndexFit):
+        return read_section(state, IndexFit)
+    return fitting.create_index_fit(read_section(state, Embedding))
+
+
+def _get_pool_count(state: LearnerState) -> float:
+    """A histogram during an outage of workers may have counted too few."""
+    fitted_count = read_section(state, IndexFit).unit_count if has_section(state, IndexFit) else 0
+    return max(read_section(state, PoolSummary).unit_count, fitted_count)
+
+
+def _find_positions(state: LearnerState, regions: np.ndarray, features: np.ndarray) -> np.ndarray:
+    region_map = read_section(state, RegionTable).region_map
+    return look_up_regions(regions, assign_regions(region_map, features))
+
+
+def _compute_fetch_rates(tests: RegionTests) -> np.ndarray:
+    rates = surveys.compute_sample_rates(
+        tests.rows.surveys.shares, tests.pool_count, _FETCHED_COUNT
+    )
+    return np.asarray(rates * (tests.rows.planned_counts > 0))
+
+
+def _add_regions(tails: Tails, regions: np.ndarray, rates: np.ndarray) -> Tails:
+    return replace(tails, regions=tuple(regions.tolist()), region_rates=tuple(rates.tolist()))
