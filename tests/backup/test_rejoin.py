@@ -174,7 +174,7 @@ async def test_suspended_site_names_its_suspension_instead_of_announcing_a_model
 async def test_backup_during_a_deferred_publication_keeps_the_first_version(monkeypatch):
     alliance, observer, site, labels = await start_alliance()
     monkeypatch.setattr(label_publication, "MAX_COMMIT_LABEL_COUNT", 0)
-    monkeypatch.setattr(participant, "has_planned_holds", lambda _: True)
+    monkeypatch.setattr(participant, "_defers_labels", lambda _: True)
     await observer.run_rounds(1)
     assert await get_label_versions(site, labels) == {None}
     backup = await create_backup(site)

@@ -49,7 +49,7 @@ def create_timings():
 
 def test_row_separates_work_holds_and_the_tail():
     exchange, replies = create_timings()
-    [row] = create_rows(100, [exchange], replies)
+    [row] = create_rows(100, 100, [exchange], replies)
     assert (row.ready, row.replied) == (Quantiles(1.5, 1.5, 5.5), Quantiles(5, 5, 9))
     assert row.seconds == {"computing": 1, "hold": 3, "other_sites": 0, "sending": 1, "workers": 0}
     assert row.coordinator_seconds == {"computing": 1.5, "store": 0.5}
@@ -61,15 +61,15 @@ def test_row_separates_work_holds_and_the_tail():
 
 def test_repeated_and_earlier_requests_change_no_row():
     exchange, replies = create_timings()
-    expected = create_rows(100, [exchange], replies)
+    expected = create_rows(100, 100, [exchange], replies)
     replies["site_0"] += [ReplyTiming("Tail", 90, {"store": 1}), ReplyTiming("Sync", 103, {})]
     replies["site_1"] += [ReplyTiming("Tail", 104, {"lock": 1, "hold": 3})]
     repeated = ExchangeTiming("Tail", 7, 103.5, dict.fromkeys(SITES, 120), {})
     earlier = ExchangeTiming("Commit", 6, 80, dict.fromkeys(SITES, 81), {})
-    assert create_rows(100, [repeated, earlier, exchange], replies) == expected
+    assert create_rows(100, 100, [repeated, earlier, exchange], replies) == expected
 
 
 def test_site_without_a_log_line_is_reported_as_unknown():
     exchange, replies = create_timings()
-    [row] = create_rows(100, [exchange], replies | {"site_9": []})
+    [row] = create_rows(100, 100, [exchange], replies | {"site_9": []})
     assert row.last_replied == LastSite("site_9", "unknown", 9)

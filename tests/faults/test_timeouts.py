@@ -45,7 +45,7 @@ def test_only_a_backoff_extends_a_timeout_and_only_for_rounds(
     backoff = HoldBackoff()
     with caplog.at_level(logging.INFO, "fedlabel"):
         for round_index in range(1, 1 + overrun_count):
-            backoff.record_reply(round_index, is_overrun=True)
+            backoff.record_reply(round_index, "Draw", is_overrun=True)
     get_log_file(get_server(cluster, "site_1")).write_text(caplog.text)
     monkeypatch.setattr(testbeds, "time", VirtualTime())
     monkeypatch.setattr(testbed, "fetch_waiting_reasons", dict)

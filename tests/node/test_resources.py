@@ -78,8 +78,8 @@ def test_only_the_allowed_cpus_saturate_a_server(
     percents = [100 * (cpu in busy_cpus) for cpu in range(16)]
     monkeypatch.setattr(psutil, "cpu_percent", lambda percpu: percents)
     backoff = HoldBackoff()
-    backoff.record_reply(1, is_overrun=False)
-    assert backoff.factor == expected_factor
+    backoff.record_reply(1, "Draw", is_overrun=False)
+    assert backoff.get_factor() == expected_factor
 
 
 @pytest.mark.parametrize(("throttled_count", "expected_factor"), [(600, 4), (300, 1)])
@@ -94,5 +94,5 @@ def test_used_up_quota_saturates_a_server_on_an_idle_host(
     write_statistics(5000)
     backoff = HoldBackoff()
     write_statistics(5000 + throttled_count)
-    backoff.record_reply(1, is_overrun=False)
-    assert backoff.factor == expected_factor
+    backoff.record_reply(1, "Draw", is_overrun=False)
+    assert backoff.get_factor() == expected_factor

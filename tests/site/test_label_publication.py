@@ -20,7 +20,7 @@ async def test_publication_after_the_prepare_phase_keeps_the_round_of_a_correcti
     await alliance.run_next_round()
     assignment_id = (await alliance.finish_queues())["a"][0].assignment_id
     monkeypatch.setattr(label_publication, "MAX_COMMIT_LABEL_COUNT", 0)
-    monkeypatch.setattr(participant, "has_planned_holds", lambda _: True)
+    monkeypatch.setattr(participant, "_defers_labels", lambda _: True)
     assert (await alliance.run_next_round()).model_version == 2
     assert (await site.queue.get_assignment(assignment_id)).first_model_version is None
 

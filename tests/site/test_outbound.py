@@ -6,19 +6,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlabel.core.entries import Commit
 from fedlabel.core.federation import TimingSettings
-from fedlabel.core.mechanisms.draw import DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, StepRequest
 from fedlabel.core.refusals import RefusalError
-from fedlabel.services.site import outbound_log, participant
+from fedlabel.services.site import outbound_log
 from fedlabel.services.site.outbound_log import OutboundLog
-from fedlabel.services.site.pool_sums import PoolQuery
 from fedlabel.services.site.reply_delay import HoldBackoff, wait_for_reply_time
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.tools.audit.site import read_outbound_records
-from tests.support.protocol import create_alliance, has_query
+from tests.support.protocol import create_alliance
 
 REQUEST = StepRequest(None, Proposal(b"entry"))
 REPLY = Reply("ok", next_index=5, time=0, vector=np.array([1], np.uint64))
@@ -78,39 +74,6 @@ async def test_record_is_not_visible_to_another_replica_before_its_public_time()
     task.cancel()
 
 
-@pytest.mark.parametrize("is_scheduled", [False, True])
-async def test_every_reply_and_its_retry_at_another_replica_are_delayed(monkeypatch, is_scheduled):
-    trained_names = []
-    alliance, intervals = create_alliance(is_scheduled=is_scheduled), []
-    alliance.federation = replace(alliance.federation, timing=TimingSettings())
-
-    async def record_interval(_, seconds):
-        intervals.append(seconds)
-
-    async def intercept(site, request):
-        reply = await site.participant.handle(request)
-        await site.create_participant().handle(request)
-        assert (
-            intervals[-1]
-            == intervals[-2]
-            >= (0.7 if has_query(request, PoolQuery | DrawQuery) else 0.3)
-        )
-        reads_labels = has_query(request, LabelQuery)
-        is_commit = any(isinstance(item.entry.action, Commit) for item in request.proposals)
-        # These parts of a hold cover imports, erasures and uploads.
-        unplanned_seconds = reads_labels * (3 if site.name in trained_names else 18)
-        unplanned_seconds += is_commit or has_query(request, PoolQuery | DrawQuery)
-        assert intervals[-1] < 1.5 + unplanned_seconds
-        trained_names.extend([site.name] * reads_labels)
-        return reply
-
-    monkeypatch.setattr(participant, "wait_for_reply_time", record_interval)
-    monkeypatch.setattr(participant, "wait_for_append_time", record_interval)
-    alliance.intercept = intercept
-    await alliance.run_next_round()
-    assert intervals
-
-
 @pytest.mark.parametrize(
     ("overrun_rounds", "round_count", "expected_factor"),
     [([5], 9, 1), ([5, 50], 60, 1), ([5, 6], 100, 2), (range(9), 9, 8), (range(9), 110, 4)],
@@ -121,8 +84,9 @@ def test_only_repeated_overruns_lengthen_the_holds(
     monkeypatch.setattr(CpuMonitor, "read_percent", lambda _: 0)
     backoff = HoldBackoff()
     for round_index in np.repeat(range(round_count), 5):
-        backoff.record_reply(round_index, round_index in overrun_rounds)
-    assert backoff.factor == expected_factor
+        backoff.record_reply(round_index, "Tail", round_index in overrun_rounds)
+        backoff.record_reply(round_index, "Draw", is_overrun=False)
+    assert (backoff.get_factor("Tail"), backoff.get_factor("Draw")) == (expected_factor, 1)
 
 
 @pytest.mark.parametrize(
@@ -133,5 +97,5 @@ def test_only_lasting_saturation_lengthens_the_holds(monkeypatch, percents, expe
     backoff = HoldBackoff()
     monkeypatch.setattr(CpuMonitor, "read_percent", iter(percents).__next__)
     for round_index in np.repeat(range(1, len(percents) + 1), 5):
-        backoff.record_reply(round_index, is_overrun=False)
-    assert backoff.factor == expected_factor
+        backoff.record_reply(round_index, "Draw", is_overrun=False)
+    assert backoff.get_factor("Tail") == expected_factor

@@ -59,7 +59,7 @@ _SETTINGS_OPTIONS: OptionTable = {
     "--gap-seconds": (
         "gap_seconds",
         FiniteFloatRange(0.6, 60),
-        "Real time between the last upload and the tick.",
+        "Real time from the last upload until a round can start.",
     ),
     "--encoder-change": (
         "changes_encoder",

@@ -31,7 +31,6 @@ from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.operations.deployment.membership import compute_fingerprint, install_federation
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.services.protocol.holds import has_planned_holds
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.node.files import read_toml
 
@@ -80,7 +79,7 @@ def _describe_holds(timing: TimingSettings) -> str:
         for name in ("step_reply_seconds", "pool_reply_seconds", "max_hold_factor")
         if values[name] < defaults[name]
     )
-    if not has_planned_holds(timing):
+    if not timing.has_planned_holds:
         return f"OFF ({causes}), so reply times show each site's workload"
     return f"shortened ({causes}), so reply times may show a site's workload" if causes else "on"
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedlabel.errors import InvalidInputError
 
 SECONDS_PER_DAY = 86_400
+_LEAD_SECONDS = 15
 EPOCH_DATE = datetime.date(1970, 1, 1)
 MIN_SITE_COUNT = 3
 MAX_SITE_COUNT = 32
@@ -136,6 +137,25 @@ class TimingSettings(_Settings, frozen=True):
         _check_range("pool_reply_seconds", self.pool_reply_seconds, 0, 600)
         _check_range("step_reply_seconds", self.step_reply_seconds, 0, 600)
         _check_range("max_hold_factor", self.max_hold_factor, 0, 8)
+
+    @property
+    def has_planned_holds(self) -> bool:
+        return self.step_reply_seconds > 0 and self.max_hold_factor > 0 and not self.manual_rounds
+
+    @property
+    def lead_seconds(self) -> int:
+        """A scheduled round starts this long before its tick, so that most holds precede it."""
+        return min(_LEAD_SECONDS, self.round_seconds // 4) * self.has_planned_holds
+
+    @property
+    def max_lead_seconds(self) -> int:
+        """It exceeds `lead_seconds`, because the coordinator's clock may be ahead."""
+        return self.lead_seconds * 4 // 3
+
+    def get_round_time(self, time: float) -> int:
+        """Return the next tick if a round at `time` leads up to it, and else `time`."""
+        remaining_seconds = -int(time) % self.round_seconds
+        return int(time) + remaining_seconds * (remaining_seconds <= self.max_lead_seconds)
 
     def get_admission_period(self, time: float) -> int:
         return int(time // (self.admission_days * SECONDS_PER_DAY))

@@ -119,6 +119,10 @@ class PublicState(msgspec.Struct, frozen=True, dict=True):
             raise ConflictError("no round is open")
         return self.round
 
+    def get_round_time(self, time: float) -> int:
+        """Return the time of an entry at the clock reading `time`. No first round starts early."""
+        return self.federation.timing.get_round_time(time) if self.federation else int(time)
+
     def find_next_admission(self, federation: Federation, period: int) -> int:
         """Until the first picks, every admission period starts with new uploads."""
         is_calendar_used = self.assigned_estimate > 0

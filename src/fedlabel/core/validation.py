@@ -39,7 +39,7 @@ def compute_entry_time(state: PublicState, site_times: Collection[int]) -> int:
     """
     if isinstance(state.pending_query, LearnerStepQuery):
         return state.time
-    time = compute_majority_time(site_times)
+    time = state.get_round_time(compute_majority_time(site_times))
     return state.time if 0 < state.time - time <= MAX_CLOCK_SKEW_SECONDS else time
 
 
@@ -51,7 +51,8 @@ def list_clock_outliers(
     if max(times.values()) - min(times.values()) > MAX_CLOCK_SKEW_SECONDS:
         return [name for name in times if abs(times[name] - time) > MAX_CLOCK_SKEW_SECONDS / 2]
     get_period, is_timed = federation.timing.get_admission_period, opening.is_timed(federation)
-    return [name for name in times if is_timed and get_period(times[name]) != get_period(time)]
+    periods = {name: get_period(state.get_round_time(item)) for name, item in times.items()}
+    return [name for name in times if is_timed and periods[name] != get_period(time)]
 
 
 def validate_opening(

@@ -85,6 +85,8 @@ class RoundContext(NamedTuple):
     """
     day: int = 0
     """The UTC day by the sites' clocks, counted from the Unix epoch."""
+    is_staged: bool = False
+    """If true, the first `LabelQuery` waits for the tick, so other queries should precede it."""
 
 
 class PickPlan(NamedTuple):

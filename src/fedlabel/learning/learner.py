@@ -96,7 +96,10 @@ class DefaultLearner:
             self._optimizer.plan_query(schedule) if schedule.remaining_step_count else None,
             None if context.query_index else fit_query,
         )
-        return [self._set_length(state, query) for query in queries if query]
+        planned = [self._set_length(state, query) for query in queries if query]
+        if context.is_staged and len(planned) > 1:
+            return [query for query in planned if not isinstance(query, LabelQuery)]
+        return planned
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray

@@ -78,6 +78,7 @@ def create_context(state: PublicState) -> RoundContext:
         can_defer_training=state.can_defer_training,
         cohort_rho_left=dict(zip(cohorts.round_indexes.tolist(), cohort_rho.tolist(), strict=True)),
         day=state.budget.day,
+        is_staged=federation.timing.has_planned_holds,
     )
 
 

@@ -43,11 +43,7 @@ from fedlabel.services.coordinator.rounds import (
 )
 from fedlabel.services.coordinator.version_relay import VersionRelay
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
-from fedlabel.services.protocol.holds import (
-    MAX_BACKOFF_FACTOR,
-    get_reply_interval,
-    has_planned_holds,
-)
+from fedlabel.services.protocol.holds import compute_max_hold_seconds
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
 from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.node.timeline import start_timeline
@@ -257,16 +253,16 @@ class RoundDriver:
         return stored, await self.log.refresh()
 
     async def _read_heartbeat_revision(self) -> int:
-        is_held = has_planned_holds(self._get_federation().timing)
+        is_held = self._get_federation().timing.has_planned_holds
         item = await self._store.get(_HEARTBEAT_KEY) if is_held else None
         return item.revision if item else ABSENT
 
     async def _send_heartbeats(self, state: PublicState, request: Request) -> None:
         """Stop after the longest hold, or while a site fails: the standby may reach it."""
         timing = self._get_federation().timing
-        if not has_planned_holds(timing):
+        if not timing.has_planned_holds:
             return
-        hold_seconds = get_reply_interval(timing, state, request, MAX_BACKOFF_FACTOR)
+        hold_seconds = compute_max_hold_seconds(timing, state, request)
         for _ in range(int(hold_seconds / _HEARTBEAT_SECONDS)):
             await asyncio.sleep(_HEARTBEAT_SECONDS)
             if not select_stalls(self._waiting_for):

@@ -1,4 +1,4 @@
-"""Starts one round in each period of `round_seconds`, counted from the Unix epoch."""
+"""Starts one round for each multiple of `round_seconds` since the Unix epoch, slightly early."""
 
 import contextlib
 from collections.abc import Callable
@@ -25,11 +25,11 @@ class Scheduler:
         self._rounds = rounds
         self.clock = clock
         self._wake_driver = wake_driver
-        self._start_up_tick = self._get_tick()
+        self._start_up_tick = self._get_tick(is_first=True)
 
     async def start_round(self, is_scheduled: bool) -> RoundSummary:
         """Start a round unless one is running. Only a replica that starts a round drives it."""
-        tick = self._get_tick() if is_scheduled else None
+        tick = self._get_tick(not await self._rounds.get_current()) if is_scheduled else None
         return await self._rounds.start_round(tick, self._wake_driver)
 
     async def start_due_round(self) -> None:
@@ -39,10 +39,12 @@ class Scheduler:
             await self.start_round(is_scheduled=False)
         if self.is_paused or self._get_federation().timing.manual_rounds:
             return
-        if self._get_tick() != self._start_up_tick or await self._rounds.get_current():
+        is_first = not await self._rounds.get_current()
+        if (tick := self._get_tick(is_first)) != self._start_up_tick or not is_first:
             with contextlib.suppress(ConflictError):  # The pause followed the read of `is_paused`.
-                tick = self._get_tick()
                 await self._rounds.start_round(tick, self._wake_driver, ignores_pause=False)
 
-    def _get_tick(self) -> int:
-        return int(self.clock() // self._get_federation().timing.round_seconds)
+    def _get_tick(self, is_first: bool) -> int:
+        timing = self._get_federation().timing
+        lead_seconds = 0 if is_first else timing.lead_seconds
+        return int((self.clock() + lead_seconds) // timing.round_seconds)

@@ -82,7 +82,8 @@ class _Coordinator:
 
     async def _start_due_round(self) -> None:
         await self._scheduler.start_due_round()
-        remaining_seconds = -self._clock() % self._get_federation().timing.round_seconds
+        timing = self._get_federation().timing
+        remaining_seconds = -(self._clock() + timing.lead_seconds) % timing.round_seconds
         if 0 < remaining_seconds <= _SCHEDULE_POLL_SECONDS:
             await asyncio.sleep(remaining_seconds + _TIMER_RESOLUTION_SECONDS)
             await self._scheduler.start_due_round()

@@ -1,9 +1,10 @@
 """How long a site holds its reply to a request. It depends only on public values.
 
-See journal/reply-holds.md and journal/leak-5-import-reply-time.md.
+See journal/staged-rounds.md.
 """
 
 from types import UnionType
+from typing import NamedTuple
 
 from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
@@ -18,37 +19,60 @@ MAX_COMMIT_LABEL_COUNT = 500
 
 _STORE_STEP_FACTOR = 4
 """Steps that read labels, and the writes at the end of a round, take longer than the others."""
-_SYNC_SECONDS = 0.35
-_ENTRY_SECONDS = 0.6
-"""For a request that appends to the site's log."""
-_QUERY_SECONDS: dict[type | UnionType, float] = {
-    LabelQuery: 0.15,
-    CohortQuery: 0.25,
-    TailQuery: 0.4,
-    DrawQuery: 0.5,
-}
-"""Added for each query of a step. They suffice for a site that holds all of the query's units."""
+_COMPUTING_SECONDS = 0.06
+_STORING_SECONDS = 0.08
+"""Both are for every request. Storing includes the ledger replica and the outbound log."""
+_CATCH_UP_SECONDS = 0.3
+"""For a server that did not answer the previous request, and so must read the other's records."""
+_LABEL_RECORD_SECONDS = 0.15
+"""For storing the accounts and charges of a full label file."""
+_FRAME_READ_SECONDS = 0.1
+"""For the frames of a draw."""
+_POOL_SECONDS: dict[type | UnionType, float] = {CohortQuery: 0.25, TailQuery | DrawQuery: 0.4}
+"""Added for each query that scans. They suffice for a site that holds all of the query's units."""
+_RESCAN_SECONDS = 1.0
+"""For each step that scans, whose prefetch an erasure or an upload may have voided."""
+_UNCACHED_SAMPLE_SECONDS = 4.0
+_TAIL_RECORD_SECONDS = 0.3
+_LABEL_READ_SECONDS = 4.0
+"""From the prepare phase, to read the 50,000 labels of a full label file from the store."""
+_LABEL_SUM_SECONDS = 1.5
+"""For each label step, to sum as many labels."""
+_SLOT_SECONDS = 0.0005
+"""For each slot of the largest site that a request draws or queues, or whose label it reads."""
+_VALUE_SECONDS = 2e-6
+"""For each value of the opened sum and of the reply."""
 _READ_FEATURE_COUNT = 192
 """Above it, the times for labels and for the pool grow in proportion."""
 _MAX_UNPLANNED_WIDTH_FACTOR = 3
 """A label file has at most 256 MiB, however wide its rows are."""
-_UNCACHED_SAMPLE_SECONDS = 4.0
-_PICK_SECONDS = 0.002
-"""For each slot of the largest site that a commit queues, or whose label a step reads."""
-_VALUE_SECONDS = 1e-5
-"""For each value of the opened sum and of the reply."""
 _MIN_UNSCALED_ROUND_SECONDS = 60
 """Shorter rounds shorten these times in proportion."""
-
-_LABEL_READ_SECONDS = 15.0
-"""For a round's first label step, to read the 50,000 labels of a full label file from the store."""
-_LABEL_SUM_SECONDS = 3.0
-"""For each label step, to sum as many labels."""
-_RESCAN_SECONDS = 1.0
-"""For each step that reads the pool, whose prefetch an erasure or an upload may have voided."""
-_MAX_UNPLANNED_BACKOFF_FACTOR = 2
+_MAX_STAGING_BACKOFF_FACTOR = 2
 """Longer holds would leave experts on call too little of a round for their slots."""
 _PROGRESS_MARGIN_SECONDS = 10.0
+
+
+class Hold(NamedTuple):
+    """The times of a reply. Each is doubled as often as its work needs."""
+
+    append_seconds: float
+    reply_seconds: float
+    """Both count from the end of staging, or else from the request's arrival."""
+    staging_seconds: float = 0.0
+    """From the arrival, for a dry run of the label sum."""
+    reading_seconds: float = 0.0
+    """Staging also lasts until this long after the prepare phase."""
+
+
+class ServerHistory(NamedTuple):
+    """What the coordinator knows about the site server that it has called."""
+
+    backoff_factor: int = MAX_BACKOFF_FACTOR
+    is_current: bool = False
+    """It has answered the previous request of the round."""
+    has_candidates: bool = False
+    """It has listed the tails of the request's draw for an earlier step of the round."""
 
 
 def is_uncached_sample(state: PublicState, query: Query) -> bool:
@@ -57,74 +81,84 @@ def is_uncached_sample(state: PublicState, query: Query) -> bool:
     return isinstance(query, SampleQuery) and is_admitting and state.assigned_estimate > 0
 
 
-def has_planned_holds(timing: TimingSettings) -> bool:
-    is_held = timing.step_reply_seconds > 0 and timing.max_hold_factor > 0
-    return is_held and not timing.manual_rounds
-
-
 def list_request_queries(request: Request) -> list[Query]:
     actions = [proposal.entry.action for proposal in request.proposals]
     steps = [action for action in actions if isinstance(action, Step)]
     return [query for step in steps for query in list_queries(step.query)]
 
 
-def _reads_pool(queries: list[Query]) -> bool:
-    return any(isinstance(query, CohortQuery | TailQuery | DrawQuery) for query in queries)
+def _list_scans(queries: list[Query], has_candidates: bool = False) -> list[Query]:
+    scan_type = CohortQuery | TailQuery if has_candidates else CohortQuery | TailQuery | DrawQuery
+    return [query for query in queries if isinstance(query, scan_type)]
 
 
-def _compute_query_seconds(state: PublicState, query: Query) -> float:
+def _compute_scan_seconds(state: PublicState, query: Query) -> float:
     if is_uncached_sample(state, query):
         return _UNCACHED_SAMPLE_SECONDS
-    return sum(seconds for kind, seconds in _QUERY_SECONDS.items() if isinstance(query, kind))
+    return sum(seconds for kind, seconds in _POOL_SECONDS.items() if isinstance(query, kind))
 
 
-def get_reply_interval(
-    timing: TimingSettings,
-    state: PublicState,
-    request: Request,
-    backoff_factor: int,
-    is_first_label_step: bool = True,
-) -> float:
-    """Return the earliest reply time, in seconds after the arrival. A retry gets the same.
-
-    It covers the planned work, and the work that imports, corrections, erasures and uploads add.
-    """
+def compute_hold(
+    timing: TimingSettings, state: PublicState, request: Request, history: ServerHistory
+) -> Hold:
+    """The hold covers the planned work, and what imports, erasures and uploads can add to it."""
     entries = [proposal.entry for proposal in request.proposals]
     queries = list_request_queries(request)
-    reads_pool = _reads_pool(queries)
+    scans = _list_scans(queries, history.has_candidates and timing.has_planned_holds)
     reads_labels = any(isinstance(query, LabelQuery) for query in queries)
     ends_round = not all(isinstance(entry.action, Step) for entry in entries)
     seconds = timing.step_reply_seconds * (_STORE_STEP_FACTOR if reads_labels or ends_round else 1)
-    if reads_pool:
+    if scans:
         seconds = max(timing.pool_reply_seconds, seconds * reads_labels)
-    if timing.manual_rounds or not seconds:
-        return seconds
+    if not timing.has_planned_holds:
+        return Hold(seconds / 2, seconds)
     federation = state.federation or (request.opening.federation if request.opening else None)
     width_factor = max(1, federation.feature_count / _READ_FEATURE_COUNT) if federation else 1
+    unplanned_factor = min(width_factor, _MAX_UNPLANNED_WIDTH_FACTOR)
+    draws = [query for query in queries if isinstance(query, DrawQuery)]
     # The commit may or may not have been applied.
     draw = state.round.draw or state.pending_query if state.round else None
-    slots = draw if isinstance(draw, DrawQuery) else state.batch
-    slot_count = slots.max_slot_count * (reads_labels or ends_round)
+    slots = draws[0] if draws else draw if isinstance(draw, DrawQuery) else state.batch
     lengths = [len(entry.total) for entry in entries] + [query.get_length() for query in queries]
-    planned_seconds = (
-        (_ENTRY_SECONDS if entries else _SYNC_SECONDS)
-        + width_factor * sum(_compute_query_seconds(state, query) for query in queries)
-        + _PICK_SECONDS * slot_count
+    computing_seconds = (
+        _COMPUTING_SECONDS
+        + _CATCH_UP_SECONDS * (not history.is_current)
+        + width_factor * sum(_compute_scan_seconds(state, query) for query in scans)
+        + unplanned_factor * _RESCAN_SECONDS * bool(scans)
+        + _FRAME_READ_SECONDS * len(draws)
+        + _SLOT_SECONDS * slots.max_slot_count * (reads_labels or ends_round or bool(draws))
         + _VALUE_SECONDS * sum(lengths)
     )
-    unplanned_seconds = min(width_factor, _MAX_UNPLANNED_WIDTH_FACTOR) * (
-        reads_labels * (_LABEL_SUM_SECONDS + is_first_label_step * _LABEL_READ_SECONDS)
-        + reads_pool * _RESCAN_SECONDS
-        + ends_round * MAX_COMMIT_LABEL_COUNT * _PICK_SECONDS
+    storing_seconds = (
+        _STORING_SECONDS
+        + _CATCH_UP_SECONDS * (not history.is_current)
+        + _LABEL_RECORD_SECONDS * reads_labels
+        + _TAIL_RECORD_SECONDS * bool(scans)
+        + _VALUE_SECONDS * sum(lengths)
     )
-    factor = min(backoff_factor, timing.max_hold_factor)
-    min_seconds = factor * planned_seconds
-    min_seconds += min(factor, _MAX_UNPLANNED_BACKOFF_FACTOR) * unplanned_seconds
-    return max(seconds, min_seconds * min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS))
+    scale = min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS)
+    factor = min(history.backoff_factor, timing.max_hold_factor)
+    staging_factor = min(factor, _MAX_STAGING_BACKOFF_FACTOR) * unplanned_factor * reads_labels
+    factor = max(scale * factor, seconds / (computing_seconds + storing_seconds))
+    return Hold(
+        factor * computing_seconds,
+        factor * (computing_seconds + storing_seconds),
+        scale * staging_factor * _LABEL_SUM_SECONDS,
+        scale * staging_factor * _LABEL_READ_SECONDS,
+    )
+
+
+def compute_max_hold_seconds(timing: TimingSettings, state: PublicState, request: Request) -> float:
+    """Return the time after which any site that overruns nothing has replied."""
+    hold = compute_hold(timing, state, request, ServerHistory())
+    waits = any(isinstance(item, LabelQuery | DrawQuery) for item in list_request_queries(request))
+    staging_seconds = hold.staging_seconds, hold.reading_seconds, waits * timing.max_lead_seconds
+    return max(staging_seconds) + hold.reply_seconds
 
 
 def compute_reply_timeout(timing: TimingSettings, state: PublicState, request: Request) -> float:
     """Return the seconds after which a server without a reply is considered to make no progress."""
-    seconds = get_reply_interval(timing, state, request, MAX_BACKOFF_FACTOR)
-    scan_seconds = _reads_pool(list_request_queries(request)) * timing.scoring_deadline_seconds
-    return seconds + scan_seconds + _PROGRESS_MARGIN_SECONDS
+    scans = _list_scans(list_request_queries(request))
+    scan_seconds = bool(scans) * timing.scoring_deadline_seconds
+    hold_seconds = compute_max_hold_seconds(timing, state, request)
+    return hold_seconds + scan_seconds + _PROGRESS_MARGIN_SECONDS

@@ -6,13 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedlabel.core.entries import Abort, LearnerStepQuery, QueryGroup, Step, StepQuery
+from fedlabel.core.entries import Abort, LearnerStepQuery, QueryGroup, Step, StepQuery, list_queries
 from fedlabel.core.federation import Federation
 from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import ConfirmationQuery, DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery
+from fedlabel.core.mechanisms.sums import LabelQuery, TailQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
@@ -68,6 +68,9 @@ class RecordBuilder:
         self._identity = identity
         self._store = store
         self._run_blocking = run_blocking
+        self._staged_digest = b""
+        """That of the last entry whose plan `verify_step` has accepted."""
+        self._tail_round_index = -1
 
     async def build_record(
         self, state: SiteState, proposal: Proposal, is_void: bool = False
@@ -84,23 +87,23 @@ class RecordBuilder:
             lambda: self._has_false_sum(state.public, proposal)
         ):
             return EntryRecord(proposal)
-        public = await self._run_blocking(lambda: self._verify(state.public, proposal))
-        record = EntryRecord(proposal)
-        if proposal.entry.opening:
-            reply_time = proposal.replies[self._identity.name].time
-            record = EntryRecord(proposal, *await self.preparer.read_inputs(public, reply_time))
-        action = proposal.entry.action
+        is_staged = self._staged_digest == proposal.digest
+        record, prepared = await self._prepare_record(state, proposal)
+        action, public = proposal.entry.action, prepared.public
         if not isinstance(action, Step):
             self.pool_reader.release_caches()
             return record
         try:
-            await self._run_blocking(lambda: verify_plan(state.public, public, proposal.entry))
-            result = await self.compute_sum(prepare_action(state, record), action.query)
+            if not is_staged:
+                await self._run_blocking(lambda: verify_plan(state.public, public, proposal.entry))
+            result = await self.compute_sum(prepared, action.query)
         except Exception as error:
             # No site with this software can have answered the step, so nothing is charged.
             if is_void and not isinstance(error, UnavailableError):
                 return record
             raise
+        if any(isinstance(query, TailQuery) for query in list_queries(action.query)):
+            self._tail_round_index = public.round_index
         record = replace(record, contribution=result.contribution, coverage=result.coverage)
         if is_void:
             return record
@@ -114,6 +117,34 @@ class RecordBuilder:
         )
         picks = list(result.picks)
         return replace(record, picks=picks, message=message, noise=noise.astype(np.int32))
+
+    async def verify_step(self, state: SiteState, proposal: Proposal) -> SiteState:
+        """Return the state in which the proposal's step will run, or raise `RefusalError`."""
+        _, prepared = await self._prepare_record(state, proposal)
+        await self._run_blocking(lambda: verify_plan(state.public, prepared.public, proposal.entry))
+        self._staged_digest = proposal.digest
+        return prepared
+
+    async def stage_step(self, state: SiteState, query: StepQuery) -> None:
+        """Fill the caches of a verified step. Nothing is charged, stored or sent."""
+        for item in list_queries(query):
+            if isinstance(item, LabelQuery):
+                await self.label_reader.stage_sum(state, item)
+
+    def has_candidates(self, state: SiteState, query: DrawQuery) -> bool:
+        """Return whether this server has answered a step of this round with the draw's tails."""
+        has_tail_step = self._tail_round_index == state.public.round_index
+        return has_tail_step and self.pool_reader.has_candidates(state, query)
+
+    async def _prepare_record(
+        self, state: SiteState, proposal: Proposal
+    ) -> tuple[EntryRecord, SiteState]:
+        public = await self._run_blocking(lambda: self._verify(state.public, proposal))
+        record = EntryRecord(proposal)
+        if proposal.entry.opening:
+            time = proposal.replies[self._identity.name].time
+            record = EntryRecord(proposal, *await self.preparer.read_inputs(public, time), time)
+        return record, prepare_action(state, record)
 
     async def compute_sum(self, state: SiteState, query: StepQuery) -> ExactSum:
         if isinstance(query, QueryGroup):

@@ -131,6 +131,9 @@ class LabelReader:
             return await self._sum_valid_labels(state, query, new_labels.select_rows(~is_failed))
         return ExactSum(vector, Contribution(paid.units, paid.charges, new_labels))
 
+    async def stage_sum(self, state: SiteState, query: LabelQuery) -> None:
+        await self.load_features(state)
+
     async def load_features(self, state: SiteState) -> None:
         await self._drop_erased_features()
         self._features = await read_features(self._store, state.ledger.labels, self._features)

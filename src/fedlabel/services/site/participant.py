@@ -1,9 +1,11 @@
 """A site's side of the round protocol. A reply is sent only after its record is stored."""
 
 import asyncio
+import contextlib
 import hmac
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
 
@@ -12,7 +14,7 @@ from msgspec.structs import replace
 from fedlabel.core import codec
 from fedlabel.core.accounting import compute_budgets
 from fedlabel.core.entries import Abort, Commit, Step, list_queries
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import Federation, TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal, Reply, Request, Status, StepRequest, SyncRequest
@@ -27,8 +29,9 @@ from fedlabel.core.snapshots import is_joining, verify_snapshot, verify_upgrade
 from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
-from fedlabel.services.protocol.holds import get_reply_interval, has_planned_holds
+from fedlabel.services.protocol.holds import Hold, ServerHistory, compute_hold, list_request_queries
 from fedlabel.services.protocol.models import ModelRegistry
+from fedlabel.services.protocol.timings import describe_request
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
 from fedlabel.services.site.entry_records import RecordBuilder, SiteIdentity
 from fedlabel.services.site.imports import DRAW_KEY, LAST_IMPORT_KEY, announce_draw
@@ -39,7 +42,7 @@ from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     HoldBackoff,
     wait_between_rounds,
-    wait_for_append_time,
+    wait_for_interval,
     wait_for_reply_time,
 )
 from fedlabel.services.site.reports import (
@@ -54,21 +57,37 @@ from fedlabel.services.site.snapshots import (
     has_lost_steps,
     prepare_installation,
 )
+from fedlabel.services.site.staging import compute_staging_seconds, wait_for_punctual_round
 from fedlabel.services.site.state import SiteState, finish_action, open_site_log, prepare_action
 from fedlabel.services.site.version_transfer import VersionTransferHandler
 from fedlabel.storage.node.clock import Clock
-from fedlabel.storage.node.timeline import acquire_lock
+from fedlabel.storage.node.timeline import acquire_lock, record_calls
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
 
 ReplyGuard = Callable[[Request, Reply], Awaitable[None]]
 """Raises an error if the reply must not be sent."""
 
+_MAX_STAGING_STEP_SECONDS = 2.0
+"""Staging that overruns ends a power of two times this, less one, after its planned end."""
+
 _logger = logging.getLogger(__name__)
 
 
 class _StaleStateError(Exception):
     """The log advanced while this replica was computing. Nothing of the attempt was sent."""
+
+
+def _defers_labels(timing: TimingSettings) -> bool:
+    return timing.has_planned_holds
+
+
+@dataclass
+class _Arrival:
+    request: Request
+    start_time: float
+    """The loop time of the arrival, or of the end of staging."""
+    history: ServerHistory
 
 
 class Participant:
@@ -99,8 +118,10 @@ class Participant:
         self._lock = asyncio.Lock()
         self._last_refusal: str | None = None
         self._expired_sequence = 1
-        self._arrival: tuple[float, Request]
-        """The request that holds the lock, and its loop time."""
+        self._answered_entry_count = -1
+        """The length of the log in this server's last reply."""
+        self._arrival: _Arrival
+        """The request that holds the lock."""
 
     async def handle(self, request: Request, guards: Sequence[ReplyGuard] = ()) -> Reply:
         """Answer `request`. A failure becomes a status code, so that no error text leaves.
@@ -111,8 +132,13 @@ class Participant:
         reply = Reply("ok", 0, int(self._clock()), versions=get_versions(federation))
         if request.versions != reply.versions:  # Its entries may have another format.
             request = SyncRequest(request.versions, b"")
+        name, indexes = describe_request(request), [item.entry.index for item in request.proposals]
+        is_current = bool(indexes) and self._answered_entry_count >= indexes[0]
+        history = ServerHistory(self._backoff.get_factor(name), is_current, has_candidates=True)
+        arrival = _Arrival(request, start_time, history)
+        is_overrun = isinstance(request, StepRequest) and await self._stage_step(arrival, request)
         async with acquire_lock(self._lock):
-            self._arrival = start_time, request
+            self._arrival = arrival
             try:
                 reply, self._last_refusal = await self._handle_request(request, reply), None
             except RefusalError as error:
@@ -129,13 +155,12 @@ class Participant:
             reply = replace(reply, next_index=self.log.state.public.next_index)
         for guard in guards:
             await guard(request, reply)
-        public, backoff = self.log.state.public, self._backoff
-        interval_seconds = self._get_hold_seconds(self.log.state, request)
-        is_overrun = asyncio.get_running_loop().time() - start_time > interval_seconds > 0
+        seconds = self._compute_hold(self.log.state, arrival).reply_seconds
+        is_overrun |= asyncio.get_running_loop().time() - arrival.start_time > seconds > 0
         if reply.status == "ok":  # A stale request waits for the lock through a later hold.
-            is_prepare = isinstance(request, SyncRequest) and request.opening is not None
-            backoff.record_reply(public.round_index, is_overrun, is_prepare)
-        await wait_for_reply_time(start_time, interval_seconds)
+            self._answered_entry_count = reply.next_index
+            self._backoff.record_reply(self.log.state.public.round_index, name, is_overrun)
+        await wait_for_reply_time(arrival.start_time, seconds)
         return reply
 
     async def follow_log(self) -> None:
@@ -166,7 +191,8 @@ class Participant:
             self.builder = self._create_builder()
 
     async def record_admission(self) -> None:
-        await self.builder.preparer.record_admission(self._get_federation().timing, self._clock())
+        period = self._get_admission_period(self._get_federation().timing, self._clock())
+        await self.builder.preparer.record_admission(period)
 
     async def get_privacy_report(self) -> PrivacyReport:
         state = await self.log.refresh()
@@ -181,14 +207,46 @@ class Participant:
         state, versions = await self.log.refresh(), get_versions(self._get_federation())
         return await read_status(self._store, state, self._clock(), versions, self._last_refusal)
 
-    def _get_hold_seconds(self, state: SiteState, request: Request) -> float:
-        """`state` may precede or follow the action of `request`."""
-        timing, current = self._get_federation().timing, state.public.round
-        is_first_label_step = not (current and current.has_label_step) or any(
-            proposal.entry.index == state.cutoff_index for proposal in request.proposals
+    async def wait_for_punctual_round(self) -> None:
+        timing = self._get_federation().timing
+        await wait_for_punctual_round(self._store, self.log, timing, self._clock)
+
+    def _get_admission_period(self, timing: TimingSettings, time: float) -> int:
+        return timing.get_admission_period(self.log.state.public.get_round_time(time))
+
+    def _compute_hold(self, state: SiteState, arrival: _Arrival) -> Hold:
+        """`state` may precede or follow the action of the request."""
+        timing = self._get_federation().timing
+        return compute_hold(timing, state.public, arrival.request, arrival.history)
+
+    @record_calls("staging")
+    async def _stage_step(self, arrival: _Arrival, request: StepRequest) -> bool:
+        """Do the work of a label step that can precede its cutoff, and wait for that cutoff.
+
+        A draw only waits. Return whether the work overran its hold.
+        """
+        timing, now, proposal = self._get_federation().timing, self._clock(), request.proposal
+        is_staged = any(
+            isinstance(query, LabelQuery | DrawQuery) for query in list_request_queries(request)
         )
-        factor = self._backoff.factor
-        return get_reply_interval(timing, state.public, request, factor, is_first_label_step)
+        if not (is_staged and timing.has_planned_holds):
+            return False
+        assert isinstance(proposal.entry.action, Step)
+        seconds = 0.0
+        # The step itself repeats this work, and reports any error.
+        with contextlib.suppress(Exception):
+            state = self.log.state
+            if state.public.next_index < proposal.entry.index or not arrival.history.is_current:
+                state = await self.log.refresh()
+            if state.public.next_index == proposal.entry.index and not state.restore:
+                state = await self.builder.verify_step(state, proposal)
+                hold = self._compute_hold(state, arrival)
+                seconds = compute_staging_seconds(timing, state, hold, now)
+                await self.builder.stage_step(state, proposal.entry.action.query)
+        end_time, interval = arrival.start_time + seconds, min(seconds, _MAX_STAGING_STEP_SECONDS)
+        is_overrun = asyncio.get_running_loop().time() > end_time and seconds > 0
+        arrival.start_time = await wait_for_interval(end_time - interval, interval)
+        return is_overrun
 
     async def _handle_request(self, request: Request, reply: Reply) -> Reply:
         require(
@@ -207,6 +265,7 @@ class Participant:
                     return await self._handle_step(state, request, reply)
                 return await self._handle_sync(state, request, reply)
             except _StaleStateError:
+                self._arrival.history = self._arrival.history._replace(is_current=False)
                 state = await self.log.refresh()
 
     async def _handle_step(self, state: SiteState, request: StepRequest, reply: Reply) -> Reply:
@@ -259,11 +318,11 @@ class Participant:
             validate_opening(public, opening, local, self.name, self._identity.is_simulation)
             await prepare_classes(self._store, federation, self.name in leaving_sites)
             if opening.is_timed(federation):
-                preparer, get_period = self.builder.preparer, federation.timing.get_admission_period
+                period = self._get_admission_period(federation.timing, reply.time)
                 # This site alone would admit the uploads of the period that has just ended.
-                if get_period(self._clock()) != get_period(reply.time):
+                if self._get_admission_period(federation.timing, self._clock()) != period:
                     raise UnavailableError("the admission period ended during the request")
-                await preparer.prepare_round(public.next_index, federation.timing, reply.time)
+                await self.builder.preparer.prepare_round(public.next_index, period, reply.time)
         missing_versions = await self._transfers.list_missing_versions(public.lineage.version)
         reply = replace(reply, next_index=public.next_index, missing_versions=missing_versions)
         context = compute_sync_context(public, opening, request.restore_id)
@@ -376,16 +435,22 @@ class Participant:
         record = await self.builder.build_record(state, proposal, is_void)
         prepared = prepare_action(state, record)
         next_state, public = finish_action(prepared, record), prepared.public
+        if any(
+            isinstance(query, DrawQuery) and not self.builder.has_candidates(prepared, query)
+            for query in queries
+        ):
+            self._arrival.history = self._arrival.history._replace(has_candidates=False)
         if proposal.entry.opening and self.name not in public.leaving_sites:
             writes[DEPARTURE_KEY] = None
         if isinstance(action, Commit):
-            is_held = has_planned_holds(self._get_federation().timing)
+            is_held = _defers_labels(self._get_federation().timing)
             outputs = exclude_deferred_labels(prepared, next_state) if is_held else prepared
             await write_round_outputs(
                 self._store, self._models, self.name, outputs, next_state.public
             )
-        start_time, request = self._arrival
-        await wait_for_append_time(start_time, self._get_hold_seconds(prepared, request))
+        # Other requests, also to another server, show when the record was stored.
+        hold = self._compute_hold(prepared, self._arrival)
+        await wait_for_interval(self._arrival.start_time, hold.append_seconds)
         return await self._append_record(state, record, writes, next_state, expected)
 
     async def _append_record(

@@ -133,9 +133,14 @@ class PoolReader:
         self._results: dict[object, Any] = {}
         """The most recently used last."""
         self._last_erasure: Item | None = None
+        self._last_tails: tuple[bytes, Scan, Candidates] | None = None
+        """Those of the last `TailQuery`. A draw omits the units erased or imported since then."""
 
     def release_caches(self) -> None:
-        self._results = {}
+        self._results, self._last_tails = {}, None
+
+    def has_candidates(self, state: SiteState, query: DrawQuery) -> bool:
+        return bool(self._last_tails and self._last_tails[0] == self._identify_tails(state, query))
 
     async def compute_sum(self, state: SiteState, query: PoolQuery) -> ExactSum:
         """`state` has not been charged for `query`."""
@@ -151,6 +156,7 @@ class PoolReader:
             counts = await self._memoize_call(key, lambda: scan.count_bins(query.edges))
             return ExactSum(query.compute_vector(counts), coverage=scan.coverage)
         found = await self._list_candidates(state, scan, query.tails)
+        self._last_tails = self._identify_tails(state, query), scan, found
         remaining = state.ledger.compute_remaining_tail_charges(state.public, found.units)
         vector, charges = await self._memoize_call(
             (scan, _compute_key(query, state.public.learner, found.units, remaining)),
@@ -166,11 +172,18 @@ class PoolReader:
         public, name, tails = state.public, self._site_name, query.tails
         if name not in query.sites:
             return ExactSum(np.zeros(0, np.int64))
-        await self._drop_erased_results()
-        federation, scan = public.get_federation(), await self._get_scan(state, query)
-        if has_quota := federation.allocation == "site-quota":
-            tails = await quota.find_local_tails(federation, name, scan, query)
-        found = await self._list_candidates(state, scan, tails)
+        federation = public.get_federation()
+        has_quota = federation.allocation == "site-quota"
+        # Without padding, a unit that is omitted here would still take another one's slot.
+        is_reusable = query.padding != "none" and not has_quota
+        if self._last_tails and is_reusable and self.has_candidates(state, query):
+            _, scan, found = self._last_tails
+        else:
+            await self._drop_erased_results()
+            scan = await self._get_scan(state, query)
+            if has_quota:
+                tails = await quota.find_local_tails(federation, name, scan, query)
+            found = await self._list_candidates(state, scan, tails)
         secret = self._get_secret(state)
         chances = await self._run_blocking(lambda: draw_chances(state, secret, found))
         rows = np.flatnonzero(chances.is_picked)
@@ -193,6 +206,11 @@ class PoolReader:
         result: T = self._results.pop(key) if key in self._results else await compute()
         self._results = dict([*self._results.items(), (key, result)][-_CACHED_RESULT_COUNT:])
         return result
+
+    def _identify_tails(self, state: SiteState, query: TailQuery | DrawQuery) -> bytes:
+        """Return a key of the candidates that depends only on public values."""
+        public, scorer = state.public, replace(_create_scorer(state), next_encoder=None)
+        return _compute_key(public.round_index, public.first_scan_round, scorer, query.tails)
 
     def _get_view(self, state: SiteState, query: Query) -> PoolView:
         return PoolView(*state.ledger.get_sequence_range(state.public, self._site_name, query))

@@ -55,6 +55,7 @@ class RoundPrefetcher:
         self._pool = pool
         self._noise = noise
         self._clock = clock
+        self._loaded_round_index = -1
         self._last_pass: tuple[bytes, int, bool] | None = None
 
     async def run_passes(self) -> NoReturn:
@@ -64,9 +65,12 @@ class RoundPrefetcher:
         """Run a pass if one is due."""
         state, now = self._log.state, self._clock()
         federation = state.public.federation
-        if not federation or federation.timing.manual_rounds or state.public.round or state.restore:
+        if not federation or federation.timing.manual_rounds or state.restore:
             return
-        period = federation.timing.round_seconds
+        if state.public.round:
+            await self._load_round_labels(state)
+            return
+        period, now = federation.timing.round_seconds, max(now, state.public.get_round_time(now))
         tick_time = int(now // period + 1) * period
         current_pass = state.public.head_digest, tick_time, tick_time - now <= REFRESH_LEAD_SECONDS
         # Just after a tick, the round is about to use the last pass.
@@ -76,6 +80,13 @@ class RoundPrefetcher:
         if current_pass != self._last_pass and not is_round_due:
             self._last_pass = current_pass
             await self._fill_caches(state, tick_time)
+
+    async def _load_round_labels(self, state: SiteState) -> None:
+        """Read the imports that precede the open round, in case this server gets its label step."""
+        public = state.public
+        if public.round_index != self._loaded_round_index and not public.get_round().has_label_step:
+            self._loaded_round_index = public.round_index
+            await self._participant.builder.label_reader.load_features(state)
 
     async def _fill_caches(self, head: SiteState, tick_time: int) -> None:
         sequence, builder = await self._pool.get_sequence(), self._participant.builder

@@ -1,13 +1,12 @@
 """Fixes a timed round's local inputs at public times, not when the coordinator's request arrives.
 
-Uploads are admitted as of the start of the admission period. Imports are cut off in the prepare
-phase, in which the clocks of all members must agree.
+Uploads are admitted as of the earliest start of the admission period's first round. Imports are cut
+off in the prepare phase, in which the clocks of all members must agree.
 """
 
 import msgspec
 
 from fedlabel.core import codec
-from fedlabel.core.federation import TimingSettings
 from fedlabel.core.state import PublicState
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import ABSENT, Store
@@ -44,9 +43,8 @@ class RoundPreparer:
         self._admission = _Admission(-1, 0)
         self._cleaned_round_index = -1
 
-    async def record_admission(self, timing: TimingSettings, time: float) -> _Admission:
+    async def record_admission(self, period: int) -> _Admission:
         """Call it every second, so that it observes the start of each period."""
-        period = timing.get_admission_period(time)
         while self._admission.period != period:
             item = await self._store.get(_ADMISSION_KEY)
             if item and (stored := codec.decode(item.value, _Admission)).period == period:
@@ -57,20 +55,20 @@ class RoundPreparer:
                 await self._store.commit(expected, {_ADMISSION_KEY: value})
         return self._admission
 
-    async def prepare_round(self, entry_index: int, timing: TimingSettings, time: int) -> None:
+    async def prepare_round(self, entry_index: int, period: int, time: int) -> None:
         """Store the inputs of the opening at `entry_index`, under the `time` of this reply."""
-        admission = await self.record_admission(timing, time)
+        admission = await self.record_admission(period)
         value = codec.encode(_Preparation(admission, await self._pool.get_sequence()))
         await self._store.commit({}, {_format_key(entry_index, time): value})
 
     async def read_inputs(self, public: PublicState, reply_time: int) -> tuple[int, int]:
         """Return the `admitted_sequence` and `import_revision` of the new round."""
-        current, timing = public.get_round(), public.get_federation().timing
+        current = public.get_round()
         if not current.is_timed:
             return await self._pool.get_sequence(), 0
         while not (item := await self._store.get(_format_key(public.next_index, reply_time))):
             # Another replica has finished this round, and the caller's append will fail.
-            await self.prepare_round(public.next_index, timing, reply_time)
+            await self.prepare_round(public.next_index, public.admission_period, reply_time)
         prepared = codec.decode(item.value, _Preparation)
         return (prepared if current.admits_all else prepared.admission).sequence, item.revision
 

@@ -5,12 +5,13 @@ import contextlib
 import logging
 import math
 import secrets
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.state import PublicState
-from fedlabel.services.protocol.holds import MAX_BACKOFF_FACTOR, has_planned_holds
+from fedlabel.services.protocol.holds import MAX_BACKOFF_FACTOR
 from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.storage.node.timeline import record_calls
@@ -18,8 +19,6 @@ from fedlabel.storage.node.timeline import record_calls
 _MAX_JITTER_SECONDS = 0.008
 """Random delay that hides sub-millisecond differences. See journal/attribution-audit.md."""
 _MAX_JITTER_SHARE = 0.05
-_COMPUTATION_SHARE = 0.5
-"""Of an interval. The rest is for storing the record."""
 _REPEAT_ROUND_COUNT = 12
 _RECOVERY_ROUND_COUNT = 96
 _SATURATED_ROUND_COUNT = 4
@@ -33,75 +32,80 @@ _POLL_SECONDS = 0.25
 _logger = logging.getLogger(__name__)
 
 
-class HoldBackoff:
-    """Lengthens all holds of a server whose host is overloaded, or that keeps overrunning them.
+class _Overruns(NamedTuple):
+    factor: int = 1
+    overrun_round_count: float = -math.inf
+    change_round_count: float = -math.inf
+    """The number of rounds at the last overrun, and at the last change of `factor` or overrun."""
 
-    An overrun shows that the site was busy in that round. `factor` shows only overruns that the
+
+class HoldBackoff:
+    """Lengthens the holds that a server keeps overrunning, or all of them on an overloaded host.
+
+    An overrun shows that the site was busy in that round. A factor shows only overruns that the
     coordinator has seen, and a CPU saturation throughout the recent rounds of this server.
     """
 
     def __init__(self) -> None:
-        self._overrun_factor = 1
-        self._overrun_round_index = -math.inf
-        self._change_round_index = self._last_round_index = -1
+        self._overruns = defaultdict[str, _Overruns](_Overruns)
+        """By `describe_request`."""
+        self._last_round_index = -1
+        self._round_count = 0
         self._cpu_monitor = CpuMonitor()
-        self._round_count = self._last_counted_index = 0
         self._cpu_percents = deque[float](maxlen=_SATURATED_ROUND_COUNT)
         """The utilization of the CPU time that the server may use, from each round to the next."""
 
-    @property
-    def factor(self) -> int:
+    def get_factor(self, request_name: str = "") -> int:
         is_saturated = min(self._cpu_percents, default=0) >= _SATURATED_CPU_PERCENT
-        return max(self._overrun_factor, _SATURATED_FACTOR * is_saturated)
+        return max(self._overruns[request_name].factor, _SATURATED_FACTOR * is_saturated)
 
-    def record_reply(
-        self, logged_round_index: int, is_overrun: bool, is_prepare: bool = False
-    ) -> None:
-        """Rounds are counted here, because the coordinator may skip indexes.
-
-        A reply that `is_prepare` belongs to the round after `logged_round_index`.
-        """
-        if logged_round_index < 1:  # The first round encodes the whole pool.
+    def record_reply(self, round_index: int, request_name: str, is_overrun: bool) -> None:
+        """Rounds are counted here, because the coordinator may skip indexes."""
+        if round_index < 1:  # The first round encodes the whole pool.
             return
-        if logged_round_index != self._last_round_index:
+        if round_index != self._last_round_index:
+            self._last_round_index, previous_factor = round_index, self.get_factor()
             self._round_count += 1
-            previous_factor = self.factor
             self._cpu_percents.append(self._cpu_monitor.read_percent())
-            if self.factor > previous_factor:
-                _logger.info("the CPU is saturated; holds are now %d times as long", self.factor)
-        self._last_round_index = logged_round_index
-        round_index = max(self._round_count + is_prepare, self._last_counted_index)
-        self._last_counted_index = round_index
-        if is_overrun and 0 < round_index - self._overrun_round_index <= _REPEAT_ROUND_COUNT:
-            self._overrun_factor = min(2 * self.factor, MAX_BACKOFF_FACTOR)
-            _logger.warning("replies keep overrunning; holds are now %d times as long", self.factor)
+            if (factor := self.get_factor()) > previous_factor:
+                _logger.info("the CPU is saturated; holds are now %d times as long", factor)
+        count = self._round_count
+        factor, overrun_count, change_count = self._overruns[request_name]
+        if is_overrun and 0 < count - overrun_count <= _REPEAT_ROUND_COUNT:
+            factor = min(2 * self.get_factor(request_name), MAX_BACKOFF_FACTOR)
+            message = "%s replies keep overrunning; their holds are now %d times as long"
+            _logger.warning(message, request_name, factor)
         if is_overrun:
-            self._overrun_round_index = self._change_round_index = round_index
-        elif round_index - self._change_round_index >= _RECOVERY_ROUND_COUNT:
-            self._overrun_factor = max(1, self._overrun_factor // 2)
-            self._change_round_index = round_index
+            self._overruns[request_name] = _Overruns(factor, count, count)
+        elif count - change_count >= _RECOVERY_ROUND_COUNT:
+            self._overruns[request_name] = _Overruns(max(1, factor // 2), overrun_count, count)
 
 
-def _compute_delay(start_time: float, interval_seconds: float) -> float:
+def _round_up_time(start_time: float, interval_seconds: float) -> float:
+    """Return the next loop time that is `interval_seconds` times a power of two after the start."""
     elapsed_seconds = asyncio.get_running_loop().time() - start_time
     exponent = math.ceil(math.log2(max(1.0, elapsed_seconds / interval_seconds)))
-    return math.ldexp(interval_seconds, exponent) - elapsed_seconds
+    return start_time + math.ldexp(interval_seconds, exponent)
 
 
 @record_calls("hold")
-async def wait_for_append_time(start_time: float, interval_seconds: float) -> None:
-    """Delay the record too: other requests, also to another replica, show when it was stored."""
-    if interval_seconds:
-        await asyncio.sleep(_compute_delay(start_time, _COMPUTATION_SHARE * interval_seconds))
+async def wait_for_interval(start_time: float, interval_seconds: float) -> float:
+    """Sleep until `interval_seconds` times a power of two after `start_time`. Return that time."""
+    if interval_seconds <= 0:
+        return start_time
+    end_time = _round_up_time(start_time, interval_seconds)
+    await asyncio.sleep(end_time - asyncio.get_running_loop().time())
+    return end_time
 
 
 @record_calls("hold")
 async def wait_for_reply_time(start_time: float, interval_seconds: float) -> None:
-    """Sleep until `interval_seconds` times a power of two after the loop time `start_time`."""
+    """Like `wait_for_interval`, with a random delay."""
     if interval_seconds:
         max_jitter_seconds = max(_MAX_JITTER_SECONDS, _MAX_JITTER_SHARE * interval_seconds)
-        jitter_seconds = secrets.SystemRandom().uniform(0, max_jitter_seconds)
-        await asyncio.sleep(_compute_delay(start_time, interval_seconds) + jitter_seconds)
+        end_time = _round_up_time(start_time, interval_seconds)
+        end_time += secrets.SystemRandom().uniform(0, max_jitter_seconds)
+        await asyncio.sleep(end_time - asyncio.get_running_loop().time())
 
 
 async def wait_between_rounds(
@@ -110,13 +114,15 @@ async def wait_between_rounds(
     """Return once no round is running or about to start, so that slow work delays no reply."""
     scale = min(1, timing.round_seconds / TimingSettings().round_seconds)
     margin_seconds, max_seconds = scale * _TICK_MARGIN_SECONDS, scale * _MAX_ROUND_SECONDS
+    early_seconds = margin_seconds + timing.lead_seconds
+    window_seconds = early_seconds + margin_seconds
 
     def is_round_active() -> bool:
         current, time = get_state().round, clock()
-        is_near_tick = (time + margin_seconds) % timing.round_seconds < 2 * margin_seconds
+        is_near_tick = (time + early_seconds) % timing.round_seconds < window_seconds
         return abs(time - current.time) < max_seconds if current else is_near_tick
 
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(margin_seconds + max_seconds):
-            while has_planned_holds(timing) and is_round_active():
+        async with asyncio.timeout(early_seconds + max_seconds):
+            while timing.has_planned_holds and is_round_active():
                 await asyncio.sleep(_POLL_SECONDS)

@@ -24,6 +24,7 @@ class SiteState(msgspec.Struct, frozen=True):
     picks: list[Frame] = []
     """The frames of `ledger.pending_draw` that have a slot."""
     import_revision: int = 0
+    prepared_at: int = 0
     coverage: float = 1.0
     restore: RestoreRecord | None = None
     """Set from a restore until the site has rejoined."""
@@ -37,8 +38,6 @@ class SiteState(msgspec.Struct, frozen=True):
     """`public` was migrated here, and is replaced by the coordinator's result."""
     installed_at: int = 0
     """The site's clock at its last snapshot installation, which supersedes earlier receipts."""
-    cutoff_index: int = -1
-    """The entry of the last round's first label step. It is public."""
 
     @property
     def restored_sequence(self) -> int | None:
@@ -93,7 +92,8 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     if entry.opening is None:
         return replace(state, public=public)
     ledger = state.ledger.admit_uploads(public, record.admitted_sequence)
-    return replace(state, public=public, ledger=ledger, import_revision=record.import_revision)
+    state = replace(state, import_revision=record.import_revision, prepared_at=record.prepared_at)
+    return replace(state, public=public, ledger=ledger)
 
 
 def apply_charges(state: SiteState, query: Query, paid: Contribution) -> SiteState:
@@ -120,8 +120,6 @@ def finish_action(state: SiteState, record: EntryRecord) -> SiteState:
     charged = replace(state, ledger=ledger)
     for query, paid in record.list_paid_queries():
         charged = apply_charges(charged, query, paid)
-        if paid.new_labels is not None:
-            state = replace(state, cutoff_index=entry.index)
     return replace(
         state,
         public=apply_action(state.public, entry, record.proposal.digest),

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from contextvars import ContextVar
 from typing import Any, Literal, ParamSpec, TypeVar, get_args
 
-Activity = Literal["hold", "lock", "store", "workers", "disk", "computing"]
+Activity = Literal["staging", "hold", "lock", "store", "workers", "disk", "computing"]
 """Of concurrent activities, the first counts. Time outside any other activity is "computing"."""
 
 P = ParamSpec("P")

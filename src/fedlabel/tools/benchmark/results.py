@@ -22,9 +22,9 @@ class RoundResult(msgspec.Struct, frozen=True):
     killed_role: Role | None
     cpu_seconds: dict[Role, float]
     background_cpu_seconds: dict[Role, float]
-    """Since the previous round: prefetches, uploads, merges, encoding and labeling."""
+    """Before the tick: early steps, prefetches, uploads, merges, encoding and labeling."""
     limit_seconds: float
-    """The least time for `exchange_count` exchanges, by `compute_limit`."""
+    """The least time for the exchanges after the tick, by `compute_limit`."""
     exchanges: list[ExchangeRow]
 
 
@@ -59,14 +59,19 @@ def _format_mean_cpu(samples: Sequence[dict[Role, float]]) -> str:
 def _format_time_tables(result: BenchmarkResult) -> Iterator[str]:
     ordered = sorted(result.rounds, key=lambda item: item.seconds)
     for title, item in ("Median", ordered[(len(ordered) - 1) // 2]), ("Slowest", ordered[-1]):
+        early_rows = [row for row in item.exchanges if row.is_before_tick]
+        rows = item.exchanges[len(early_rows) :]
         yield (
             f"{title} round ({item.kind}"
             f"{f', {item.killed_role} killed' if item.killed_role else ''}): {item.seconds:.3f} s. "
-            f"Limit: {item.limit_seconds:.3f} s, for {item.exchange_count} exchanges, each with "
+            f"Limit: {item.limit_seconds:.3f} s, for {len(rows)} exchanges, each with "
             f"a round trip of {result.round_trip_seconds * 1e3:g} ms and two durable writes "
             f"of {result.sync_seconds * 1e3:.2f} ms."
         )
-        yield from format_exchanges(item.exchanges, item.seconds)
+        yield from format_exchanges(rows, item.seconds)
+        if early_rows:
+            yield "  Before the tick:"
+            yield from format_exchanges(early_rows)
 
 
 def format_result(result: BenchmarkResult) -> str:
@@ -88,8 +93,8 @@ def format_result(result: BenchmarkResult) -> str:
                 if items
             ),
             f"First round: {result.warmup_rounds[0].seconds:.1f} s",
-            f"CPU time in a round: {_format_mean_cpu([item.cpu_seconds for item in rounds])}",
-            f"Between rounds: {_format_mean_cpu([item.background_cpu_seconds for item in rounds])}",
+            f"CPU time after the tick: {_format_mean_cpu([item.cpu_seconds for item in rounds])}",
+            f"Before it: {_format_mean_cpu([item.background_cpu_seconds for item in rounds])}",
             f"At the start: {result.first_usage}",
             f"At the end: {result.last_usage}",
             f"Against a second scan: minimum recall {min(c.top_k_recall for c in checks):.3f}",

@@ -133,14 +133,17 @@ class _RoundRunner:
         frame_ids = await asyncio.to_thread(schedule.label_queues, get_true_class)
         log = await self._verifier.read_round(frame_ids)
         outcome = log.kind, log.exchange_count, len(frame_ids), log.has_new_scorer, killed_role
-        limit = compute_limit(log.exchange_count, self._round_trip_seconds, self._sync_seconds)
-        exchanges = self._timing_reader.read_round(start_time)
+        lead_seconds = self._cluster.federation.timing.lead_seconds if index else 0
+        exchanges = self._timing_reader.read_round(start_time - lead_seconds, start_time)
+        limit = compute_limit(exchanges, self._round_trip_seconds, self._sync_seconds)
         self._rounds.append(
             RoundResult(seconds, *outcome, cpu_seconds, background_cpu_seconds, limit, exchanges)
         )
         self._report_progress(
             f"Round {index} ({log.kind}{f', {kill_role} killed' if killed_role else ''}): "
-            f"{seconds:.3f} s, {log.exchange_count} exchanges, {len(frame_ids)} picks"
+            f"{seconds:.3f} s, {log.exchange_count} exchanges "
+            f"({sum(row.is_before_tick for row in exchanges)} before the tick), "
+            f"{len(frame_ids)} picks"
         )
         if log.site_draws:
             self._unchecked_logs.append(log)

@@ -64,10 +64,15 @@ class RoundSchedule:
         ]
 
     def wait_for_tick(self, tick_time: int, gap_seconds: float) -> float:
-        """Set the clocks to `gap_seconds` before `tick_time`. Wait, and return its real time."""
-        real_time = time.time() + gap_seconds
-        self._cluster.set_clock(ClockSetting(offset_seconds=tick_time - real_time))
+        """Wait for `tick_time` as `approach_tick` sets it, and return its real time."""
+        real_time = self.approach_tick(tick_time, gap_seconds)
         time.sleep(max(0, real_time - time.time()))
+        return real_time
+
+    def approach_tick(self, tick_time: int, gap_seconds: float) -> float:
+        """Set the clocks to `gap_seconds` before a round can start. Return the real tick time."""
+        real_time = time.time() + gap_seconds + self._cluster.federation.timing.max_lead_seconds
+        self._cluster.set_clock(ClockSetting(offset_seconds=tick_time - real_time))
         return real_time
 
     def wait_for_delivery(self, round_index: int) -> float:

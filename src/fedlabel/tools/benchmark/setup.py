@@ -35,7 +35,7 @@ class BenchmarkSettings:
     workers_per_site: int | None = None
     has_reply_delays: bool = True
     gap_seconds: float = 1.5
-    """The real time between the last upload and the tick, which sites use for their prefetch."""
+    """The real time from the last upload until a round can start, in which sites prefetch."""
     changes_encoder: bool = False
     """The first round sees a small pool, so the first timed rounds fit and use a new encoder."""
     defers_checks: bool = False
@@ -97,7 +97,7 @@ def open_cluster(workload: Workload, settings: BenchmarkSettings) -> Iterator[Lo
             link.symlink_to(create_directory(settings.cache_directory))
         if settings.round_trip_ms:
             stack.enter_context(_delay_site_links(cluster, settings.round_trip_ms / 2000))
-        cluster.set_clock(ClockSetting(fixed_time=settings.get_round_time(0) - 1))
+        cluster.set_clock(ClockSetting(fixed_time=settings.get_round_time(0) - ROUND_SECONDS // 2))
         yield stack.enter_context(cluster)
 
 

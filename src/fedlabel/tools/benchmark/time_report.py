@@ -11,6 +11,7 @@ _SITE_COLUMNS = {
     "store": "Store",
     "workers": "Workers",
     "lock": "Lock",
+    "staging": "Staging",
     "hold": "Hold",
     "other_sites": "Other sites",
 }
@@ -40,7 +41,7 @@ def _collect_seconds(row: ExchangeRow) -> dict[str, float]:
     }
 
 
-def format_exchanges(rows: Sequence[ExchangeRow], round_seconds: float) -> list[str]:
+def format_exchanges(rows: Sequence[ExchangeRow], round_seconds: float = 0) -> list[str]:
     """Return two tables: when the sites finished each exchange, and what they did until then."""
     progress = [["Exchange", "Ready: 50% 90% all", "Replied", "Last ready", "Last reply"]]
     parts = list(map(_collect_seconds, rows))
@@ -51,6 +52,7 @@ def format_exchanges(rows: Sequence[ExchangeRow], round_seconds: float) -> list[
     activities = [["Seconds", *totals]]
     for name, seconds in zip([*(row.name for row in rows), "All"], [*parts, totals], strict=True):
         activities.append([name, *(f"{seconds.get(title, 0):.3f}" for title in totals)])
+    round_seconds = round_seconds or sum(totals.values())
     activities.append(["Share", *(f"{value / round_seconds:.1%}" for value in totals.values())])
     unheld_seconds = sum(row.unheld_seconds + sum(row.coordinator_seconds.values()) for row in rows)
     return [

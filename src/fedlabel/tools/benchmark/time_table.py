@@ -51,6 +51,8 @@ class ExchangeRow(msgspec.Struct, frozen=True):
     last_replied: LastSite
     unheld_seconds: float
     """When the last reply would have arrived, had no site waited for a hold."""
+    is_before_tick: bool
+    """An exchange that spans the tick counts only from the tick on."""
 
 
 class _SitePath(NamedTuple):
@@ -77,9 +79,15 @@ def measure_sync_seconds(directory: Path) -> float:
     return statistics.median(durations)
 
 
-def compute_limit(exchange_count: int, round_trip_seconds: float, sync_seconds: float) -> float:
-    """Each exchange needs a round trip, and a durable write at the coordinator and at a site."""
-    return exchange_count * (round_trip_seconds + 2 * sync_seconds)
+def compute_limit(
+    rows: Sequence[ExchangeRow], round_trip_seconds: float, sync_seconds: float
+) -> float:
+    """Each exchange after the tick needs a round trip, and a durable write at each end.
+
+    In a round that starts early, the request of the first one precedes the tick.
+    """
+    count = sum(not row.is_before_tick for row in rows)
+    return (count - 0.5 * (0 < count < len(rows))) * (round_trip_seconds + 2 * sync_seconds)
 
 
 def _compute_quantiles(values: Sequence[float]) -> Quantiles:
@@ -87,11 +95,25 @@ def _compute_quantiles(values: Sequence[float]) -> Quantiles:
     return Quantiles(*(ordered[math.ceil(len(ordered) * tenths / 10) - 1] for tenths in (5, 9, 10)))
 
 
-def _trace_site(exchange: ExchangeTiming, site: str, replies: Sequence[ReplyTiming]) -> _SitePath:
+def _drop_first_seconds(seconds: dict[str, float], dropped_seconds: float) -> dict[str, float]:
+    """Take them from the waits first, as the log does not have the order of the activities."""
+    remaining = dict(seconds)
+    for activity in sorted(seconds, key=lambda name: (name != "staging", name != "hold")):
+        remaining[activity] -= min(seconds[activity], max(0, dropped_seconds))
+        dropped_seconds -= seconds[activity]
+    return remaining
+
+
+def _trace_site(
+    exchange: ExchangeTiming, site: str, replies: Sequence[ReplyTiming], start_time: float
+) -> _SitePath:
     """Of several attempts, the first that was finished counts. A failover counts as sending."""
-    reply_seconds = exchange.reply_times[site] - exchange.start_time
+    reply_seconds = max(0, exchange.reply_times[site] - start_time)
     attempts = [
-        (item.arrival_time + sum(item.seconds.values()) - exchange.start_time, item.seconds)
+        (
+            item.arrival_time + sum(item.seconds.values()) - start_time,
+            _drop_first_seconds(item.seconds, start_time - item.arrival_time),
+        )
         for item in replies
         if item.name == exchange.name
         and exchange.start_time <= item.arrival_time <= exchange.reply_times[site]
@@ -100,7 +122,11 @@ def _trace_site(exchange: ExchangeTiming, site: str, replies: Sequence[ReplyTimi
         return _SitePath(reply_seconds, reply_seconds, {"unknown": reply_seconds})
     end_seconds, seconds = min(attempts, key=lambda attempt: attempt[0])
     sending = {"sending": reply_seconds - sum(seconds.values())}
-    return _SitePath(end_seconds - seconds.get("hold", 0), reply_seconds, seconds | sending)
+    return _SitePath(end_seconds - _sum_waits(seconds), reply_seconds, seconds | sending)
+
+
+def _sum_waits(seconds: Mapping[str, float]) -> float:
+    return seconds.get("staging", 0) + seconds.get("hold", 0)
 
 
 def _explain_site(site: str, paths: Mapping[str, _SitePath], ignored: str = "") -> LastSite:
@@ -113,16 +139,23 @@ def _explain_site(site: str, paths: Mapping[str, _SitePath], ignored: str = "") 
 
 
 def _create_row(
-    exchange: ExchangeTiming, replies: Mapping[str, Sequence[ReplyTiming]], previous_time: float
+    exchange: ExchangeTiming,
+    replies: Mapping[str, Sequence[ReplyTiming]],
+    previous_time: float,
+    tick_time: float,
 ) -> ExchangeRow:
-    paths = {site: _trace_site(exchange, site, replies[site]) for site in exchange.reply_times}
+    start_time, is_before_tick = exchange.start_time, max(exchange.reply_times.values()) < tick_time
+    if not is_before_tick:
+        start_time, previous_time = max(start_time, tick_time), max(previous_time, tick_time)
+    sites = exchange.reply_times
+    paths = {site: _trace_site(exchange, site, replies[site], start_time) for site in sites}
     replied = _compute_quantiles([path.reply_seconds for path in paths.values()])
     punctual = [
         path.seconds | {"other_sites": replied.ninety_percent - path.reply_seconds}
         for path in paths.values()
         if path.reply_seconds <= replied.ninety_percent
     ]
-    gap_seconds = max(0, exchange.start_time - previous_time)
+    gap_seconds = max(0, start_time - previous_time)
     store_seconds = min(gap_seconds, exchange.seconds.get("store", 0))
     return ExchangeRow(
         exchange.name,
@@ -135,22 +168,24 @@ def _create_row(
         {"computing": gap_seconds - store_seconds, "store": store_seconds},
         _explain_site(max(paths, key=lambda site: paths[site].ready_seconds), paths, "hold"),
         _explain_site(max(paths, key=lambda site: paths[site].reply_seconds), paths),
-        max(path.reply_seconds - path.seconds.get("hold", 0) for path in paths.values()),
+        max(path.reply_seconds - _sum_waits(path.seconds) for path in paths.values()),
+        is_before_tick,
     )
 
 
 def create_rows(
+    start_time: float,
     tick_time: float,
     exchanges: Sequence[ExchangeTiming],
     replies: Mapping[str, Sequence[ReplyTiming]],
 ) -> list[ExchangeRow]:
     """An exchange that both coordinators completed counts once, with the earlier end."""
     rows: dict[tuple[int, str], ExchangeRow] = {}
-    previous_time = tick_time
+    previous_time = start_time
     for exchange in sorted(exchanges, key=lambda item: max(item.reply_times.values())):
         key = exchange.entry_count, exchange.name
-        if exchange.start_time >= tick_time and key not in rows:
-            rows[key] = _create_row(exchange, replies, previous_time)
+        if exchange.start_time >= start_time and key not in rows:
+            rows[key] = _create_row(exchange, replies, previous_time, tick_time)
             previous_time = max(exchange.reply_times.values())
     return list(rows.values())
 
@@ -161,8 +196,8 @@ class TimingReader:
         self._configs = [cluster.configs[name] for name in names]
         self._offsets = dict.fromkeys(names, 0)
 
-    def read_round(self, tick_time: float) -> list[ExchangeRow]:
-        """Return the exchanges of the round that began at `tick_time`, and has ended since."""
+    def read_round(self, start_time: float, tick_time: float) -> list[ExchangeRow]:
+        """Return the exchanges of the round that began at `start_time`, and has ended since."""
         exchanges: list[ExchangeTiming] = []
         replies: dict[str, list[ReplyTiming]] = {item.site or "": [] for item in self._configs}
         for config in self._configs:
@@ -177,4 +212,4 @@ class TimingReader:
                         exchanges.append(timing)
                     else:
                         replies[config.site or ""].append(timing)
-        return create_rows(tick_time, exchanges, replies)
+        return create_rows(start_time, tick_time, exchanges, replies)

@@ -1,0 +1,55 @@
+"""The waits by which a round that has started early ends just after its tick.
+
+See journal/staged-rounds.md.
+"""
+
+import asyncio
+import contextlib
+
+from fedlabel.core.federation import TimingSettings
+from fedlabel.services.protocol.holds import Hold
+from fedlabel.services.site.preparation import find_preparation_revision
+from fedlabel.services.site.records import SiteRecord
+from fedlabel.services.site.state import SiteState
+from fedlabel.storage.node.clock import Clock
+from fedlabel.storage.store.interface import Store
+from fedlabel.storage.store.log import ReplicatedLog
+
+_CLOSING_SECONDS = 3
+"""After its tick, a punctual round has ended within this time."""
+_POLL_SECONDS = 0.2
+
+
+def compute_staging_seconds(
+    timing: TimingSettings, state: SiteState, hold: Hold, now: float
+) -> float:
+    """Return the time from `now` until a label sum or a draw may start in `state`.
+
+    The barrier has counted each slot that is finished at the round's time, so its answer must be
+    awaited. A later time at this site's clock than any early round can have is a clock's error.
+    """
+    current = state.public.get_round()
+    if current.has_label_step:
+        return hold.staging_seconds
+    is_early = 0 < current.time - state.prepared_at <= timing.max_lead_seconds
+    tick_seconds = min(current.time - now, timing.max_lead_seconds) if is_early else 0
+    # `prepared_at` is rounded down.
+    reading_seconds = hold.reading_seconds - max(0, now - state.prepared_at - 1)
+    return max(tick_seconds, reading_seconds, hold.staging_seconds)
+
+
+async def wait_for_punctual_round(
+    store: Store, log: ReplicatedLog[SiteState, SiteRecord], timing: TimingSettings, clock: Clock
+) -> None:
+    """Delay an import or a correction while a round that would omit it leads up to its tick.
+
+    So every label that is acknowledged before a tick enters that tick's round.
+    """
+    pause_seconds = timing.max_lead_seconds + min(_CLOSING_SECONDS, timing.lead_seconds)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(pause_seconds):
+            while (clock() + timing.max_lead_seconds) % timing.round_seconds < pause_seconds:
+                public = (await log.refresh()).public
+                if not (public.round or await find_preparation_revision(store, public.next_index)):
+                    return
+                await asyncio.sleep(_POLL_SECONDS)
