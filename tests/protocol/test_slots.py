@@ -210,7 +210,7 @@ async def test_continuous_imports_never_make_a_site_repeat_its_draw(monkeypatch)
             await asyncio.sleep(0.001)
 
     monkeypatch.setattr(reader, "draw_slots", draw_slots := mock.AsyncMock(wraps=reader.draw_slots))
-    monkeypatch.setattr(participant, "wait_for_append_time", lambda *_: asyncio.sleep(0.01))
+    monkeypatch.setattr(participant, "wait_for_interval", lambda *_: asyncio.sleep(0.01))
     task = asyncio.create_task(import_until_second_draw())
     assert (await alliance.run_next_round()).releases_picks
     task.cancel()

@@ -87,6 +87,7 @@ class ImportApi(SiteApi):
         features in the file. Gives 409 for a label that differs from a stored answer, unless
         `replace` is set, and for a file that contradicts the model, unless `confirm` is set.
         """
+        await self._services.participant.wait_for_punctual_round()  # Its load would show.
         batch, labels = await read_label_file(self._services, upload, require_features=False)
         await backfill_frame_index(self._services.store)
         for _ in range(_MAX_RETRY_COUNT):
@@ -142,6 +143,7 @@ class ImportApi(SiteApi):
             await asyncio.to_thread(check_extractor_features, batch, known_frames, frames)
         if not confirm:
             await check_against_model(services.models, services.queue, classes, rows)
+        await services.participant.wait_for_punctual_round()
         await register_import(services, [frame for frame, _ in new_rows])
         ledger = (await services.participant.log.refresh()).ledger
         accounts, source = ledger.labels, source._replace(reduced_weights=ledger.reduced_weights)
