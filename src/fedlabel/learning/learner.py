@@ -108,7 +108,10 @@ class DefaultLearner:
             None if context.query_index else fit_query,
             None if fit.is_first else self._discovery.plan_query(state, context),
         )
-        return [self._set_length(state, query) for query in queries if query]
+        planned = [self._set_length(state, query) for query in queries if query]
+        if context.is_staged and len(planned) > 1:
+            return [query for query in planned if not isinstance(query, LabelQuery)]
+        return planned
 
     def apply_sum(
         self, state: LearnerState, context: RoundContext, query: LearnerQuery, total: np.ndarray
