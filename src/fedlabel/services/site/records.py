@@ -17,11 +17,13 @@ class EntryRecord(msgspec.Struct, frozen=True, tag="entry"):
     """A public entry and, if it has a step, the site's part in it."""
 
     proposal: Proposal
-    """Its replies let the other members verify the entry after a rebuild of the alliance store."""
+    """Its proof lets the other members verify the entry after a rebuild of the alliance store."""
     admitted_sequence: int = 0
     """In an opening: the last upload that a new cohort would admit."""
     import_revision: int = 0
     """In the opening of a timed round: imports from this store revision on wait for a later one."""
+    prepared_at: int = 0
+    """In an opening: this site's clock in the prepare phase."""
     contribution: Contribution | None = None
     picks: list[Frame] = []
     coverage: float | None = None
