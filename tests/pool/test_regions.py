@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.core.refusals import RefusalError
-from fedlabel.learning.model.region_map import assign_regions
+from fedlabel.learning.model.region_map import assign_regions, compute_listing_rates
 from fedlabel.storage.pool.memory import MemoryPool
 from tests.support.pools import (
     SALT,
@@ -49,6 +49,17 @@ async def test_tails_add_a_sample_of_each_listed_region_by_the_best_frame(clip_l
     assert (await list_candidates(pool, tails)).units.tolist() == expected.tolist()
     remaining = await list_candidates(pool, tails, excluded_units=expected[::2].copy())
     assert remaining.units.tolist() == expected[1::2].tolist()
+
+
+async def test_listing_rates_give_unbiased_region_sizes():
+    tails = replace(create_tails(min_score=0.3, rate=0.8), regions=(2, 7), region_rates=(0.3, 0.9))
+    found = await list_candidates(create_pool(), tails)
+    columns = found.strata, found.scores, found.features
+    rates = compute_listing_rates(SCORER.region_map, tails, *columns)
+    for region in tails.regions:
+        estimate = np.sum((assign_regions(SCORER.region_map, found.features) == region) / rates)
+        expected = np.sum(assign_regions(SCORER.region_map, FEATURES) == region)
+        assert estimate == pytest.approx(expected, rel=0.12)
 
 
 async def test_scan_follows_a_new_region_map():

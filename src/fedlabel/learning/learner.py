@@ -187,13 +187,11 @@ class DefaultLearner:
         return [*self._optimizer.compute_vectors(state, query, batch), counts]
 
     def compute_pick_probabilities(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        is_tested, probabilities = self._discovery.compute_probabilities(state, batch)
-        return np.where(
-            is_tested, probabilities, self._selector.compute_probabilities(state, batch)
-        )
+        probabilities = self._selector.compute_probabilities(state, batch)
+        return self._discovery.replace_probabilities(state, batch, probabilities)
 
     def compute_filler_weights(self, state: LearnerState, batch: UnitBatch) -> np.ndarray:
-        is_tested, _ = self._discovery.compute_probabilities(state, batch)
+        is_tested = self._discovery.mark_tested_units(state, batch.features)
         return np.where(is_tested, 0, self._selector.compute_filler_weights(state, batch))
 
     def export_classifier(self, state: LearnerState) -> Classifier:

@@ -31,8 +31,13 @@ from fedlabel.learning.interface import (
 )
 from fedlabel.learning.model.components import Components
 from fedlabel.learning.model.embedding import Embedding, embed_features
-from fedlabel.learning.model.region_map import RegionMap, assign_regions, look_up_regions
-from fedlabel.learning.sections import has_section, read_section, write_sections
+from fedlabel.learning.model.region_map import (
+    RegionMap,
+    assign_regions,
+    compute_listing_rates,
+    look_up_regions,
+)
+from fedlabel.learning.sections import has_section, read_section, select_rows, write_sections
 from fedlabel.learning.selection.public_model import PoolSummary
 from fedlabel.learning.selection.strata import Strata
 from fedlabel.learning.selection.tails import TailSample
@@ -207,28 +212,32 @@ class Discovery:
         if not self._has_active_tests(state):
             return plan
         tests = read_section(state, RegionTests)
-        rows, rates = tests.rows, _compute_fetch_rates(tests)
-        count = min(plan.expected_count + float(rows.planned_counts.sum()), max_count)
-        tails = _add_regions(plan.tails, rows.surveys.regions[rates > 0], rates[rates > 0])
-        return plan._replace(tails=tails, expected_count=count)
+        count = min(plan.expected_count + float(tests.rows.planned_counts.sum()), max_count)
+        return plan._replace(tails=_add_tested_regions(plan.tails, tests), expected_count=count)
 
-    def compute_probabilities(
-        self, state: LearnerState, batch: UnitBatch
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """Return whether each unit is in a tested region, and its probability if so."""
+    def mark_tested_units(self, state: LearnerState, features: np.ndarray) -> np.ndarray:
+        """Only a test may pick these, so that its labels are a random sample of their region."""
         if not self._has_active_tests(state):
-            return np.zeros(len(batch.features), np.bool_), np.zeros(len(batch.features))
-        tests, tails = read_section(state, RegionTests), read_section(state, TailSample).tails
-        rows = tests.rows
-        positions = _find_positions(state, rows.surveys.regions, batch.features)
-        # The strategy's tails hold some of a region's units at a higher rate.
-        fetch_rates = tails.rates[batch.strata] * (batch.scores >= tails.min_scores[batch.strata])
-        fetch_rates = np.maximum(fetch_rates, _compute_fetch_rates(tests)[positions] + 1e-12)
-        pick_rates = rows.planned_counts / (rows.surveys.shares * tests.pool_count)
-        embedded = embed_features(read_section(state, Embedding), batch.features)
+            return np.zeros(len(features), np.bool_)
+        rows = read_section(state, RegionTests).rows
+        return _find_positions(state, rows.surveys.regions[rows.is_active], features) >= 0
+
+    def replace_probabilities(
+        self, state: LearnerState, batch: UnitBatch, probabilities: np.ndarray
+    ) -> np.ndarray:
+        """Return the strategy's `probabilities`, with those of the tests in their regions."""
+        if not (is_tested := self.mark_tested_units(state, batch.features)).any():
+            return probabilities
+        features, strata, scores, _ = (column[is_tested] for column in batch)
+        tests, probabilities = read_section(state, RegionTests), probabilities.copy()
+        tails = _add_tested_regions(read_section(state, TailSample).tails, tests)
+        rates = compute_listing_rates(self.get_region_map(state), tails, strata, scores, features)
+        pick_rates = tests.rows.planned_counts / (tests.rows.surveys.shares * tests.pool_count)
+        pick_rates = pick_rates[_find_positions(state, tests.rows.surveys.regions, features)]
+        embedded = embed_features(read_section(state, Embedding), features)
         is_explained = surveys.mark_explained_rows(read_section(state, Components), embedded)
-        probabilities = np.minimum(pick_rates[positions] / fetch_rates, 1) * ~is_explained
-        return (positions >= 0) & rows.is_active[positions], probabilities
+        probabilities[is_tested] = np.minimum(pick_rates / rates, 1) * ~is_explained
+        return probabilities
 
     def _has_table(self, state: LearnerState) -> bool:
         return bool(self._max_share) and has_section(state, RegionTable)
@@ -267,11 +276,10 @@ def _find_positions(state: LearnerState, regions: np.ndarray, features: np.ndarr
     return look_up_regions(regions, assign_regions(region_map, features))
 
 
-def _compute_fetch_rates(tests: RegionTests) -> np.ndarray:
-    rates = surveys.compute_sample_rates(
-        tests.rows.surveys.shares, tests.pool_count, _FETCHED_COUNT
-    )
-    return np.asarray(rates * (tests.rows.planned_counts > 0))
+def _add_tested_regions(tails: Tails, tests: RegionTests) -> Tails:
+    planned = select_rows(tests.rows.surveys, tests.rows.planned_counts > 0)
+    rates = surveys.compute_sample_rates(planned.shares, tests.pool_count, _FETCHED_COUNT)
+    return _add_regions(tails, planned.regions, rates)
 
 
 def _add_regions(tails: Tails, regions: np.ndarray, rates: np.ndarray) -> Tails:

@@ -8,7 +8,7 @@ import numpy as np
 PURITIES = np.array([0.2, 0.55, 0.9])
 """The hypotheses about a region: this share of its units has one class, and the rest is normal."""
 FIRST_PICK_COUNT, FOLLOW_UP_PICK_COUNT = 3.0, 9.0
-MIN_PROBABILITY = 0.006
+MIN_PROBABILITY = 0.003
 """A region that is less likely to hold a defect is not tested."""
 NAMING_PROBABILITY = 0.9
 _PURITY_PRIORS = np.array([0.3, 0.3, 0.4])

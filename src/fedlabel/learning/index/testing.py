@@ -18,7 +18,6 @@ from fedlabel.learning.sections import join_rows, select_rows
 CLASS_LIMIT_SHARE = 0.6
 """Tests may expect this share of a batch's limit for one class."""
 _PRIOR_NAMED_COUNT = 2.0
-_MIN_TEST_SHARE = 0.3
 
 
 class Tests(msgspec.Struct, frozen=True):
@@ -46,6 +45,8 @@ class RegionTests(msgspec.Struct, frozen=True):
     named_count: int = 0
     tested_odds: float = 0.0
     """The sum of the prior odds of all tested regions."""
+    region_count: int = 0
+    """Of the table at the last survey."""
     failed_admission_index: int = -1
     """The newest cohort when a survey last found no units. The next one waits for another."""
 
@@ -97,10 +98,15 @@ def _rank_regions(tests: RegionTests, table: RegionTable) -> np.ndarray:
 
 
 def list_survey_regions(tests: RegionTests, table: RegionTable) -> np.ndarray:
-    """Return the best regions without a survey, once one of them is due for a test soon."""
+    """Return the best regions without a survey, once one of them is due for a test soon.
+
+    New leaves always get one, so that workers assign their frames before a draw has to wait.
+    """
     capacity = surveys.compute_capacity(tests.rows.surveys.means.shape[1])
     best = _rank_regions(tests, table)[:capacity]
     is_missing = ~np.isin(best, tests.rows.surveys.regions)
+    if tests.region_count < len(table.shares):
+        return np.union1d(best[is_missing], len(table.shares) - 1)
     return np.sort(best[is_missing & is_missing[: capacity // 2].any()])
 
 
@@ -113,7 +119,8 @@ def add_surveys(
     failed_regions = rows.surveys.regions[~is_kept & rows.log_likelihoods.any(axis=(1, 2))]
     tests = _close_regions(tests, np.append(failed_regions, added.regions[~has_units]))
     new_rows = _create_rows(select_rows(added, has_units), rows.log_likelihoods.shape[1] + 1)
-    return replace(tests, rows=join_rows(select_rows(rows, is_kept), new_rows))
+    rows = join_rows(select_rows(rows, is_kept), new_rows)
+    return replace(tests, rows=rows, region_count=len(table.shares))
 
 
 def _record_draw(tests: RegionTests, context: RoundContext) -> RegionTests:
@@ -143,7 +150,9 @@ def plan_tests(
     posteriors = _compute_posteriors(tests, table)
     is_named = evidence.compute_class_probabilities(posteriors) > evidence.NAMING_PROBABILITY
     posteriors *= (~is_named.any(axis=1) & (rows.drawn_counts == 0))[:, None, None]
-    share = max_share * max(_estimate_prior_scale(tests), _MIN_TEST_SHARE)
+    # The picks go to the strategy in proportion to the components that it has found by itself.
+    found_count = max(tests.named_count, int(components.is_confirmed.sum()))
+    share = max_share * (tests.named_count + 1) / (found_count + 1)
     counts = evidence.plan_picks(
         posteriors,
         normalize_rows(rows.surveys.means.astype(np.float64)),

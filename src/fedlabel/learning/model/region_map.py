@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from fedlabel.core.mechanisms.sums import Tails
 from fedlabel.learning.model.embedding import (
     Embedding,
     compress_features,
@@ -140,3 +141,18 @@ def look_up_regions(listed_regions: np.ndarray, regions: np.ndarray) -> np.ndarr
     indices = np.flatnonzero(listed_regions < MAX_REGION_COUNT)
     positions[listed_regions[indices].astype(np.int64)] = indices
     return np.asarray(positions[regions])
+
+
+def compute_listing_rates(
+    region_map: RegionMap | None,
+    tails: Tails,
+    strata: np.ndarray,
+    scores: np.ndarray,
+    features: np.ndarray,
+) -> np.ndarray:
+    """Return the probability with which `tails` hold each of the units that a scan has listed."""
+    if region_map is None or not tails.regions:
+        return np.asarray(tails.rates[strata])
+    positions = look_up_regions(np.array(tails.regions), assign_regions(region_map, features))
+    rates = tails.rates[strata] * ((scores >= tails.min_scores[strata]) | (positions < 0))
+    return np.asarray(np.maximum(rates, np.append(tails.region_rates, 0)[positions]))

@@ -25,6 +25,7 @@ from fedlabel.core.mechanisms.sums import (
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.state import PublicState
 from fedlabel.learning.interface import UnitBatch
+from fedlabel.learning.model.region_map import compute_listing_rates
 from fedlabel.learning.model.scorer import Scorer
 from fedlabel.learning.settings import get_learner
 from fedlabel.services.site import quota
@@ -88,6 +89,12 @@ def draw_chances(state: SiteState, secret: bytes, found: Candidates) -> UnitChan
 
 def _create_scorer(state: SiteState) -> Scorer:
     return get_learner(state.public.get_federation()).create_scorer(state.public.learner)
+
+
+def _compute_listing_rates(state: SiteState, tails: Tails, found: Candidates) -> np.ndarray:
+    assert found.features is not None
+    region_map = _create_scorer(state).region_map
+    return compute_listing_rates(region_map, tails, found.strata, found.scores, found.features)
 
 
 def create_scan_request(state: SiteState, site_name: str, query: Query) -> ScanRequest:
@@ -195,7 +202,8 @@ class PoolReader:
             return await scan.fetch_frames(await self._drop_stored_units(units))
 
         draw, frames = await draw_slots(state, name, query, chances, rows, read_frames, source)
-        picks = attach_chances(public, chances, tails.rates[found.strata], rows, draw, frames)
+        rates = await self._run_blocking(lambda: _compute_listing_rates(state, tails, found))
+        picks = attach_chances(public, chances, rates, rows, draw, frames)
         return ExactSum(np.zeros(0, np.int64), Contribution(draw=draw), scan.coverage, picks)
 
     async def _drop_erased_results(self) -> None:
