@@ -41,7 +41,7 @@ def sleep_until(real_time):
 
 
 def advance_clock(cluster, host, round_index, start_time):
-    """Return the real time of the round's tick, `GAP_SECONDS` before it."""
+    """Return the real time of the round's tick, `GAP_SECONDS` before the round can start."""
     names = [name for name, config in cluster.configs.items() if config.host == host]
     tick = MIDNIGHT + round_index * ROUND_SECONDS
     steps = range(tick - ROUND_SECONDS + 150, tick - 60, CLOCK_STEP_SECONDS)
@@ -49,6 +49,7 @@ def advance_clock(cluster, host, round_index, start_time):
         sleep_until(start_time + LABELING_SECONDS + offset)
         cluster.set_clock(ClockSetting(step), names)
     real_tick = start_time + LABELING_SECONDS + FAST_FORWARD_SECONDS + GAP_SECONDS
+    real_tick += cluster.federation.timing.max_lead_seconds
     cluster.set_clock(ClockSetting(offset_seconds=tick - real_tick), names)
     return real_tick
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
@@ -29,7 +29,7 @@ from fedlabel.tools.audit.membership import MembershipOptions, audit_membership
 from fedlabel.tools.audit.removal import audit_removal
 from fedlabel.tools.audit.settings import SETTINGS, WorldOptions
 from fedlabel.tools.audit.site import SiteAudit, audit_site, read_outbound_records
-from fedlabel.tools.audit.timing import audit_timing
+from fedlabel.tools.audit.timing import Activity, audit_timing
 
 _WORLD_OPTIONS: OptionTable = {
     "--setting": ("setting", click.Choice(list(SETTINGS)), None),
@@ -153,9 +153,17 @@ def run_removal_audit(
 @_trials_option
 @_seed_option
 @click.option("--clusters", "cluster_count", type=click.IntRange(1), default=1, help="In parallel.")
-def run_timing_audit(trials: int, seed: int, cluster_count: int, **delays: Any) -> None:
+@click.option(
+    "--activity",
+    type=click.Choice(get_args(Activity)),
+    default="uploads",
+    help="What the busy site does beside its uploads.",
+)
+def run_timing_audit(
+    trials: int, seed: int, cluster_count: int, activity: Activity, **delays: Any
+) -> None:
     """Guess the same from reply times, on a temporary local cluster. Chance is 50%."""
-    accuracies = audit_timing(trials, seed, TimingSettings(**delays), cluster_count)
+    accuracies = audit_timing(trials, seed, TimingSettings(**delays), cluster_count, activity)
     print_result(accuracies, format_table(list(accuracies.items())))
 
 

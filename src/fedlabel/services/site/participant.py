@@ -144,6 +144,7 @@ class Participant:
             request = SyncRequest(request.versions, b"")
         name, indexes = describe_request(request), [item.entry.index for item in request.proposals]
         is_current = bool(indexes) and self._answered_entry_count >= indexes[0]
+        is_current |= isinstance(request, VerifyRequest)  # It reads no record.
         history = ServerHistory(self._backoff.get_factor(name), is_current, has_candidates=True)
         arrival = _Arrival(request, start_time, history)
         is_overrun = isinstance(request, StepRequest) and await self._stage_step(arrival, request)

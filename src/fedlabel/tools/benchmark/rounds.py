@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 
@@ -118,9 +119,8 @@ class _RoundRunner:
         """Time a round, and label and check its picks."""
         index, schedule, settings = len(self._rounds), self._schedule, self._settings
         tick_time = settings.get_round_time(index)
-        start_time = await asyncio.to_thread(
-            schedule.wait_for_tick, tick_time, settings.gap_seconds
-        )
+        start_time = schedule.approach_tick(tick_time, settings.gap_seconds)
+        await asyncio.sleep(start_time - time.time())
         background_cpu_seconds = self._cpu_timer.read_interval()
         delivery = asyncio.create_task(asyncio.to_thread(schedule.wait_for_delivery, index))
         killed_role = (

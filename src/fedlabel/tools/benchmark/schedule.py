@@ -63,12 +63,6 @@ class RoundSchedule:
             for urls in (api.urls, api.urls[::-1])
         ]
 
-    def wait_for_tick(self, tick_time: int, gap_seconds: float) -> float:
-        """Wait for `tick_time` as `approach_tick` sets it, and return its real time."""
-        real_time = self.approach_tick(tick_time, gap_seconds)
-        time.sleep(max(0, real_time - time.time()))
-        return real_time
-
     def approach_tick(self, tick_time: int, gap_seconds: float) -> float:
         """Set the clocks to `gap_seconds` before a round can start. Return the real tick time."""
         real_time = time.time() + gap_seconds + self._cluster.federation.timing.max_lead_seconds
