@@ -33,7 +33,9 @@ _POOL_SECONDS: dict[type | UnionType, float] = {CohortQuery: 0.25, TailQuery | D
 _RESCAN_SECONDS = 1.0
 """For each step that scans, whose prefetch an erasure or an upload may have voided."""
 _UNCACHED_SAMPLE_SECONDS = 4.0
+"""For a sum of a later fit. It is not multiplied if only an erasure can void its prefetch."""
 _TAIL_RECORD_SECONDS = 0.3
+"""For storing the charges of the units in the tails."""
 _LABEL_READ_SECONDS = 4.0
 """From the prepare phase, to read the 50,000 labels of a full label file from the store."""
 _LABEL_SUM_SECONDS = 1.5
@@ -92,10 +94,12 @@ def _list_scans(queries: list[Query], has_candidates: bool = False) -> list[Quer
     return [query for query in queries if isinstance(query, scan_type)]
 
 
-def _compute_scan_seconds(state: PublicState, query: Query) -> float:
-    if is_uncached_sample(state, query):
-        return _UNCACHED_SAMPLE_SECONDS
-    return sum(seconds for kind, seconds in _POOL_SECONDS.items() if isinstance(query, kind))
+def _compute_scan_seconds(state: PublicState, query: Query, width_factor: float) -> float:
+    if isinstance(query, SampleQuery) and state.assigned_estimate:
+        return _UNCACHED_SAMPLE_SECONDS * (width_factor if is_uncached_sample(state, query) else 1)
+    return width_factor * sum(
+        seconds for kind, seconds in _POOL_SECONDS.items() if isinstance(query, kind)
+    )
 
 
 def compute_hold(
@@ -123,7 +127,7 @@ def compute_hold(
     computing_seconds = (
         _COMPUTING_SECONDS
         + _CATCH_UP_SECONDS * (not history.is_current)
-        + width_factor * sum(_compute_scan_seconds(state, query) for query in scans)
+        + sum(_compute_scan_seconds(state, query, width_factor) for query in scans)
         + unplanned_factor * _RESCAN_SECONDS * bool(scans)
         + _FRAME_READ_SECONDS * len(draws)
         + _SLOT_SECONDS * slots.max_slot_count * (reads_labels or ends_round or bool(draws))
@@ -133,7 +137,7 @@ def compute_hold(
         _STORING_SECONDS
         + _CATCH_UP_SECONDS * (not history.is_current)
         + _LABEL_RECORD_SECONDS * reads_labels
-        + _TAIL_RECORD_SECONDS * bool(scans)
+        + _TAIL_RECORD_SECONDS * any(isinstance(query, TailQuery) for query in queries)
         + _VALUE_SECONDS * sum(lengths)
     )
     scale = min(1, timing.round_seconds / _MIN_UNSCALED_ROUND_SECONDS)

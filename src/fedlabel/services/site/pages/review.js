@@ -8,6 +8,8 @@ import { startSession } from "./session.js";
 
 const REFRESH_INTERVAL_MS = 5000;
 const SEARCH_TIMEOUT_MS = 60_000;
+/** A correction waits while a round leads up to its tick. */
+const CORRECTION_TIMEOUT_MS = 25_000;
 const STATE_NAMES = { other_defect: "Other defect", unlabelable: "Cannot label" };
 
 const foundAnswers = createElement("div");
@@ -90,7 +92,8 @@ async function refreshPage() {
 
 async function saveCorrection(assignmentId) {
   const body = { label: getElement("class").value };
-  const sendCorrection = () => callApi("POST", `/v1/labels/${assignmentId}/corrections`, { body });
+  const options = { body, timeoutMs: CORRECTION_TIMEOUT_MS };
+  const sendCorrection = () => callApi("POST", `/v1/labels/${assignmentId}/corrections`, options);
   // Each is retried until it is answered, so an earlier one could otherwise arrive last.
   const request = (pendingSave = pendingSave.then(sendCorrection, sendCorrection));
   unsavedCorrections.add(request);
