@@ -128,13 +128,14 @@ def test_tests_continue_with_a_new_class_and_end_with_the_option():
     run = start_run()
     run_idle_rounds(run)
     run.run_round(LIMITS)
-    assert run.draw.tails.regions
+    assert run.draw.tails.regions == run.round_steps[-1][0].tails.regions != ()
     run.federation = replace(run.federation, classes=(*run.federation.classes, "added"))
     run.run_rounds(2, LIMITS)
     assert read_section(run.state, RegionTests).rows.log_likelihoods.shape[1] == 2
     assert run.draw.tails.regions
     run.federation = replace(run.federation, learner_options={"region_test_share": 0})
-    assert len(run.run_round(LIMITS)) == pytest.approx(LIMITS.max_count, rel=0.3)
+    run.run_round(LIMITS)
+    assert run.draw.pick_count == pytest.approx(LIMITS.max_count)
     assert not run.draw.tails.regions
 
 

@@ -102,8 +102,11 @@ class DefaultLearner:
             label_query = self._optimizer.plan_query(schedule)
             if read_section(state, Schedule).round_index != context.round_index:
                 label_query = self._discovery.extend_label_query(state, label_query)
+        pick_query = None if is_waiting else self._selector.plan_query(state, context)
+        if isinstance(pick_query, TailQuery):
+            pick_query = self._discovery.extend_tail_query(state, context, pick_query)
         queries = (
-            None if is_waiting else self._selector.plan_query(state, context),
+            pick_query,
             label_query,
             None if context.query_index else fit_query,
             None if fit.is_first else self._discovery.plan_query(state, context),
@@ -169,6 +172,7 @@ class DefaultLearner:
         if query.name.startswith(QUERY_PREFIX):
             return self._discovery.compute_pool_vectors(state, query, batch)
         if isinstance(query, TailQuery):
+            batch = self._discovery.omit_tested_units(state, query, batch)
             return self._selector.compute_vectors(state, query, batch)
         fit = read_section(state, EncoderFit)
         return encoder_fitting.compute_fit_vectors(fit, self._settings, query.rho, batch.features)

@@ -208,6 +208,24 @@ class Discovery:
         )
         return write_sections(tests), limits
 
+    def extend_tail_query(
+        self, state: LearnerState, context: RoundContext, query: TailQuery
+    ) -> TailQuery:
+        """Give the calibration the tails of the draw, which then has its units at hand."""
+        if query.name != "calibration" or not self._has_table(state):
+            return query
+        tests = read_section(self.plan_tests(state, context)[0], RegionTests)
+        return replace(query, tails=_add_tested_regions(query.tails, tests))
+
+    def omit_tested_units(
+        self, state: LearnerState, query: TailQuery, batch: UnitBatch
+    ) -> UnitBatch:
+        """A unit without a budget counts for none of the strategy's groups."""
+        if not query.tails.regions:
+            return batch
+        positions = _find_positions(state, np.array(query.tails.regions), batch.features)
+        return batch._replace(remaining_rho=batch.remaining_rho * (positions < 0))
+
     def extend_picks(self, state: LearnerState, plan: PickPlan, max_count: int) -> PickPlan:
         if not self._has_active_tests(state):
             return plan

@@ -73,17 +73,18 @@ def plan_picks(
     """Return each region's expected picks, which are at most `max_count` in all.
 
     No class expects more than `class_limit`, and no region has more together with its neighbours,
-    by the unit vectors `directions`.
+    by the unit vectors `directions`. First tests get half of that, as they expect almost none.
     """
     priorities, purities = compute_priorities(posteriors), posteriors @ PURITIES
     is_neighbour = directions @ directions.T > _NEIGHBOUR_COSINE
     counts = np.zeros(len(priorities))
+    first_limit = max(class_limit / 2, min(class_limit, FIRST_PICK_COUNT))
     for row in np.argsort(-priorities, kind="stable")[: np.sum(priorities > MIN_PROBABILITY)]:
         is_follow_up = priorities[row] > _FOLLOW_UP_PROBABILITY
         count = min(
             FOLLOW_UP_PICK_COUNT if is_follow_up else FIRST_PICK_COUNT,
             max_count - counts.sum(),
-            class_limit - counts @ is_neighbour[row],
+            (class_limit if is_follow_up else first_limit) - counts @ is_neighbour[row],
             np.min((class_limit - counts @ purities) / (purities[row] + 1e-9)),
         )
         counts[row] = count * (count > _MIN_PICK_COUNT)
