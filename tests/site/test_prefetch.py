@@ -1,7 +1,10 @@
 """A round that follows a prefetch reads almost nothing, and gives the same result."""
 
+from unittest import mock
+
 from msgspec.structs import replace
 
+from fedlabel.core.federation import SECONDS_PER_DAY
 from fedlabel.core.noise import ExactNoise
 from fedlabel.services.site.prefetch import RoundPrefetcher
 from tests.support.protocol import create_alliance, list_assignments
@@ -37,11 +40,16 @@ async def test_prefetch_changes_no_entry_and_no_pick():
     assert results[0] == results[1] and results[0][1]
 
 
-async def test_prefetch_fills_the_caches_that_replace_those_of_an_erasure():
+async def test_prefetch_is_repeated_after_an_erasure_and_not_otherwise(monkeypatch):
     alliance = await create_scheduled_alliance()
     site = alliance.sites["a"]
+    await alliance.finish_queues()
+    alliance.time += SECONDS_PER_DAY  # The first day's budget is used up.
+    monkeypatch.setattr(site.pool, "scan", scan := mock.AsyncMock(wraps=site.pool.scan))
     prefetcher = RoundPrefetcher(site.participant, site.pool, ExactNoise(), lambda: alliance.time)
+    for _ in range(2):
+        await prefetcher.prefetch_round()
+    assert scan.call_count == 1
     await site.participant.release_frames()
-    empty_reader = site.participant.builder.pool_reader
     await prefetcher.prefetch_round()
-    assert site.participant.builder.pool_reader is not empty_reader
+    assert scan.call_count == 2

@@ -8,7 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedlabel.core.federation import TimingSettings
-from fedlabel.services.site.assignments import UNPUBLISHED_PREFIX, format_assignment_id
+from fedlabel.services.site.assignments import (
+    LAST_ERASURE_KEY,
+    UNPUBLISHED_PREFIX,
+    format_assignment_id,
+)
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.storage.pool.interface import Frame
 from fedlabel.storage.store.memory import MemoryStore
@@ -114,22 +118,8 @@ def test_rescan_after_an_erasure_does_not_show_in_reply_times(run, monkeypatch):
         return await scan_pool(request)
 
     monkeypatch.setattr(site.pool, "scan", scan_slowly)
-    run(site.participant.release_frames())
+    run(site.store.commit({}, {LAST_ERASURE_KEY: b""}))
     assert run(run_training_round(alliance)) < 1.06
-
-
-def test_erasure_keeps_the_caches_until_the_round_has_ended(run):
-    async def release_frames_during_round():
-        alliance = create_held_alliance()
-        participant = alliance.sites["a"].participant
-        round_task = asyncio.create_task(alliance.run_next_round())
-        await asyncio.sleep(5)
-        assert participant.log.state.public.round
-        await participant.release_frames()
-        assert not participant.log.state.public.round
-        await round_task
-
-    run(release_frames_during_round())
 
 
 @pytest.mark.xfail(

@@ -3,6 +3,7 @@
 See journal/staged-rounds.md.
 """
 
+from collections.abc import Sequence
 from types import UnionType
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from fedlabel.core.entries import Query, Step, list_queries
 from fedlabel.core.federation import TimingSettings
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import CohortQuery, LabelQuery, SampleQuery, TailQuery
-from fedlabel.core.messages import Request
+from fedlabel.core.messages import Request, StepRequest
 from fedlabel.core.state import PublicState
 
 MAX_BACKOFF_FACTOR = 8
@@ -37,7 +38,7 @@ _UNCACHED_SAMPLE_SECONDS = 4.0
 _TAIL_RECORD_SECONDS = 0.3
 """For storing the charges of the units in the tails."""
 _LABEL_READ_SECONDS = 4.0
-"""From the prepare phase, to read the 50,000 labels of a full label file from the store."""
+"""From the first entry, to read the 50,000 labels of a full label file from the store."""
 _LABEL_SUM_SECONDS = 1.5
 """For each label step, to sum as many labels."""
 _SLOT_SECONDS = 0.0005
@@ -64,7 +65,7 @@ class Hold(NamedTuple):
     staging_seconds: float = 0.0
     """From the arrival, for a dry run of the label sum."""
     reading_seconds: float = 0.0
-    """Staging also lasts until this long after the prepare phase."""
+    """Staging also lasts until this long after the round's first entry."""
 
 
 class ServerHistory(NamedTuple):
@@ -87,6 +88,11 @@ def list_request_queries(request: Request) -> list[Query]:
     actions = [proposal.entry.action for proposal in request.proposals]
     steps = [action for action in actions if isinstance(action, Step)]
     return [query for step in steps for query in list_queries(step.query)]
+
+
+def waits_for_tick(timing: TimingSettings, queries: Sequence[Query]) -> bool:
+    is_due = any(isinstance(query, LabelQuery | DrawQuery) for query in queries)
+    return is_due and timing.has_planned_holds
 
 
 def _list_scans(queries: list[Query], has_candidates: bool = False) -> list[Query]:
@@ -144,19 +150,24 @@ def compute_hold(
     factor = min(history.backoff_factor, timing.max_hold_factor)
     staging_factor = min(factor, _MAX_STAGING_BACKOFF_FACTOR) * unplanned_factor * reads_labels
     factor = max(scale * factor, seconds / (computing_seconds + storing_seconds))
-    return Hold(
-        factor * computing_seconds,
-        factor * (computing_seconds + storing_seconds),
-        scale * staging_factor * _LABEL_SUM_SECONDS,
-        scale * staging_factor * _LABEL_READ_SECONDS,
-    )
+    staging_seconds = scale * staging_factor * _LABEL_SUM_SECONDS
+    reading_seconds = scale * staging_factor * _LABEL_READ_SECONDS
+    append_seconds = factor * computing_seconds
+    if not isinstance(request, StepRequest):  # A step that comes with its abort is not staged.
+        append_seconds += staging_seconds + reading_seconds
+    reply_seconds = append_seconds + factor * storing_seconds
+    return Hold(append_seconds, reply_seconds, staging_seconds, reading_seconds)
 
 
 def compute_max_hold_seconds(timing: TimingSettings, state: PublicState, request: Request) -> float:
     """Return the time after which any site that overruns nothing has replied."""
     hold = compute_hold(timing, state, request, ServerHistory())
-    waits = any(isinstance(item, LabelQuery | DrawQuery) for item in list_request_queries(request))
-    staging_seconds = hold.staging_seconds, hold.reading_seconds, waits * timing.max_lead_seconds
+    waits = waits_for_tick(timing, list_request_queries(request))
+    staging_seconds = (
+        hold.staging_seconds,
+        hold.reading_seconds,
+        waits * (1 + timing.max_lead_seconds),
+    )
     return max(staging_seconds) + hold.reply_seconds
 
 

@@ -12,7 +12,7 @@ from fedlabel.core.ledger import Contribution
 from fedlabel.core.masks import MaskingKey
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.draw import ConfirmationQuery, DrawQuery
-from fedlabel.core.mechanisms.sums import LabelQuery, TailQuery
+from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import Proposal
 from fedlabel.core.noise import NoiseSource
 from fedlabel.core.refusals import require
@@ -29,7 +29,9 @@ from fedlabel.services.site.pool_sums import BlockingRunner, ExactSum, PoolReade
 from fedlabel.services.site.preparation import RoundPreparer
 from fedlabel.services.site.records import EntryRecord, SiteRecord
 from fedlabel.services.site.slot_queue import has_taken_all_slots
+from fedlabel.services.site.staging import get_local_round_time
 from fedlabel.services.site.state import SiteState, apply_charges, prepare_action
+from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.pool.interface import Pool
 from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog
@@ -59,6 +61,7 @@ class RecordBuilder:
         store: Store,
         log: ReplicatedLog[SiteState, SiteRecord],
         pool: Pool,
+        clock: Clock,
         run_blocking: BlockingRunner,
     ) -> None:
         self.preparer = RoundPreparer(store, pool)
@@ -68,10 +71,10 @@ class RecordBuilder:
         self.label_reader = LabelReader(identity.name, store, log, run_blocking)
         self._identity = identity
         self._store = store
+        self._clock = clock
         self._run_blocking = run_blocking
         self._staged_digest = b""
         """That of the last entry whose plan `verify_step` has accepted."""
-        self._tail_round_index = -1
 
     async def build_record(
         self, state: SiteState, proposal: Proposal, is_void: bool = False
@@ -103,8 +106,6 @@ class RecordBuilder:
             if is_void and not isinstance(error, UnavailableError):
                 return record
             raise
-        if any(isinstance(query, TailQuery) for query in list_queries(action.query)):
-            self._tail_round_index = public.round_index
         record = replace(record, contribution=result.contribution, coverage=result.coverage)
         if is_void:
             return record
@@ -132,11 +133,6 @@ class RecordBuilder:
             if isinstance(item, LabelQuery):
                 await self.label_reader.stage_sum(state, item)
 
-    def has_candidates(self, state: SiteState, query: DrawQuery) -> bool:
-        """Return whether this server has answered a step of this round with the draw's tails."""
-        has_tail_step = self._tail_round_index == state.public.round_index
-        return has_tail_step and self.pool_reader.has_candidates(state, query)
-
     async def _prepare_record(
         self, state: SiteState, proposal: Proposal
     ) -> tuple[EntryRecord, SiteState]:
@@ -144,7 +140,8 @@ class RecordBuilder:
         record = EntryRecord(proposal)
         if proposal.entry.opening:
             time = proposal.replies[self._identity.name].time
-            record = EntryRecord(proposal, *await self.preparer.read_inputs(public, time), time)
+            inputs = await self.preparer.read_inputs(public, time)
+            record = EntryRecord(proposal, *inputs, opened_at=int(self._clock()))
         return record, prepare_action(state, record)
 
     async def compute_sum(self, state: SiteState, query: StepQuery) -> ExactSum:
@@ -163,6 +160,8 @@ class RecordBuilder:
 
     async def is_batch_finished(self, state: SiteState, test: BarrierQuery) -> bool:
         if test.is_timed:
+            time = get_local_round_time(state.public.get_federation().timing, state)
+            test = replace(test, test_time=time)
             return await has_taken_all_slots(self._store, test, state.import_revision)
         return not await self._store.count_keys(QUEUE_PREFIX)
 

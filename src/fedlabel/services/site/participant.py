@@ -37,7 +37,13 @@ from fedlabel.core.snapshots import is_joining, verify_snapshot, verify_upgrade
 from fedlabel.core.validation import validate_opening
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.settings import get_versions
-from fedlabel.services.protocol.holds import Hold, ServerHistory, compute_hold, list_request_queries
+from fedlabel.services.protocol.holds import (
+    Hold,
+    ServerHistory,
+    compute_hold,
+    list_request_queries,
+    waits_for_tick,
+)
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.protocol.timings import describe_request
 from fedlabel.services.site.assignments import DEPARTURE_KEY, REGRESSION_KEY
@@ -49,7 +55,6 @@ from fedlabel.services.site.pool_sums import BlockingRunner
 from fedlabel.services.site.records import SiteRecord, SnapshotRecord
 from fedlabel.services.site.reply_delay import (
     HoldBackoff,
-    wait_between_rounds,
     wait_for_interval,
     wait_for_reply_time,
 )
@@ -97,6 +102,7 @@ class _Arrival:
     start_time: float
     """The loop time of the arrival, or of the end of staging."""
     history: ServerHistory
+    is_staged: bool = False
 
 
 class Participant:
@@ -113,8 +119,9 @@ class Participant:
     ) -> None:
         self.name = identity.name
         self.log = open_site_log(store)
-        self._create_builder = partial(RecordBuilder, identity, store, self.log, pool, run_blocking)
-        self.builder = self._create_builder()
+        self.builder = RecordBuilder(identity, store, self.log, pool, clock, run_blocking)
+        self.erasure_count = 0
+        """The calls of `release_frames`, each of which voids the prefetch."""
         self._endorse_sum = partial(endorse_sum, identity.get_key, run_blocking)
         self._identity = identity
         self._get_federation = get_federation
@@ -191,15 +198,14 @@ class Participant:
         await self._publisher.publish_deferred_labels(self.log.state)
 
     async def release_frames(self) -> None:
-        """Wait for the running round, and drop every cached frame.
+        """Wait for a draw that may have read an erased frame, and drop cached labels' frames.
 
-        Only a round's first label step has the time to read all labels again.
+        The pool's cached features are never stored, and end with their round or prefetch.
         """
-        timing = self._get_federation().timing
-        await wait_between_rounds(timing, lambda: self.log.state.public, self._clock)
         async with self._lock:
-            await self.log.refresh()  # It fails until an upgrade has converted the log.
-            self.builder = self._create_builder()
+            state = await self.log.refresh()  # It fails until an upgrade has converted the log.
+        self.erasure_count += 1
+        await self.builder.label_reader.load_features(state)
 
     async def record_admission(self) -> None:
         period = self._get_admission_period(self._get_federation().timing, self._clock())
@@ -237,10 +243,7 @@ class Participant:
         A draw only waits. Return whether the work overran its hold.
         """
         timing, now, proposal = self._get_federation().timing, self._clock(), request.proposal
-        is_staged = any(
-            isinstance(query, LabelQuery | DrawQuery) for query in list_request_queries(request)
-        )
-        if not (is_staged and timing.has_planned_holds):
+        if not waits_for_tick(timing, list_request_queries(request)):
             return False
         assert isinstance(proposal.entry.action, Step)
         seconds = 0.0
@@ -252,7 +255,7 @@ class Participant:
             if state.public.next_index == proposal.entry.index and not state.restore:
                 state = await self.builder.verify_step(state, proposal)
                 hold = self._compute_hold(state, arrival)
-                seconds = compute_staging_seconds(timing, state, hold, now)
+                seconds, arrival.is_staged = compute_staging_seconds(timing, state, hold, now), True
                 await self.builder.stage_step(state, proposal.entry.action.query)
         end_time, interval = arrival.start_time + seconds, min(seconds, _MAX_STAGING_STEP_SECONDS)
         is_overrun = asyncio.get_running_loop().time() > end_time and seconds > 0
@@ -439,6 +442,10 @@ class Participant:
         queries = list_queries(action.query) if isinstance(action, Step) else ()
         if any(isinstance(query, LabelQuery) for query in queries):
             await self._publisher.publish_deferred_labels(state)
+        is_timely = self._arrival.is_staged or is_void
+        if waits_for_tick(self._get_federation().timing, queries) and not is_timely:
+            await self.builder.verify_step(state, proposal)
+            raise UnavailableError(f"entry {proposal.entry.index} has not waited for its tick")
         expected: dict[str, int] = {}
         writes: dict[str, bytes | None] = {}
         if any(isinstance(query, DrawQuery) for query in queries):
@@ -448,7 +455,8 @@ class Participant:
         prepared = prepare_action(state, record)
         next_state, public = finish_action(prepared, record), prepared.public
         if any(
-            isinstance(query, DrawQuery) and not self.builder.has_candidates(prepared, query)
+            isinstance(query, DrawQuery)
+            and not self.builder.pool_reader.has_candidates(prepared, query)
             for query in queries
         ):
             self._arrival.history = self._arrival.history._replace(has_candidates=False)

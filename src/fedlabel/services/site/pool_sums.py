@@ -140,7 +140,11 @@ class PoolReader:
     def release_caches(self) -> None:
         self._results, self._last_tails = {}, None
 
+    def adopt_results(self, prefetcher: "PoolReader") -> None:
+        self._results, self._last_erasure = prefetcher._results, prefetcher._last_erasure
+
     def has_candidates(self, state: SiteState, query: DrawQuery) -> bool:
+        """Return whether this server has listed the draw's tails for a step of this round."""
         return bool(self._last_tails and self._last_tails[0] == self._identify_tails(state, query))
 
     async def compute_sum(self, state: SiteState, query: PoolQuery) -> ExactSum:

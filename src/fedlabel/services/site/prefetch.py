@@ -56,7 +56,7 @@ class RoundPrefetcher:
         self._noise = noise
         self._clock = clock
         self._loaded_round_index = -1
-        self._last_pass: tuple[bytes, int, bool] | None = None
+        self._last_pass: tuple[tuple[bytes, int], int, bool] | None = None
 
     async def run_passes(self) -> NoReturn:
         await run_periodically("prefetching the next round", self.prefetch_round, _POLL_SECONDS)
@@ -72,10 +72,11 @@ class RoundPrefetcher:
             return
         period, now = federation.timing.round_seconds, max(now, state.public.get_round_time(now))
         tick_time = int(now // period + 1) * period
-        current_pass = state.public.head_digest, tick_time, tick_time - now <= REFRESH_LEAD_SECONDS
+        inputs = state.public.head_digest, self._participant.erasure_count
+        current_pass = inputs, tick_time, tick_time - now <= REFRESH_LEAD_SECONDS
         # Just after a tick, the round is about to use the last pass.
         is_round_due = (
-            self._last_pass and self._last_pass[0] == current_pass[0] and now % period < period / 2
+            self._last_pass and self._last_pass[0] == inputs and now % period < period / 2
         )
         if current_pass != self._last_pass and not is_round_due:
             self._last_pass = current_pass
@@ -93,10 +94,10 @@ class RoundPrefetcher:
         state, step = await asyncio.to_thread(predict_step, head, tick_time, sequence)
         honest_site_count = state.public.get_federation().honest_site_count
         self._noise.reserve_gaussian(step.get_length(), honest_site_count)
-        # A round that starts meanwhile keeps the readers that it has.
-        pool_reader, label_reader = copy.copy(builder.pool_reader), copy.copy(builder.label_reader)
+        # A round that starts meanwhile keeps the results that it has.
+        pool_reader = copy.copy(builder.pool_reader)
         pool_reader.release_caches()
-        await label_reader.load_features(state)
+        await builder.label_reader.load_features(state)
         for query in list_queries(step):
             paid = Contribution()
             # The next upload would void the sum, which takes seconds and cannot be cancelled.
@@ -106,4 +107,4 @@ class RoundPrefetcher:
                     raise UnavailableError(f"only {coverage:.0%} of the shards answered")
             state = apply_charges(state, query, paid)
         if self._log.state is head:
-            builder.pool_reader, builder.label_reader = pool_reader, label_reader
+            builder.pool_reader.adopt_results(pool_reader)

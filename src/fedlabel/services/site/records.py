@@ -22,8 +22,8 @@ class EntryRecord(msgspec.Struct, frozen=True, tag="entry"):
     """In an opening: the last upload that a new cohort would admit."""
     import_revision: int = 0
     """In the opening of a timed round: imports from this store revision on wait for a later one."""
-    prepared_at: int = 0
-    """In an opening: this site's clock in the prepare phase."""
+    opened_at: int = 0
+    """In an opening: this site's clock when it received the entry."""
     contribution: Contribution | None = None
     picks: list[Frame] = []
     coverage: float | None = None

@@ -1,18 +1,13 @@
 """Delays replies to public instants, so that their timing hides load and label counts."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import secrets
 from collections import defaultdict, deque
-from collections.abc import Callable
 from typing import NamedTuple
 
-from fedlabel.core.federation import TimingSettings
-from fedlabel.core.state import PublicState
 from fedlabel.services.protocol.holds import MAX_BACKOFF_FACTOR
-from fedlabel.storage.node.clock import Clock
 from fedlabel.storage.node.resources import CpuMonitor
 from fedlabel.storage.node.timeline import record_calls
 
@@ -24,10 +19,6 @@ _RECOVERY_ROUND_COUNT = 96
 _SATURATED_ROUND_COUNT = 4
 _SATURATED_CPU_PERCENT = 95
 _SATURATED_FACTOR = 4
-_TICK_MARGIN_SECONDS = 15
-_MAX_ROUND_SECONDS = 75
-"""A longer round is waiting for another site. Both shrink with a shorter `round_seconds`."""
-_POLL_SECONDS = 0.25
 
 _logger = logging.getLogger(__name__)
 
@@ -106,23 +97,3 @@ async def wait_for_reply_time(start_time: float, interval_seconds: float) -> Non
         end_time = _round_up_time(start_time, interval_seconds)
         end_time += secrets.SystemRandom().uniform(0, max_jitter_seconds)
         await asyncio.sleep(end_time - asyncio.get_running_loop().time())
-
-
-async def wait_between_rounds(
-    timing: TimingSettings, get_state: Callable[[], PublicState], clock: Clock
-) -> None:
-    """Return once no round is running or about to start, so that slow work delays no reply."""
-    scale = min(1, timing.round_seconds / TimingSettings().round_seconds)
-    margin_seconds, max_seconds = scale * _TICK_MARGIN_SECONDS, scale * _MAX_ROUND_SECONDS
-    early_seconds = margin_seconds + timing.lead_seconds
-    window_seconds = early_seconds + margin_seconds
-
-    def is_round_active() -> bool:
-        current, time = get_state().round, clock()
-        is_near_tick = (time + early_seconds) % timing.round_seconds < window_seconds
-        return abs(time - current.time) < max_seconds if current else is_near_tick
-
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(early_seconds + max_seconds):
-            while timing.has_planned_holds and is_round_active():
-                await asyncio.sleep(_POLL_SECONDS)

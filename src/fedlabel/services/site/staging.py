@@ -20,21 +20,25 @@ _CLOSING_SECONDS = 3
 _POLL_SECONDS = 0.2
 
 
+def get_local_round_time(timing: TimingSettings, state: SiteState) -> int:
+    """Return the time of this site's clock at which the barrier and the label cutoff apply.
+
+    It is the round's time, unless that lies further ahead than any early round's can.
+    """
+    time = state.public.get_round().time
+    latest_time = state.opened_at + 1 + timing.max_lead_seconds
+    return min(time, latest_time) if timing.has_planned_holds else time
+
+
 def compute_staging_seconds(
     timing: TimingSettings, state: SiteState, hold: Hold, now: float
 ) -> float:
-    """Return the time from `now` until a label sum or a draw may start in `state`.
-
-    The barrier has counted each slot that is finished at the round's time, so its answer must be
-    awaited. A later time at this site's clock than any early round can have is a clock's error.
-    """
-    current = state.public.get_round()
-    if current.has_label_step:
+    """Return the time from `now` until a label sum or a draw may start in `state`."""
+    if state.public.get_round().has_label_step:
         return hold.staging_seconds
-    is_early = 0 < current.time - state.prepared_at <= timing.max_lead_seconds
-    tick_seconds = min(current.time - now, timing.max_lead_seconds) if is_early else 0
-    # `prepared_at` is rounded down.
-    reading_seconds = hold.reading_seconds - max(0, now - state.prepared_at - 1)
+    tick_seconds = min(get_local_round_time(timing, state) - now, 1 + timing.max_lead_seconds)
+    # `opened_at` is rounded down.
+    reading_seconds = hold.reading_seconds - max(0, now - state.opened_at - 1)
     return max(tick_seconds, reading_seconds, hold.staging_seconds)
 
 

@@ -24,7 +24,7 @@ class SiteState(msgspec.Struct, frozen=True):
     picks: list[Frame] = []
     """The frames of `ledger.pending_draw` that have a slot."""
     import_revision: int = 0
-    prepared_at: int = 0
+    opened_at: int = 0
     coverage: float = 1.0
     restore: RestoreRecord | None = None
     """Set from a restore until the site has rejoined."""
@@ -92,7 +92,7 @@ def prepare_action(state: SiteState, record: EntryRecord) -> SiteState:
     if entry.opening is None:
         return replace(state, public=public)
     ledger = state.ledger.admit_uploads(public, record.admitted_sequence)
-    state = replace(state, import_revision=record.import_revision, prepared_at=record.prepared_at)
+    state = replace(state, import_revision=record.import_revision, opened_at=record.opened_at)
     return replace(state, public=public, ledger=ledger)
 
 
