@@ -18,8 +18,8 @@ async def prefetch_round(alliance, site):
     await prefetcher.prefetch_round()
 
 
-async def create_scheduled_alliance():
-    alliance = create_alliance(is_scheduled=True)
+async def create_scheduled_alliance(**settings):
+    alliance = create_alliance(is_scheduled=True, **settings)
     timing = replace(alliance.federation.timing, manual_rounds=False)
     alliance.federation = replace(alliance.federation, timing=timing)
     await alliance.run_next_round()
@@ -41,7 +41,7 @@ async def test_prefetch_changes_no_entry_and_no_pick():
 
 
 async def test_prefetch_is_repeated_after_an_erasure_and_not_otherwise(monkeypatch):
-    alliance = await create_scheduled_alliance()
+    alliance = await create_scheduled_alliance(daily_label_budget=200)
     site = alliance.sites["a"]
     await alliance.finish_queues()
     alliance.time += SECONDS_PER_DAY  # The first day's budget is used up.
