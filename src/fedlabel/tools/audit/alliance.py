@@ -9,10 +9,11 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from fedlabel.core.entries import Query, Step, list_queries, split_vector
-from fedlabel.core.federation import Federation
+from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.messages import Reply, Request, StepRequest
 from fedlabel.core.noise import NoiseSource
 from fedlabel.errors import FedlabelError
+from fedlabel.learning.batching import is_anyone_working
 from fedlabel.services.coordinator.rounds import RoundSummary
 from fedlabel.storage.tables.frames import FrameBatch
 from fedlabel.tools.audit.noise import AuditNoise
@@ -136,13 +137,33 @@ class StaffedAlliance(InProcessAlliance):
 
     def run_period(self) -> RoundSummary:
         summary = self.run(self.run_round())
-        self.work_period(summary)
+        self.work_period(summary.releases_picks)
         return summary
 
-    def work_period(self, summary: RoundSummary) -> None:
+    def is_round_idle(self) -> bool:
+        """Return whether the next round can neither close a batch in any world nor draw one.
+
+        The rounds before and after 00:00 UTC never are, since a gap there is a clock jump.
+        """
+        times = [int(self._scenario.get_round_time(self.round_index + step)) for step in (-1, 0, 1)]
+        public = next(iter(self.sites.values())).participant.log.state.public
+        if public.batch.is_closed or times[0] // SECONDS_PER_DAY != times[2] // SECONDS_PER_DAY:
+            return False
+        if not public.batch.sites:
+            return not any(is_anyone_working(self.federation, time) for time in times[:2])
+        return any(
+            all(
+                handle.count_slots()
+                for site, (handle, _) in self._staff.items()
+                if site.name == name
+            )
+            for name in self.sites
+        )
+
+    def work_period(self, has_new_picks: bool) -> None:
         """Let the experts work after a round, and advance to the time of the next one."""
         self.label_counts = [
-            len(staff.work_period(handle, self.round_index, summary.releases_picks))
+            len(staff.work_period(handle, self.round_index, has_new_picks))
             for handle, staff in self._staff.values()
         ]
         self.round_index += 1

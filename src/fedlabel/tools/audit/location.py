@@ -116,7 +116,10 @@ def run_trial(options: WorldOptions, seed: int) -> Trial:
         while alliance.round_index < options.round_count and not alliance.has_diverged:
             for world in worlds:
                 world.upload_frames(alliance)
-            alliance.run_period()
+            if options.has_barrier and alliance.is_round_idle():
+                alliance.work_period(has_new_picks=False)
+            else:
+                alliance.run_period()
     return Trial(
         alliance.rho, alliance.rho_variance, bool(alliance.has_diverged), alliance.batch_count
     )

@@ -234,7 +234,7 @@ def _replay(options: WorldOptions, seed: int, removed_frames: list[Frame]) -> _P
             summary = runner.run(alliance.run_round())
             runner.run(alliance.add_charges(start_index))
             runner.run(alliance.disturb_queues(SETTINGS[options.setting]))
-            alliance.work_period(summary)
+            alliance.work_period(summary.releases_picks)
         versions = runner.run(_read_label_versions(site))
         for shadow, replay in alliance.replays.items():
             others = runner.run(_read_label_versions(shadow))
