@@ -73,6 +73,13 @@ def test_location_audit_fails_without_the_barrier():
     assert result.mean_rho > 1 and result.list_violations()
 
 
+def test_picks_of_a_defect_leave_the_same_fillers_in_a_small_and_a_large_pool():
+    result = audit_location(
+        create_options("rationed-pools", 72, frames_per_site=12_000), range(1), 1
+    )
+    assert result.batch_count >= 2 and not result.list_violations()
+
+
 def test_location_audit_of_unequal_pools_fails_if_the_small_one_runs_out():
     result = audit_location(create_options("rationed-pools", 75, defect_count=800), range(1), 1)
     assert result.mean_rho > 1
@@ -109,11 +116,11 @@ def test_retried_rounds_keep_the_cap_and_the_budget():
 
 
 _SLOW_FRAMES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="LEAK-35: defects take longer than a turn"
+    strict=True, raises=AssertionError, reason="LEAK-35: slow defects exceed the slack"
 )
 
 
-@pytest.mark.parametrize("frame_seconds", [120, pytest.param(None, marks=_SLOW_FRAMES)])
+@pytest.mark.parametrize("frame_seconds", [120, None, pytest.param(20, marks=_SLOW_FRAMES)])
 def test_margin_strategy_leaves_the_holder_of_a_common_new_defect_punctual(frame_seconds):
     """The holder of many picks must not need longer for a batch."""
     options = create_options(

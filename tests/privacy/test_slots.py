@@ -92,15 +92,17 @@ def test_one_more_filler_replaces_at_most_another_filler():
 
 
 @pytest.mark.parametrize("pool_size", [300, 4000, 50_000])
-def test_fillers_take_all_spare_slots_with_few_discards(pool_size):
+def test_fillers_take_all_spare_slots_and_do_not_depend_on_the_picks(pool_size):
     discard_counts = []
     for seed in range(30):
         keys = np.random.default_rng(seed).random(pool_size).tolist()
         weights, _, slot_count = fill_slots(range(1, 48), keys, ShiftedNoise(seed))
         assert slot_count == SITE.slot_count
         assert list(weights.values()).count(1) == 47
-        discard_counts.append(len(weights) - slot_count)
-    assert np.mean(discard_counts) < 40
+        fillers, _, _ = fill_slots([], keys, ShiftedNoise(seed))
+        assert weights.keys() == {*range(1, 48), *fillers}
+        discard_counts.append(len(fillers) - slot_count)
+    assert np.mean(discard_counts) < 30
 
 
 def draw_day(pick_counts, noise):

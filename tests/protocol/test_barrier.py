@@ -175,7 +175,7 @@ async def test_site_without_experts_changes_no_sum():
 
 
 async def test_a_round_that_fills_an_empty_batch_reports_no_unfinished_site():
-    alliance = create_alliance(is_scheduled=True)
+    alliance = create_alliance(frame_count=3000, is_scheduled=True)
     alliance.time += (20 * 3600 - alliance.time) % 86_400
     while (await alliance.run_next_round()).releases_picks:
         await alliance.finish_queues("abc")

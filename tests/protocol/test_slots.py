@@ -13,8 +13,10 @@ from fedlabel.core.accounting import FULL_WEIGHT, MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Shift
 from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.errors import EarlyClaimError
+from fedlabel.learning.calendars import get_frame_seconds
 from fedlabel.services.site import participant
 from fedlabel.services.site.assignments import cancel_unanswered_picks, create_writes
+from fedlabel.services.site.slot_queue import Slot, Turns
 from tests.support.protocol import (
     MIDNIGHT,
     create_alliance,
@@ -97,6 +99,17 @@ async def test_blank_takes_one_turn_and_no_part_of_the_allowance():
     assert {item.weight for item in await list_assignments(alliance)} == {FULL_WEIGHT}
 
 
+async def test_claim_of_an_expert_who_catches_up_takes_only_one_blank():
+    _, site, batch = await open_batch(is_on_call=True)
+    await cancel_unanswered_picks(site.store)
+    for count, seconds in enumerate([0, 200, 200, 200], 1):
+        with pytest.raises(EarlyClaimError) as refusal:
+            await site.queue.claim("ann", MIDNIGHT + seconds)
+        assert refusal.value.is_blank
+        assert await count_slots(site) == batch.sites["a"].slot_count - count
+    assert refusal.value.turn_seconds == 40
+
+
 async def test_teams_on_call_get_picks_and_a_model_in_every_common_round():
     alliance, _, _ = await open_batch(is_on_call=True, daily_label_budget=900)
     summaries = []
@@ -108,12 +121,26 @@ async def test_teams_on_call_get_picks_and_a_model_in_every_common_round():
     assert 400 < len(await list_assignments(alliance)) <= 900
 
 
-async def test_last_slot_is_finished_frame_seconds_after_its_turn():
-    alliance, site, _ = await open_batch(is_on_call=True)
+@pytest.mark.parametrize(("is_on_call", "turn_count"), [(False, 1 + 10), (True, 1 + 3)])
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_last_slot_is_finished_after_its_turn_and_the_slack(is_on_call, turn_count, is_late):
+    alliance, site, _ = await open_batch(is_on_call)
     await alliance.finish_queues("bc")
-    await label_queue(site, time=alliance.time - 59)
-    assert (await alliance.run_next_round()).model_version is None
+    seconds = get_frame_seconds(alliance.federation.members[0], alliance.federation.timing)
+    await label_queue(site, time=alliance.time - turn_count * seconds + is_late)
+    if is_late:
+        assert (await alliance.run_next_round()).model_version is None
     assert (await alliance.run_next_round()).model_version == 2
+
+
+@pytest.mark.parametrize(("slow_seconds", "delay_seconds"), [(1, 0), (660, 0), (661, 601)])
+def test_expert_catches_up_after_a_slow_frame_within_the_slack(slow_seconds, delay_seconds):
+    turns, slot, time = Turns(), Slot("id", 100, 60, 600), MIDNIGHT
+    for seconds in 1, slow_seconds, 1, 1:
+        time += turns.compute_wait_seconds("ann", time)
+        turns = turns.add_turn("key", slot, "ann", time)
+        time += seconds
+    assert turns.finished_at == MIDNIGHT + 4 * 60 + 600 + delay_seconds
 
 
 async def test_open_frame_delays_nothing_and_its_answer_enters_the_next_version():

@@ -1,12 +1,10 @@
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
-from fedlabel.core.accounting import MAX_FILLER_WEIGHT
 from fedlabel.core.batches import Budget
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation, Member, PrivacySettings, Shift
-from fedlabel.learning import batching, slot_plans
+from fedlabel.learning import batching
 from fedlabel.learning.cadence import forecast_batches, forecast_cadence
 from tests.selection.test_calendars import MONDAY, ON_CALL, create_federation
 
@@ -19,7 +17,7 @@ WEEKDAYS_ONLY = {"closed_weekdays": ("sat", "sun")}
         (create_federation([7], 8, 17, **WEEKDAYS_ONLY), 1.25, 0.55),
         (create_federation([7], 8, **WEEKDAYS_ONLY), 2, 0.95),
         (create_federation([7], 8, **ON_CALL), 16, 0.5),
-        (create_federation([5, 7, 9], 8, **ON_CALL), 8, 0.35),
+        (create_federation([5, 7, 9], 8, **ON_CALL), 8, 0.3),
         (create_federation([0, 8, 16], 8, **ON_CALL), 0.9, 0.45),
     ],
 )
@@ -36,23 +34,6 @@ def test_scheduled_draws_wait_until_somebody_works(fields, hour, has_draw):
     budget = Budget().start_period(time // SECONDS_PER_DAY, {})
     assert bool(batching.plan_draw(federation, budget, time, True, is_scheduled=True)) == has_draw
     assert batching.plan_draw(federation, budget, time, True, is_scheduled=False)
-
-
-def test_fillers_of_each_site_weigh_in_proportion_to_its_volume():
-    federation = create_federation([7], 8, 17)
-    members = [
-        replace(site, monthly_frame_count=1 + index)
-        for index, site in enumerate(federation.members)
-    ]
-    federation = replace(federation, members=tuple(members))
-    plan, shares = (
-        slot_plans.plan_filled_batch(federation),
-        slot_plans.compute_site_shares(federation),
-    )
-    ratios = shares / (plan.slot_counts - shares * plan.pick_count)
-    expected = MAX_FILLER_WEIGHT * ratios / ratios.max()
-    assert slot_plans.compute_filler_weights(federation, plan) == pytest.approx(expected, abs=0.5)
-    assert expected.min() < MAX_FILLER_WEIGHT / 2
 
 
 @settings(max_examples=40, deadline=None)

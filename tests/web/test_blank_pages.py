@@ -49,8 +49,8 @@ def test_each_turn_needs_one_input_whether_it_has_a_frame_or_a_blank(page, clust
             if is_blank:
                 expect(page.get_by_role("timer")).to_have_text(f"Next turn in {FRAME_SECONDS} s")
                 check_layout(page, "blank", MESSAGE_PARTS)
-            cluster.set_clock(ClockSetting(time := time + 5 * FRAME_SECONDS))
-            page.clock.run_for(5000 * FRAME_SECONDS)
+            cluster.set_clock(ClockSetting(time := time + 11 * FRAME_SECONDS))
+            page.clock.run_for(11_000 * FRAME_SECONDS)
             for _ in range(2):
                 page.wait_for_event("response", lambda item: item.url.endswith("/v1/session"))
             assert operator.get_queue()["slot_count"] == slot_count

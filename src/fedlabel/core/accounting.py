@@ -24,7 +24,7 @@ SLOT_DELTA_SHARE = 0.2
 """The rest of delta covers the Gaussian noise."""
 FULL_WEIGHT = 1024
 """A label adds its weight times an integer vector, and pays as if it had this weight."""
-MAX_FILLER_WEIGHT = FULL_WEIGHT // 32
+MAX_FILLER_WEIGHT = FULL_WEIGHT // 256
 
 _CHARGE_PER_RHO = 2 * NOISE_STD**2
 _GRID_SIZE = 2**30

@@ -6,16 +6,19 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedlabel.core.accounting import MAX_FILLER_WEIGHT
 from fedlabel.core.batches import Batch, Budget
-from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation
+from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, Federation, Member
 from fedlabel.core.mechanisms.draw import Padding, SiteSlots
 from fedlabel.errors import InvalidInputError
 from fedlabel.learning import slot_plans
 from fedlabel.learning.calendars import (
     compute_daily_slot_count,
+    compute_slack_seconds,
     compute_staffed_seconds,
     compute_working_days,
     get_daily_capacity,
+    get_frame_seconds,
 )
 from fedlabel.learning.slot_plans import MIN_PICK_COUNT, SlotPlan
 
@@ -25,6 +28,8 @@ _MIN_LAST_PICK_COUNT = 8
 _MIN_ON_CALL_SHARE = 1 / 3
 """Blanks are used if they give a day at least this share of the picks that fillers would."""
 _MIN_STAFFED_SHARE = 0.99
+_BLANK_ROUND_SHARE = 0.8
+"""The usual time for the slots of a batch with blanks, without the slack."""
 _EPSILON = 1e-6
 
 
@@ -127,7 +132,7 @@ def _plan_filled_draw(federation: Federation, budget: Budget) -> DrawPlan | None
     is_day_unused = not budget.compute_claim_bound({})
     if not (is_day_unused or np.all(counts + plan.slot_counts <= allowances)):
         return None
-    weights = slot_plans.compute_filler_weights(federation, plan)
+    weights = np.full(len(sites), MAX_FILLER_WEIGHT)
     return _create_plan(federation, "fillers", plan, allowances, allowances, weights)
 
 
@@ -175,16 +180,28 @@ def plan_draw(
 
 
 @functools.lru_cache(maxsize=16)
-def find_end_time(federation: Federation, start_time: int, day_counts: tuple[float, ...]) -> int:
-    """Return the first round by which each staffed site has worked for its `day_counts`."""
+def find_end_time(
+    federation: Federation, start_time: int, day_counts: tuple[float, ...], padding: Padding
+) -> int:
+    """Return the first round by which each staffed site has worked for its `day_counts`.
+
+    The slack of a batch with `padding` must have passed too.
+    """
     period = federation.timing.round_seconds
     step = period * max(1, _SEARCH_STEP_SECONDS // period)
+
+    def find_index(site: Member, day_count: float, times: np.ndarray) -> int:
+        seconds = get_frame_seconds(site, federation.timing)
+        end_times = times - compute_slack_seconds(seconds, federation.timing, padding)
+        working_days = compute_working_days(site, start_time, end_times)
+        return int(working_days.searchsorted(day_count - _EPSILON))
+
     for search_day_count in _SEARCH_DAY_COUNTS:
         offsets = np.arange(step, search_day_count * SECONDS_PER_DAY, step)
         times = start_time - start_time % period + offsets
         index = max(
             (
-                compute_working_days(site, start_time, times).searchsorted(days - _EPSILON)
+                find_index(site, days, times)
                 for site, days in zip(federation.staffed_members, day_counts, strict=True)
             ),
             default=offsets.searchsorted(SECONDS_PER_DAY),
@@ -197,7 +214,7 @@ def find_end_time(federation: Federation, start_time: int, day_counts: tuple[flo
 
 def plan_empty_until(federation: Federation, time: int) -> int:
     """An import's version waits for a working day of every site, so that its time names none."""
-    return find_end_time(federation, time, (1.0,) * len(federation.staffed_members))
+    return find_end_time(federation, time, (1.0,) * len(federation.staffed_members), "none")
 
 
 def forecast_end_time(federation: Federation, batch: Batch, slowdown: float = 1.0) -> int:
@@ -206,7 +223,7 @@ def forecast_end_time(federation: Federation, batch: Batch, slowdown: float = 1.
         return batch.empty_until
     period = federation.timing.round_seconds
     day_counts = tuple(
-        min(1, period / compute_staffed_seconds(site)) * 0.9 * slowdown
+        min(1, period / compute_staffed_seconds(site)) * _BLANK_ROUND_SHARE * slowdown
         if batch.padding == "blanks"
         else slots.slot_count * slowdown / compute_daily_slot_count(site, federation.timing)
         for site in federation.staffed_members
@@ -214,5 +231,5 @@ def forecast_end_time(federation: Federation, batch: Batch, slowdown: float = 1.
     )
     day_count = max((site.slot_count - 1) // site.claim_allowance for site in batch.sites.values())
     last_day = batch.drawn_at // SECONDS_PER_DAY + day_count * (batch.padding == "fillers")
-    time = find_end_time(federation, batch.drawn_at, day_counts)
+    time = find_end_time(federation, batch.drawn_at, day_counts, batch.padding)
     return max(time, last_day * SECONDS_PER_DAY + period, batch.first_test_time)

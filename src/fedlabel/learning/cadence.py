@@ -32,6 +32,11 @@ class Cadence(msgspec.Struct, frozen=True):
     """The most that a new frame waits until it can be picked."""
 
 
+def create_query(plan: batching.DrawPlan, day: int) -> DrawQuery:
+    """Return the draw of `plan` as far as batches and budgets read it."""
+    return DrawQuery(plan.padding, plan.sites, day, _NO_TAILS, np.zeros(0), plan.pick_count)
+
+
 def forecast_batches(
     federation: Federation, budget: Budget, start_time: int, end_time: int
 ) -> Iterator[tuple[Batch, int]]:
@@ -44,7 +49,7 @@ def forecast_batches(
         if not (plan := batching.plan_draw(federation, budget, time, True, True)):
             time += step
             continue
-        query = DrawQuery(plan.padding, plan.sites, day, _NO_TAILS, np.zeros(0), plan.pick_count)
+        query = create_query(plan, day)
         batch, budget = Batch().add_draw(query, 0, time), budget.add_draw(query)
         time = batching.forecast_end_time(federation, batch)
         if time // SECONDS_PER_DAY != day:

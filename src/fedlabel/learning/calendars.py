@@ -8,6 +8,7 @@ import zoneinfo
 import numpy as np
 
 from fedlabel.core.federation import EPOCH_DATE, SECONDS_PER_DAY, WEEKDAYS, Member, TimingSettings
+from fedlabel.core.mechanisms.draw import Padding
 from fedlabel.errors import InvalidInputError
 
 DEFAULT_LABELS_PER_EXPERT = 40
@@ -17,6 +18,9 @@ _DEFECT_SECONDS = 60.0
 _DEFECT_TIME_FACTOR = 2
 """A defect is assumed to take twice the mean time of a frame."""
 _MIN_ROUND_TURN_COUNT = 10
+_SLACK_TURN_COUNT = 10
+_SLACK_ROUND_SHARES: dict[Padding, float] = {"fillers": 1 / 3, "blanks": 1 / 10, "none": 0}
+"""A batch with blanks must close within one round, and each blank lets an expert catch up."""
 
 
 @functools.lru_cache(maxsize=64)
@@ -98,6 +102,12 @@ def get_frame_seconds(member: Member, timing: TimingSettings) -> float:
     if member.hourly_label_capacity:
         seconds = _DEFECT_TIME_FACTOR * expert_count * 3600 / member.hourly_label_capacity
     return min(seconds, timing.round_seconds / _MIN_ROUND_TURN_COUNT)
+
+
+def compute_slack_seconds(frame_seconds: float, timing: TimingSettings, padding: Padding) -> float:
+    """Return how far slow frames may delay an expert's claims without delaying the batch."""
+    max_seconds = _SLACK_ROUND_SHARES[padding] * timing.round_seconds
+    return min(_SLACK_TURN_COUNT * frame_seconds, max_seconds)
 
 
 def compute_daily_slot_count(member: Member, timing: TimingSettings) -> float:

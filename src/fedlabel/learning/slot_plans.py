@@ -11,12 +11,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlabel.core.accounting import MAX_FILLER_WEIGHT
 from fedlabel.core.federation import SECONDS_PER_DAY, Federation
 from fedlabel.core.mechanisms.draw import MAX_SLOT_COUNT
 from fedlabel.core.mechanisms.slots import get_slot_noise
 from fedlabel.learning.calendars import (
     compute_daily_slot_count,
+    compute_slack_seconds,
     count_on_duty_experts,
     get_daily_capacity,
     get_frame_seconds,
@@ -27,7 +27,7 @@ MIN_PICK_COUNT = 24
 _MIN_MANUAL_PICK_COUNT = 30
 _BATCH_DAY_SHARE = 0.7
 """Of the smallest team's day, so that it finishes a batch on most days despite absences."""
-_BATCH_SLOT_RANGE = (52, 92)
+_BATCH_SLOT_RANGE = (55, 95)
 """For that team, without the cutoff's margin."""
 _MIN_SLOT_COUNT = 22
 _MAX_DAILY_BATCH_COUNT = 4
@@ -44,8 +44,6 @@ _DAY_MARGIN_STDS = 1.0
 _ROUND_MARGIN_STDS = 2.5
 _RESPONSE_SECONDS = 540
 """From a round until its experts on call have started, which takes them up to 10 minutes."""
-_TURN_FACTOR = 1.1
-"""Some frames take longer than `frame_seconds`."""
 
 
 class SlotPlan(NamedTuple):
@@ -125,16 +123,6 @@ def count_daily_batches(federation: Federation, plan: SlotPlan) -> float:
     return float(min(math.floor(count) or count, (capacities / plan.slot_counts).min()))
 
 
-def compute_filler_weights(federation: Federation, plan: SlotPlan) -> np.ndarray:
-    """Give each site's fillers a total weight in proportion to its pool.
-
-    An unknown defect among them then adds the same to a sum, whichever site holds it.
-    """
-    shares = compute_site_shares(federation)
-    ratios = shares / np.maximum(1, plan.slot_counts - shares * plan.pick_count)
-    return np.asarray(np.maximum(1, np.rint(MAX_FILLER_WEIGHT * ratios / ratios.max())), int)
-
-
 def plan_manual_draw(federation: Federation) -> SlotPlan:
     """Plan one round's share of the budget. Any one site has slots for all of it."""
     share = federation.daily_label_budget * federation.timing.round_seconds / SECONDS_PER_DAY
@@ -154,7 +142,8 @@ def plan_on_call_day(federation: Federation, round_count: int) -> SlotPlan:
     capacities = np.array(list(map(get_daily_capacity, members)))
     seconds = np.array([get_frame_seconds(site, timing) for site in members])
     work_seconds = timing.round_seconds - min(_RESPONSE_SECONDS, 0.3 * timing.round_seconds)
-    turn_counts = (work_seconds - seconds) / (_TURN_FACTOR * seconds)
+    slacks = np.array([compute_slack_seconds(item, timing, "blanks") for item in seconds])
+    turn_counts = (work_seconds - slacks - seconds) / seconds
     max_counts = (turn_counts * list(map(count_on_duty_experts, members))).astype(int)
     noise = get_slot_noise(federation.privacy, has_fillers=False)
 

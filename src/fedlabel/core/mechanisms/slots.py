@@ -61,10 +61,10 @@ class SlotNoise(NamedTuple):
         """Return the slots by which the mean cutoff for the full weight precedes the last one."""
         return math.ceil(self._compute_margin(self.picks.std**2) - 1)
 
-    def compute_length_margin(self, stage_count: int) -> float:
-        """Return how far the noisy count of picks and fillers may exceed the true one."""
-        variance = self.picks.std**2 + stage_count * self.fillers.std**2
-        return self._compute_margin(variance, MAX_STAGE_COUNT)
+    def compute_length_margin(self, stage_count: int, has_picks: bool) -> float:
+        """Return how far the noisy count of the fillers, or of all units, may exceed the truth."""
+        variance = has_picks * self.picks.std**2 + stage_count * self.fillers.std**2
+        return self._compute_margin(variance, 2 * MAX_STAGE_COUNT)
 
     def compute_day_margin(self, draw_count: int) -> float:
         """Bound the sum of a day's first `draw_count` noises, for all such counts at once."""
@@ -109,9 +109,10 @@ class Truncation(NamedTuple):
 
 
 class FillerSearch:
-    """Raises the rate of fillers in stages until the noisy count suffices for all slots.
+    """Raises the rate of fillers in stages until their noisy count suffices for all slots.
 
-    A unit is counted in only one stage, and every counted unit is drawn.
+    A unit is counted in only one stage, and every counted unit is drawn. The stages ignore the
+    picks, or else a defect's picks would keep ordinary units of its site in the pool's sums.
     """
 
     def __init__(
@@ -128,7 +129,7 @@ class FillerSearch:
 
     def plan_stage(self) -> tuple[float, float] | None:
         """Return the next stage's range of `uniform / filler weight`, or `None` at the end."""
-        missing_count = self._slot_count - self._count_available()
+        missing_count = self._slot_count - self._count_available(has_picks=False)
         if missing_count <= 0 or self._rate >= _MAX_RATE or self._stage_count == MAX_STAGE_COUNT:
             return None
         found_count = max(0, self._noisy_filler_count)
@@ -147,13 +148,14 @@ class FillerSearch:
         self._stage_count += 1
 
     def truncate_units(self) -> Truncation:
-        count = max(0, min(self._slot_count, math.floor(self._count_available()), self._unit_count))
+        available_count = math.floor(max(map(self._count_available, (False, True))))
+        count = max(0, min(self._slot_count, available_count, self._unit_count))
         cutoff = count - self._noise.compute_cutoff_margin() + self._shift
         return Truncation(count, max(0, min(cutoff, count, self._pick_count)), count)
 
-    def _count_available(self) -> float:
-        margin = self._noise.compute_length_margin(self._stage_count)
-        return self._noisy_pick_count + self._noisy_filler_count - margin
+    def _count_available(self, has_picks: bool) -> float:
+        margin = self._noise.compute_length_margin(self._stage_count, has_picks)
+        return has_picks * self._noisy_pick_count + self._noisy_filler_count - margin
 
 
 def compute_mean_cutoff(

@@ -93,7 +93,10 @@ class LabelingQueue:
                     head.slot.assignment_id
                 )
                 wait_seconds = turns.compute_wait_seconds(expert, now)
-                if head and is_available and not (head.slot.frame_seconds and wait_seconds):
+                must_wait = (
+                    wait_seconds or is_blank
+                )  # Also when catching up, a call takes one turn.
+                if head and is_available and not (head.slot.frame_seconds and must_wait):
                     if assignment := await self._take_slot(turns, expert, now):
                         return assignment
                     is_blank = decode_turns(self._turns) != turns

@@ -8,7 +8,7 @@ import asyncio
 
 from fedlabel.core.accounts import LabelAccounts
 from fedlabel.core.state import PublicState
-from fedlabel.learning.calendars import get_frame_seconds
+from fedlabel.learning.calendars import compute_slack_seconds, get_frame_seconds
 from fedlabel.learning.settings import export_classifier
 from fedlabel.services.protocol.models import ModelRegistry
 from fedlabel.services.site.assignments import (
@@ -55,6 +55,7 @@ async def _queue_draw(store: Store, site_name: str, state: SiteState) -> None:
             format_assignment_id(draw.units.item(row)) if row >= 0 else "",
             site.claim_allowance,
             seconds * draw.is_padded,
+            compute_slack_seconds(seconds, federation.timing, query.padding),
         )
         for row in draw.slot_rows.tolist()
     ]

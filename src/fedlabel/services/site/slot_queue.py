@@ -35,16 +35,29 @@ class Slot(msgspec.Struct, frozen=True, array_like=True):
     claim_allowance: int
     frame_seconds: float
     """0 for a manual round, whose blanks take no turn."""
+    slack_seconds: float = 0.0
+    """A claim that is at most this late keeps its expert's schedule."""
 
 
 class Turns(msgspec.Struct, frozen=True):
+    """An expert's turns are scheduled `frame_seconds` apart, from their first claim on.
+
+    After a slow frame, the expert can catch up. The barrier reads only the scheduled times.
+    """
+
     last_slot_key: str = ""
     claims: DayCounter = DayCounter()
     claimed_at: float = 0.0
-    """The latest turn. Its slot is finished `frame_seconds` later."""
+    """The scheduled time of the latest turn."""
     frame_seconds: float = 0.0
     turn_times: dict[str, float] = {}
-    """The last turn of each expert who may still have to wait."""
+    """That of the last turn of each expert who may still continue their schedule."""
+    slack_seconds: float = 0.0
+
+    @property
+    def finished_at(self) -> float:
+        """The time by which an expert who is within the slack has answered the latest turn."""
+        return self.claimed_at + self.frame_seconds + self.slack_seconds
 
     def _get_claims(self, now: float) -> DayCounter:
         is_jump = now - self.claimed_at > _MAX_NIGHT_SECONDS
@@ -54,18 +67,26 @@ class Turns(msgspec.Struct, frozen=True):
         """Return what is left of the UTC day's allowance."""
         return max(0, slot.claim_allowance - self._get_claims(now).count)
 
-    def compute_wait_seconds(self, expert: str, now: float) -> float:
+    def _is_on_schedule(self, expert: str, now: float) -> bool:
         """A turn that lies further ahead than the clocks may differ had a wrong time."""
         elapsed_seconds = now - self.turn_times.get(expert, -math.inf)
-        is_valid = elapsed_seconds >= -MAX_CLOCK_SKEW_SECONDS
-        return max(0.0, self.frame_seconds - elapsed_seconds) if is_valid else 0.0
+        return -MAX_CLOCK_SKEW_SECONDS <= elapsed_seconds <= self.frame_seconds + self.slack_seconds
+
+    def _get_turn_time(self, expert: str, now: float) -> float:
+        is_on_schedule = self._is_on_schedule(expert, now)
+        return self.turn_times[expert] + self.frame_seconds if is_on_schedule else now
+
+    def compute_wait_seconds(self, expert: str, now: float) -> float:
+        return max(0.0, self._get_turn_time(expert, now) - now)
 
     def add_turn(self, slot_key: str, slot: Slot, expert: str, now: float) -> "Turns":
-        waiting = (name for name in self.turn_times if self.compute_wait_seconds(name, now))
-        times = {name: self.turn_times[name] for name in waiting}
-        times |= {expert: now} if slot.frame_seconds else {}
+        times = {
+            name: time for name, time in self.turn_times.items() if self._is_on_schedule(name, now)
+        }
+        times |= {expert: self._get_turn_time(expert, now)} if slot.frame_seconds else {}
         claims = self._get_claims(now).add_count(bool(slot.assignment_id))
-        return Turns(slot_key, claims, max(times.values(), default=now), slot.frame_seconds, times)
+        claimed_at = max(times.values(), default=now)
+        return Turns(slot_key, claims, claimed_at, slot.frame_seconds, times, slot.slack_seconds)
 
 
 class SlotProgress(NamedTuple):
@@ -137,7 +158,7 @@ async def has_taken_all_slots(store: Store, test: BarrierQuery, prepared_revisio
         return False
     is_time_wrong = turns.claimed_at > test.test_time + MAX_CLOCK_SKEW_SECONDS
     is_time_wrong &= (item.revision if item else ABSENT) < prepared_revision
-    return is_time_wrong or turns.claimed_at + turns.frame_seconds <= test.test_time
+    return is_time_wrong or turns.finished_at <= test.test_time
 
 
 async def delete_slots(store: Store) -> None:

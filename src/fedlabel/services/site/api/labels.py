@@ -52,7 +52,7 @@ class AssignmentItem(msgspec.Struct, frozen=True):
     note: str | None
     correction_count: int
     weight: float
-    """In the shared model: 1, or at most 1/32 for a filler."""
+    """In the shared model: 1, or 1/256 for a filler."""
     draw_probability: float | None
     """With which its draw gave the group a slot."""
     draw_score: float | None
