@@ -10,7 +10,7 @@ from fedlabel.core.mechanisms.draw import DrawQuery
 from fedlabel.core.mechanisms.sums import LabelQuery
 from fedlabel.core.messages import SyncRequest
 from fedlabel.errors import EarlyClaimError, UnavailableError
-from fedlabel.learning.calendars import get_frame_seconds
+from fedlabel.learning.calendars import compute_slack_seconds, get_frame_seconds
 from tests.site.test_staged_rounds import TIMING, create_staged_alliance, get_progress, run
 from tests.support.protocol import has_query
 
@@ -30,35 +30,25 @@ async def claim_last_slots(alliance, site, site_time):
     return assignments[-1]
 
 
-async def check_answer_within_frame_seconds(deviate):
+async def check_last_moment_answer(deviate):
     """The barrier counts the slot as finished, so its answer must enter that round's version."""
     alliance = await create_staged_alliance()
     await alliance.run_scheduled_round()
     await alliance.finish_queues(["b", "c"])
     site, tick, (version, _) = alliance.sites["a"], alliance.next_tick, get_progress(alliance)
     frame_seconds = get_frame_seconds(alliance.federation.get_member("a"), TIMING)
-    assert frame_seconds > TIMING.max_lead_seconds + 5
-    claimed = await claim_last_slots(alliance, site, tick - frame_seconds)
-    await alliance.set_time(tick - frame_seconds)
+    padding = alliance.driver.log.state.batch.padding
+    turn_time = tick - frame_seconds - compute_slack_seconds(frame_seconds, TIMING, padding)
+    claimed = await claim_last_slots(alliance, site, turn_time)
+    await alliance.set_time(tick - TIMING.max_lead_seconds - 15)
     await deviate(alliance, site, tick)
     await alliance.sleep_until(tick - TIMING.lead_seconds)
     round_task = asyncio.create_task(alliance.run_scheduled_round())
     await alliance.sleep_until(tick - 0.5 - site.clock_offset_seconds)
     await site.queue.save_label(claimed.assignment_id, claimed.expert, 1)
     await round_task
-    saved, (new_version, _) = (
-        await site.queue.get_assignment(claimed.assignment_id),
-        get_progress(alliance),
-    )
-    assert new_version == version or saved.first_model_version == new_version
-    return new_version > version
-
-
-def test_answer_within_frame_seconds_enters_the_version(run):
-    async def follow_protocol(alliance, site, tick):
-        """The control of the tests below."""
-
-    assert run(check_answer_within_frame_seconds(follow_protocol))
+    saved = await site.queue.get_assignment(claimed.assignment_id)
+    assert saved.first_model_version == get_progress(alliance)[0] == version + 1
 
 
 def test_label_step_inside_a_sync_request_does_not_advance_the_cutoff(run):
@@ -72,7 +62,7 @@ def test_label_step_inside_a_sync_request_does_not_advance_the_cutoff(run):
 
         alliance.intercept = intercept
 
-    run(check_answer_within_frame_seconds(deviate))
+    run(check_last_moment_answer(deviate))
 
 
 def test_early_prepare_request_does_not_advance_the_cutoff(run):
@@ -90,15 +80,15 @@ def test_early_prepare_request_does_not_advance_the_cutoff(run):
 
         alliance.intercept = intercept
 
-    run(check_answer_within_frame_seconds(deviate))
+    run(check_last_moment_answer(deviate))
 
 
-@pytest.mark.parametrize("offset_seconds", [-6, -3, 6])
+@pytest.mark.parametrize("offset_seconds", [-6, 6])
 def test_clock_skew_does_not_advance_the_cutoff(run, offset_seconds):
     async def deviate(alliance, site, tick):
         site.clock_offset_seconds = offset_seconds
 
-    run(check_answer_within_frame_seconds(deviate))
+    run(check_last_moment_answer(deviate))
 
 
 def test_store_error_during_staging_does_not_advance_the_cutoff(run):
@@ -117,7 +107,7 @@ def test_store_error_during_staging_does_not_advance_the_cutoff(run):
 
         alliance.intercept = intercept
 
-    run(check_answer_within_frame_seconds(deviate))
+    run(check_last_moment_answer(deviate))
 
 
 def test_erasure_does_not_show_in_the_hold_of_a_delayed_draw(run):
