@@ -45,6 +45,11 @@ def encode(value: object) -> bytes:
     return _VERSION_PREFIX + _ENCODER.encode(value)
 
 
+def encode_nested(value: object) -> msgspec.Raw:
+    """Return a stand-in for `value`, which `encode` copies into any number of messages."""
+    return msgspec.Raw(_ENCODER.encode(value))
+
+
 def decode(data: bytes, value_type: type[T]) -> T:
     """Parse `data` and validate it against `value_type`."""
     if data[:1] != _VERSION_PREFIX:

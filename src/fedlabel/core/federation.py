@@ -13,7 +13,7 @@ from fedlabel.errors import InvalidInputError
 SECONDS_PER_DAY = 86_400
 EPOCH_DATE = datetime.date(1970, 1, 1)
 MIN_SITE_COUNT = 3
-MAX_SITE_COUNT = 32
+MAX_SITE_COUNT = 128
 MAX_FEATURE_COUNT = 4096
 MAX_CLASS_COUNT = 64
 FIXED_SETTINGS = ("feature_count", "learner", "allocation", "privacy")

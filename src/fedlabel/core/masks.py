@@ -24,7 +24,6 @@ from fedlabel.errors import FormatError, InvalidInputError
 
 _TAG_BYTES = 16
 _TAG_CONTEXT = b"fedlabel reply tag v2"
-_NONCE_CONTEXT = b"fedlabel signature nonce v1"
 _KEY_CONTEXT = b"fedlabel pairwise mask v1"
 _NONCE = bytes(16)
 """Constant, because a derived key masks one vector only."""
@@ -39,7 +38,6 @@ class MaskingKey:
         self._signing_key = xeddsa.priv_force_sign(self.to_bytes(), set_sign_bit=False)
         self.public_key = base64.b64encode(private_key.public_key().public_bytes_raw()).decode()
         self._tag_key = self._derive_key(self.public_key, _TAG_CONTEXT)
-        self._nonce_key = self._derive_key(self.public_key, _NONCE_CONTEXT)
 
     @classmethod
     def generate(cls) -> Self:
@@ -79,9 +77,8 @@ class MaskingKey:
         return masked
 
     def sign_message(self, message: bytes) -> bytes:
-        """The nonce is a secret function of `message`, so that a retry has the same bytes."""
-        nonce = hmac.digest(self._nonce_key, message, "sha512")
-        return xeddsa.ed25519_priv_sign(self._signing_key, message, nonce)
+        """XEdDSA requires a new random nonce, so the signature of a retry differs."""
+        return xeddsa.ed25519_priv_sign(self._signing_key, message)
 
     def compute_tag(self, message: bytes) -> bytes:
         """Return an HMAC of `message` that only this site can make and verify."""

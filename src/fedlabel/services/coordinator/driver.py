@@ -7,7 +7,8 @@ repeated step with their stored message. A standby waits for a stall only to avo
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Sequence
+import math
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from functools import cache, partial
 
 import msgspec
@@ -45,27 +46,19 @@ from fedlabel.services.coordinator.rounds import (
     StoredRound,
     summarize_round,
 )
+from fedlabel.services.coordinator.takeover import RoundWatcher, send_heartbeats
 from fedlabel.services.coordinator.version_relay import VersionRelay
 from fedlabel.services.protocol.batch_status import BatchStatus, describe_batch
-from fedlabel.services.protocol.holds import (
-    MAX_BACKOFF_FACTOR,
-    get_reply_interval,
-    has_planned_holds,
-)
+from fedlabel.services.protocol.holds import compute_reply_timeout
 from fedlabel.services.protocol.models import ModelRegistry, create_lineage_writes
+from fedlabel.services.web.concurrency import CoalescedRead, run_inline
 from fedlabel.services.web.stalls import select_stalls
 from fedlabel.storage.node.timeline import start_timeline
-from fedlabel.storage.store.interface import ABSENT, Store
+from fedlabel.storage.store.interface import Store
 from fedlabel.storage.store.log import ReplicatedLog
 
 POLL_SECONDS = 0.2
 IDLE_POLL_SECONDS = 0.5
-TAKEOVER_SECONDS = 1.0
-_LONG_HOLD_SECONDS = 2.0
-"""Added to it, since a held reply is no stall. Very short rounds have shorter holds."""
-_HEARTBEAT_KEY = "rounds/heartbeat"
-"""Rewritten while a driver awaits held replies, so that the standby does not repeat the request."""
-_HEARTBEAT_SECONDS = 1.0
 DELIVERY_WAIT_SECONDS = 3.0
 _REJECTIONS = ("failed", "invalid_model", "invalid_plan", "invalid_reply", "invalid_sum")
 """Statuses with which a site will never answer the pending step."""
@@ -117,9 +110,19 @@ def open_alliance_log(store: Store) -> ReplicatedLog[PublicState, Proposal]:
 
 class RoundDriver:
     def __init__(
-        self, get_federation: Callable[[], Federation], store: Store, link: SiteLink
+        self,
+        get_federation: Callable[[], Federation],
+        store: Store,
+        link: SiteLink,
+        refine_reasons: Callable[[Mapping[str, str]], dict[str, str]] = dict,
+        run_blocking: Callable[[Callable[[], Proposal]], Awaitable[Proposal]] = run_inline,
     ) -> None:
         self.log = open_alliance_log(store)
+        self._latest_state = CoalescedRead(self.log.refresh)
+        self._refine_reasons = refine_reasons
+        self._run_blocking = run_blocking
+        self._reply_deadline = math.inf
+        """The loop time at which the last exchange times out."""
         self._get_federation = get_federation
         self._link = VersionRelay(link)
         self._abort_guard = AbortGuard(link, self.log)
@@ -152,25 +155,17 @@ class RoundDriver:
 
     async def serve(self) -> None:
         """Drive rounds when woken, and take over any round that has stalled."""
-        loop = asyncio.get_running_loop()
-        position, progress_time, is_idle = (ABSENT, 0, ABSENT), loop.time(), False
+        watcher = RoundWatcher(self._store)
         while True:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(IDLE_POLL_SECONDS if is_idle else POLL_SECONDS):
+                async with asyncio.timeout(IDLE_POLL_SECONDS if watcher.is_idle else POLL_SECONDS):
                     await self._wake_event.wait()
             try:
-                if self._wake_event.is_set() or self._is_stalled(loop.time() - progress_time):
+                if self._wake_event.is_set() or await watcher.detect_stall():
                     self._wake_event.clear()
                     await self._try_round()
-                stored = await self._rounds.get_current()
-                revision = stored.revision if stored else ABSENT
-                is_idle = not stored or stored.current.summary.is_delivered
-                if not is_idle or revision != position[0]:
+                elif watcher.log_revision != self.log.revision:
                     await self.log.refresh()
-                heartbeat = ABSENT if is_idle else await self._read_heartbeat_revision()
-                last_position, position = position, (revision, self.log.state.next_index, heartbeat)
-                if position != last_position or is_idle:
-                    progress_time = loop.time()
             except UnavailableError as error:
                 _logger.warning("cannot drive the round: %s", error)
             except Exception:
@@ -180,7 +175,7 @@ class RoundDriver:
         """Let a site that connects between rounds rejoin, or learn that its store has regressed."""
         while True:
             with contextlib.suppress(UnavailableError):
-                state = await self.log.refresh()
+                state = await self._latest_state.read()
                 if state.round or not (
                     state.federation and site_name in state.federation.site_names
                 ):
@@ -260,29 +255,10 @@ class RoundDriver:
             return None
         return stored, await self.log.refresh()
 
-    async def _read_heartbeat_revision(self) -> int:
-        is_held = has_planned_holds(self._get_federation().timing)
-        item = await self._store.get(_HEARTBEAT_KEY) if is_held else None
-        return item.revision if item else ABSENT
-
-    async def _send_heartbeats(self, state: PublicState, request: Request) -> None:
-        """Stop after the longest hold, or while a site fails: the standby may reach it."""
-        timing = self._get_federation().timing
-        if not has_planned_holds(timing):
-            return
-        hold_seconds = get_reply_interval(timing, state, request, MAX_BACKOFF_FACTOR)
-        for _ in range(int(hold_seconds / _HEARTBEAT_SECONDS)):
-            await asyncio.sleep(_HEARTBEAT_SECONDS)
-            if not select_stalls(self._waiting_for):
-                with contextlib.suppress(UnavailableError):
-                    await self._store.commit({}, {_HEARTBEAT_KEY: b""})
-
-    def _is_stalled(self, idle_seconds: float) -> bool:
-        timing = self._get_federation().timing
-        hold_seconds = min(_LONG_HOLD_SECONDS, timing.round_seconds / 30) * (
-            not timing.manual_rounds
-        )
-        return idle_seconds >= TAKEOVER_SECONDS + hold_seconds
+    def _is_healthy(self) -> bool:
+        """The standby may reach a site that fails or times out here."""
+        is_overdue = asyncio.get_running_loop().time() > self._reply_deadline
+        return not (is_overdue or select_stalls(self._refine_reasons(self._waiting_for)))
 
     def _notify_waiters(self) -> None:
         self._finish_event.set()
@@ -295,7 +271,8 @@ class RoundDriver:
         if position is None:
             return True
         stored, state = position
-        proposal = None
+        proposal, self._reply_deadline = None, math.inf
+        heartbeats = asyncio.create_task(send_heartbeats(self._store, self._is_healthy))
         try:
             while stored.current.summary.state == "running":
                 try:
@@ -310,6 +287,7 @@ class RoundDriver:
         except _InterruptedError:
             return False
         finally:
+            heartbeats.cancel()
             self._waiting_for = {}
             self._notify_waiters()
         await self.log.compact()
@@ -362,11 +340,15 @@ class RoundDriver:
                 return abort
             vectors, endorsements = {}, exchange.signed_replies
         time = compute_entry_time(state, [reply.time for reply in replies.values()])
-        with _catch_planning_errors():
+
+        def create_proposal() -> Proposal:
             entry = planner.plan_entry(state, time, total, opening)
             proposal = Proposal(codec.encode(entry), signed, vectors, endorsements)
             validate_entry(state, proposal.entry)
-        return proposal
+            return proposal
+
+        with _catch_planning_errors():  # A fit can take seconds, and heartbeats must continue.
+            return await self._run_blocking(create_proposal)
 
     async def _handle_planning_error(
         self, stored: StoredRound, state: PublicState, error: _PlanningError
@@ -441,16 +423,16 @@ class RoundDriver:
     ) -> dict[str, Reply] | None:
         """Return the replies of all called sites, or `None` if the round must be aborted."""
         self._waiting_for, federation = exchange.waiting_for, self._get_federation()
+        timeout_seconds = compute_reply_timeout(federation.timing, state, exchange.request)
+        self._reply_deadline = asyncio.get_running_loop().time() + timeout_seconds
         task = asyncio.create_task(self._collect_replies(state, exchange))
         monitor = asyncio.create_task(self._monitor_round(stored, state, federation))
-        heartbeats = asyncio.create_task(self._send_heartbeats(state, exchange.request))
         try:
             await asyncio.wait([task, monitor], return_when=asyncio.FIRST_COMPLETED)
             return monitor.result() if monitor.done() else task.result()
         finally:
             task.cancel()
             monitor.cancel()
-            heartbeats.cancel()
 
     async def _monitor_round(
         self, stored: StoredRound, state: PublicState, federation: Federation

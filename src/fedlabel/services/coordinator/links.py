@@ -5,10 +5,14 @@ import contextlib
 import itertools
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
+from typing import NamedTuple, cast
 
+import msgspec
 from aiohttp import web
 
+from fedlabel.core import codec
 from fedlabel.core.federation import Member
 from fedlabel.core.messages import (
     Answer,
@@ -40,6 +44,14 @@ MAX_CONNECTIONS_PER_SITE = 32
 logger = logging.getLogger(__name__)
 
 
+class _PingContent(NamedTuple):
+    """What the pings of all connections share in one heartbeat period."""
+
+    period: int
+    members: Sequence[Member]
+    stalled_sites: dict[str, str]
+
+
 class _Connection:
     """One site server's WebSocket."""
 
@@ -69,7 +81,7 @@ class _Connection:
         """Heartbeats alone show no progress: they continue while the server's disk hangs."""
         return self.is_responsive and time.monotonic() - self._progress_time < timeout_seconds
 
-    async def send_request(self, request: Request) -> Reply | None:
+    async def send_request(self, request: msgspec.Raw) -> Reply | None:
         """Return the reply, or `None` if the connection closes first."""
         if self._is_closed:
             return None
@@ -77,7 +89,7 @@ class _Connection:
         self._progress_time = self._request_time
         future = self._pending_replies[call_id] = asyncio.Future[Reply | None]()
         try:
-            await self._socket.send_message(Call(call_id, request))
+            await self._socket.send_message(Call(call_id, cast(Request, request)))
             return await future
         except OSError:
             return None
@@ -146,7 +158,10 @@ class WebSocketSiteLink:
         self._get_waiting_reasons = get_waiting_reasons
         self._check_site = check_site
         self._get_reply_timeout = get_reply_timeout
-        self._connections: list[_Connection] = []
+        self._connections: dict[str, list[_Connection]] = defaultdict(list)
+        self._ping_content = _PingContent(-1, (), {})
+        self._last_request: tuple[Request, msgspec.Raw] | None = None
+        """With its encoding, which all sites and retries of an exchange share."""
         self._preferred_servers: dict[str, str] = {}
 
     def create_application(self) -> web.Application:
@@ -176,6 +191,9 @@ class WebSocketSiteLink:
         open. Servers fence each other through their store, so two attempts cannot give different
         replies. The timeout is public and exceeds every hold, so no hidden load causes a failover.
         """
+        if not self._last_request or self._last_request[0] is not request:
+            self._last_request = request, codec.encode_nested(request)
+        encoded = self._last_request[1]
         timeout_seconds = self._get_reply_timeout(request)
         attempts: dict[asyncio.Task[Reply | None], _Connection] = {}
         failed: list[_Connection] = []
@@ -189,7 +207,7 @@ class WebSocketSiteLink:
                     }
                     ranked = self._rank_connections(site_name, excluded)
                     if unused := [item for item in ranked if item.server_name not in busy_names]:
-                        attempts[asyncio.create_task(unused[0].send_request(request))] = unused[0]
+                        attempts[asyncio.create_task(unused[0].send_request(encoded))] = unused[0]
                 if error_replies and not attempts:
                     return error_replies.popitem()[1]
                 if not attempts:
@@ -242,11 +260,7 @@ class WebSocketSiteLink:
         """Return a site's connections, best first. Ties break alike at every coordinator."""
         preferred = self._preferred_servers.get(site_name)
         return sorted(
-            (
-                item
-                for item in self._connections
-                if item.site_name == site_name and item not in excluded
-            ),
+            (item for item in self._connections[site_name] if item not in excluded),
             key=lambda item: (
                 not item.is_responsive,
                 item.server_name != preferred,
@@ -254,17 +268,25 @@ class WebSocketSiteLink:
             ),
         )
 
+    def _get_ping_content(self) -> _PingContent:
+        period = round(time.monotonic() / HEARTBEAT_SECONDS)
+        if period != self._ping_content.period:
+            stalled_sites = select_stalls(self.refine_reasons(self._get_waiting_reasons()))
+            self._ping_content = _PingContent(period, self._get_members(), stalled_sites)
+        return self._ping_content
+
     async def _accept_connection(self, request: web.Request) -> web.WebSocketResponse:
         tls_connection, verified_members = request.get_extra_info("ssl_object"), self._get_members()
 
         def create_ping(sequence: int) -> Ping:
             """Raise `ForbiddenError`, which ends the connection, once the site's pin is removed."""
             nonlocal verified_members
-            if (members := self._get_members()) != verified_members:
+            content = self._get_ping_content()
+            if content.members is not verified_members and content.members != verified_members:
+                members = self._get_members()  # The shared ones may precede this connection.
                 identify_site(tls_connection, [item for item in members if item.name == site_name])
-                verified_members = members
-            reasons = self.refine_reasons(self._get_waiting_reasons())
-            return Ping(sequence, self._is_paused(), select_stalls(reasons))
+            verified_members = content.members
+            return Ping(sequence, self._is_paused(), content.stalled_sites)
 
         try:
             site_name = identify_site(tls_connection, verified_members)
@@ -280,7 +302,7 @@ class WebSocketSiteLink:
         description = f"server {connection.server_name!r} of site {site_name!r}"
         if not self._is_server_connected(connection):
             logger.info("%s connected", description)
-        self._connections.insert(0, connection)  # It supersedes the server's earlier connection.
+        self._connections[site_name].insert(0, connection)  # It supersedes the server's last one.
         check_task = asyncio.create_task(self._check_site(site_name))
         try:
             await connection.exchange_messages(self._latest_version, create_ping)
@@ -289,7 +311,7 @@ class WebSocketSiteLink:
                 logger.warning("%s disconnected: %r", description, errors.exceptions[0])
         finally:
             check_task.cancel()
-            self._connections.remove(connection)
+            self._connections[site_name].remove(connection)
             if request.transport is not None:
                 request.transport.abort()
         return socket

@@ -55,7 +55,9 @@ class _Coordinator:
         link: SiteLink = self._link
         if transcript is not None:
             link = RecordingLink(link, lambda line: transcript.write(line + "\n"))
-        self._driver: RoundDriver = RoundDriver(get_federation, store, link)
+        self._driver: RoundDriver = RoundDriver(
+            get_federation, store, link, self._link.refine_reasons, asyncio.to_thread
+        )
         self._scheduler: Scheduler = Scheduler(get_federation, rounds, clock, self._driver.wake)
         api = CoordinatorApi(
             config, get_federation, rounds, models, self._driver, self._scheduler, self._link
@@ -94,7 +96,7 @@ class _Coordinator:
         """Return the sites that may connect. A leaving site stays for its last round."""
         federation = self._get_federation()
         active_members = (self._driver.active_federation or federation).members
-        listed_names = federation.site_names + federation.evicted_sites
+        listed_names = {*federation.site_names, *federation.evicted_sites}
         leaving = tuple(member for member in active_members if member.name not in listed_names)
         return federation.members + leaving
 

@@ -35,6 +35,8 @@ class VersionRelay:
         """A transfer that fails is repeated after `_RETRY_SECONDS`, or the site's next reply."""
         loop = asyncio.get_running_loop()
         for target in site_names:
+            if target not in self._missing_versions and target not in self._retries:
+                continue
             sources = [name for name in site_names if name != target]
             if target in self._retries and self._retries[target][0] <= loop.time():
                 self._missing_versions.setdefault(target, self._retries.pop(target)[1])
