@@ -18,11 +18,11 @@ from fedlabel.cli.options import (
 )
 from fedlabel.cli.output import print_result
 from fedlabel.core.federation import (
+    DEFAULT_PRIVACY,
     CoordinatorSettings,
     ExtractorSettings,
     Federation,
     Member,
-    PrivacySettings,
     TimingSettings,
 )
 from fedlabel.errors import InvalidInputError
@@ -31,7 +31,6 @@ from fedlabel.learning.calendars import validate_new_calendar
 from fedlabel.operations.deployment import federation_edits
 from fedlabel.operations.deployment.membership import compute_fingerprint, install_federation
 from fedlabel.operations.deployment.organization import Organization
-from fedlabel.services.protocol.holds import has_planned_holds
 from fedlabel.storage.node.federation_file import read_federation, write_federation
 from fedlabel.storage.node.files import read_toml
 
@@ -80,7 +79,7 @@ def _describe_holds(timing: TimingSettings) -> str:
         for name in ("step_reply_seconds", "pool_reply_seconds", "max_hold_factor")
         if values[name] < defaults[name]
     )
-    if not has_planned_holds(timing):
+    if not timing.has_planned_holds:
         return f"OFF ({causes}), so reply times show each site's workload"
     return f"shortened ({causes}), so reply times may show a site's workload" if causes else "on"
 
@@ -160,7 +159,7 @@ def federation() -> None:
 @pin_options
 @feature_names_option
 @click.option("--daily-label-budget", default=2000, help="Assignments per UTC day over all sites.")
-@click.option("--epsilon", default=PrivacySettings().epsilon, help="The lifetime cap of a unit.")
+@click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="The lifetime cap of a unit.")
 @click.option("--round-seconds", default=TimingSettings().round_seconds, help="The round period.")
 def create_file(
     file: Path,
@@ -178,7 +177,7 @@ def create_file(
     settings = Federation(
         **fields,
         members=tuple(map(_read_new_member, member_files)),
-        privacy=PrivacySettings(epsilon=epsilon),
+        privacy=replace(DEFAULT_PRIVACY, epsilon=epsilon),
         timing=TimingSettings(round_seconds=round_seconds),
         coordinator=read_toml(coordinator, CoordinatorSettings),
     )
