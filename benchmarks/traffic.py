@@ -24,7 +24,7 @@ import uvloop
 from msgspec.structs import replace
 
 from fedlabel.core import masks
-from fedlabel.core.federation import TimingSettings
+from fedlabel.core.federation import SECONDS_PER_DAY, TimingSettings
 from fedlabel.core.messages import Reply, Request
 from fedlabel.errors import EarlyClaimError
 from fedlabel.operations.cluster.local import ClusterSpec, LocalCluster, SiteSpec
@@ -33,7 +33,7 @@ from fedlabel.services.site.uplink import Uplink
 from fedlabel.storage.node.clock import ClockSetting
 from fedlabel.storage.node.config import Role
 from fedlabel.storage.node.federation_file import write_federation
-from fedlabel.tools.benchmark.schedule import MIDNIGHT, ROUND_SECONDS, create_calendar
+from fedlabel.tools.benchmark.schedule import MIDNIGHT, create_calendar
 from fedlabel.tools.benchmark.workload import CLASSES, Workload, generate_batch, get_true_class
 from fedlabel.tools.simulation.in_process import (
     InProcessAlliance,
@@ -64,7 +64,7 @@ class Testbed:
         client = self._cluster.create_coordinator_client()
         client.set_rounds_paused(True)
         for index in range(round_count):
-            now = MIDNIGHT + index * ROUND_SECONDS
+            now = MIDNIGHT + index * SECONDS_PER_DAY  # A large alliance draws only once a day.
             self._cluster.set_clock(ClockSetting(fixed_time=now), self._coordinators)
             await self._alliance.set_time(now)
             with self._measure(f"round {index}") as results:

@@ -39,13 +39,23 @@ async def test_site_restarted_after_each_step_resends_its_message_despite_new_da
     assert query_types >= {"BarrierQuery", "TailQuery", "LabelQuery", "DrawQuery"}
 
 
+async def encode_records(site):
+    """Blank the signatures, which have random nonces."""
+    records = await read_site_records(site)
+    data = codec.encode(records)
+    for record in records:
+        for reply in record.proposal.replies.values():
+            data = data.replace(reply.signature, bytes(64))
+    return data
+
+
 async def test_round_retried_100_times_equals_round_without_retries():
     plain, retried = create_alliance(), create_alliance()
 
     async def repeat_request(site, request):
         replies = [await site.participant.handle(request) for _ in range(101)]
-        assert len(set(map(codec.encode, replies))) == 1
-        return replies[0]
+        assert len({codec.encode(replace(item, signature=b"")) for item in replies}) == 1
+        return replies[-1]
 
     for alliance, intercept in (plain, None), (retried, repeat_request):
         await alliance.run_next_round()
@@ -53,8 +63,7 @@ async def test_round_retried_100_times_equals_round_without_retries():
         alliance.intercept = intercept
         await alliance.run_next_round()
     for name, site in plain.sites.items():
-        expected = codec.encode(await read_site_records(site))
-        assert codec.encode(await read_site_records(retried.sites[name])) == expected
+        assert await encode_records(retried.sites[name]) == await encode_records(site)
 
 
 async def count_daily_assignments(partition_round_index=None):

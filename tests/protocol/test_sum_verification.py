@@ -10,7 +10,7 @@ from fedlabel.core.masks import open_sum
 from fedlabel.core.mechanisms.barrier import BarrierQuery
 from fedlabel.core.mechanisms.sums import CountQuery, HistogramQuery, LabelQuery
 from fedlabel.core.messages import Proposal, Reply, StepRequest, SyncRequest, VerifyRequest
-from fedlabel.core.replies import compute_sum_context, sign_reply, summarize_reply
+from fedlabel.core.replies import compute_receipt, compute_sum_context, sign_reply, summarize_reply
 from fedlabel.core.state import PublicState
 from fedlabel.errors import UnavailableError
 from fedlabel.learning.planner import plan_entry
@@ -206,3 +206,23 @@ async def test_reply_with_an_invalid_signature_never_enters_the_log(alliance, is
     assert (await blocked_round).state == "aborted"
     alliance.intercept = None
     assert (await alliance.run_next_round()).model_version == 1
+
+
+async def test_long_sum_keeps_each_receipt_and_no_other_unverified_field(alliance):
+    statuses = []
+
+    async def intercept(site, request):
+        if site.name == "a" and request.proposals and request.proposals[0].endorsements:
+            proposal = request.proposal
+            reply = proposal.replies["a"]
+            assert reply.receipt == compute_receipt(reply, derive_masking_key("a"))
+            assert reply.next_index == proposal.entry.index
+            forged = replace(proposal, replies={"a": replace(reply, restore_id=b"x")})
+            statuses.append(
+                (await site.participant.handle(replace(request, proposal=forged))).status
+            )
+        return await site.participant.handle(request)
+
+    alliance.intercept = intercept
+    await alliance.run_next_round()
+    assert set(statuses) == {"invalid_sum"}

@@ -13,7 +13,7 @@ def is_masked(vector):
     return np.abs(vector.view(np.int64)).min() > 2**40
 
 
-@pytest.mark.parametrize("site_count", [3, 32])
+@pytest.mark.parametrize("site_count", [3, 128])
 def test_masks_cancel_only_over_the_whole_roster(site_count):
     vectors = np.random.default_rng(0).integers(-(2**30), 2**30, (site_count, 50))
     messages = [

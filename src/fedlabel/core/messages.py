@@ -74,7 +74,7 @@ class Proposal(msgspec.Struct, frozen=True, dict=True):
 
     data: bytes
     replies: dict[str, SignedReply] = {}
-    """Of all members, to the previous step or to the prepare phase."""
+    """Of all members, to the previous step or the prepare phase. A long sum has only receipts."""
     vectors: dict[str, np.ndarray] = {}
     """Those of `replies`, unless the sum is long."""
     endorsements: dict[str, SignedReply] = {}

@@ -40,15 +40,26 @@ def compute_reply_context(state: PublicState, opening: Opening | None) -> bytes:
     return compute_sync_context(state, opening) if opening else state.head_digest
 
 
+def reduce_to_receipts(replies: Mapping[str, SignedReply]) -> dict[str, SignedReply]:
+    """Return what the log keeps of the replies to a long sum, whose entry ignores their clocks."""
+    return {
+        name: SignedReply(reply.next_index, reply.time, receipt=reply.receipt)
+        for name, reply in replies.items()
+    }
+
+
 def has_true_sum(previous: PublicState, proposal: Proposal, federation: Federation) -> bool:
     """Return whether the entry has the only possible sum, since a member signs only one vector.
 
     Raise `RefusalError` if the proposal proves neither that nor the opposite.
     """
     entry, replies = proposal.entry, proposal.replies
-    _verify_signatures(replies, compute_reply_context(previous, entry.opening), federation)
     if not (verifier_count := count_verifiers(previous)):
-        return np.array_equal(entry.total, _open_signed_sum(replies, proposal.vectors))
+        context = compute_reply_context(previous, entry.opening)
+        total = _open_signed_sum(replies, proposal.vectors, context, federation)
+        return np.array_equal(entry.total, total)
+    has_only_receipts = replies == reduce_to_receipts(replies) and not proposal.vectors
+    require(has_only_receipts, "a long sum comes with unverified replies", "invalid_sum")
     context = compute_sum_context(previous.head_digest, entry.total)
     require(
         len(list_signers(proposal.endorsements, context, federation)) >= verifier_count,
@@ -61,24 +72,22 @@ def has_true_sum(previous: PublicState, proposal: Proposal, federation: Federati
 def verify_long_sum(state: PublicState, request: VerifyRequest) -> bytes:
     """Return the context that a verifier signs. `request` must concern the head of `state`."""
     require(count_verifiers(state), "the pending sum has no verifiers")
-    _verify_signatures(request.replies, state.head_digest, state.get_federation())
-    total = _open_signed_sum(request.replies, request.vectors)
+    federation = state.get_federation()
+    total = _open_signed_sum(request.replies, request.vectors, state.head_digest, federation)
     return compute_sum_context(state.head_digest, total)
 
 
-def _verify_signatures(
-    replies: Mapping[str, SignedReply], context: bytes, federation: Federation
-) -> None:
+def _open_signed_sum(
+    replies: Mapping[str, SignedReply],
+    vectors: Mapping[str, np.ndarray],
+    context: bytes,
+    federation: Federation,
+) -> np.ndarray:
     require(
         len(list_signers(replies, context, federation)) == len(replies) == len(federation.members),
         "the sum lacks a signed reply of every member",
         "invalid_sum",
     )
-
-
-def _open_signed_sum(
-    replies: Mapping[str, SignedReply], vectors: Mapping[str, np.ndarray]
-) -> np.ndarray:
     digests = {name: compute_vector_digest(vector) for name, vector in vectors.items()}
     require(
         digests == {name: reply.vector_digest for name, reply in replies.items()},

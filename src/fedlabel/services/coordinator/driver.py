@@ -31,7 +31,7 @@ from fedlabel.core.messages import (
 )
 from fedlabel.core.replies import compute_sum_context
 from fedlabel.core.state import PublicState, apply_action, apply_results
-from fedlabel.core.sum_proofs import compute_reply_context, count_verifiers
+from fedlabel.core.sum_proofs import compute_reply_context, count_verifiers, reduce_to_receipts
 from fedlabel.core.validation import compute_entry_time, validate_entry
 from fedlabel.errors import UnavailableError
 from fedlabel.learning import planner
@@ -338,7 +338,7 @@ class RoundDriver:
             exchange = self._create_exchange(state, verifiers, request, federation, get_context)
             if await self._run_exchange(stored, state, exchange) is None:
                 return abort
-            vectors, endorsements = {}, exchange.signed_replies
+            signed, vectors, endorsements = reduce_to_receipts(signed), {}, exchange.signed_replies
         time = compute_entry_time(state, [reply.time for reply in replies.values()])
 
         def create_proposal() -> Proposal:
