@@ -8,7 +8,7 @@ import numpy as np
 PURITIES = np.array([0.2, 0.55, 0.9])
 """The hypotheses about a region: this share of its units has one class, and the rest is normal."""
 FIRST_PICK_COUNT, FOLLOW_UP_PICK_COUNT = 3.0, 9.0
-MIN_PROBABILITY = 0.006
+MIN_PROBABILITY = 0.003
 """A region that is less likely to hold a defect is not tested."""
 NAMING_PROBABILITY = 0.9
 _PURITY_PRIORS = np.array([0.3, 0.3, 0.4])
@@ -73,17 +73,18 @@ def plan_picks(
     """Return each region's expected picks, which are at most `max_count` in all.
 
     No class expects more than `class_limit`, and no region has more together with its neighbours,
-    by the unit vectors `directions`.
+    by the unit vectors `directions`. First tests get half of that, as they expect almost none.
     """
     priorities, purities = compute_priorities(posteriors), posteriors @ PURITIES
     is_neighbour = directions @ directions.T > _NEIGHBOUR_COSINE
     counts = np.zeros(len(priorities))
+    first_limit = max(class_limit / 2, min(class_limit, FIRST_PICK_COUNT))
     for row in np.argsort(-priorities, kind="stable")[: np.sum(priorities > MIN_PROBABILITY)]:
         is_follow_up = priorities[row] > _FOLLOW_UP_PROBABILITY
         count = min(
             FOLLOW_UP_PICK_COUNT if is_follow_up else FIRST_PICK_COUNT,
             max_count - counts.sum(),
-            class_limit - counts @ is_neighbour[row],
+            (class_limit if is_follow_up else first_limit) - counts @ is_neighbour[row],
             np.min((class_limit - counts @ purities) / (purities[row] + 1e-9)),
         )
         counts[row] = count * (count > _MIN_PICK_COUNT)
