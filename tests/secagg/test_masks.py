@@ -4,7 +4,7 @@ import pytest
 from fedlabel.core.masks import MaskingKey, open_sum
 from fedlabel.errors import FormatError, InvalidInputError
 
-KEYS = [MaskingKey.from_bytes(bytes([index + 1]) * 32) for index in range(32)]
+KEYS = [MaskingKey.from_bytes(bytes([index + 1]) * 32) for index in range(128)]
 ROSTER = [key.public_key for key in KEYS]
 ZEROS = np.zeros(50, np.int64)
 
